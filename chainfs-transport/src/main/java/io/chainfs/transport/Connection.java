@@ -1,0 +1,37 @@
+package io.chainfs.transport;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * An ordered, reliable sequence of frames, confined to one event loop. Frames queued during one
+ * loop iteration are written together at its end. Frames queued after closure are discarded. No
+ * method invokes the handler inside the call.
+ */
+public interface Connection {
+  /**
+   * Queues a frame and returns the output buffer. The caller appends exactly {@code frameBytes} to
+   * it, starting with the frame type, before any other call on this connection.
+   */
+  ByteBuf appendFrame(int frameBytes);
+
+  /**
+   * Queues a frame that consists of the readable bytes of {@code header}, which are copied and may
+   * be empty, and a range of {@code payload}. A short range is copied and a long one is retained,
+   * so the range must not be modified afterward. The caller keeps its references and indexes.
+   */
+  void sendFrame(ByteBuf header, ByteBuf payload, int payloadIndex, int payloadBytes);
+
+  /** Returns the number of queued bytes that the socket has not yet accepted. */
+  long getQueuedBytes();
+
+  /** Stops or resumes reading the socket. Frames that were already read are still delivered. */
+  void setReadPaused(boolean paused);
+
+  /** Returns the peer of an accepted connection. */
+  PeerIdentity getPeer();
+
+  boolean isOpen();
+
+  /** Closes the connection; queued frames may be lost. The handler is notified later. */
+  void close();
+}

@@ -1,0 +1,47 @@
+package io.chainfs.transport;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * The thread, clock and random source of a state machine. Only {@link #execute}, {@link
+ * #inEventLoop} and the clock methods may be called from other threads.
+ */
+public interface EventLoop extends Executor {
+  /** A scheduled task. */
+  interface Timer {
+    /** Prevents the task from running. Has no effect after it has run. */
+    void cancel();
+  }
+
+  /** Monotonic time with an arbitrary origin. */
+  long nanoTime();
+
+  /** Wall-clock time, which may jump. */
+  long currentTimeMillis();
+
+  RandomGenerator getRandom();
+
+  boolean inEventLoop();
+
+  /** Runs the task later, in submission order, and never inside this call. */
+  @Override
+  void execute(Runnable task);
+
+  /**
+   * Runs the task once all currently available input has been processed, and before queued frames
+   * are written to sockets. Group commit and cumulative acks use this.
+   */
+  void executeAfterBatch(Runnable task);
+
+  Timer schedule(Duration delay, Runnable task);
+
+  /** Returns a future that completes on this loop after the delay. */
+  default CompletableFuture<Void> sleep(Duration delay) {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    schedule(delay, () -> future.complete(null));
+    return future;
+  }
+}
