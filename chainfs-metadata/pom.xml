@@ -56,6 +56,12 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths>
+            <importPath>${project.basedir}/../chainfs-protocol/src/main/proto</importPath>
+            <importPath>${project.basedir}/../chainfs-protocol/src/main/protobuf</importPath>
+          </importPaths>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
