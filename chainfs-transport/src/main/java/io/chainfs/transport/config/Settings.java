@@ -1,0 +1,104 @@
+package io.chainfs.transport.config;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Immutable configuration values, read through their {@link Setting} declarations. */
+public final class Settings {
+  private final SortedMap<String, String> values;
+
+  private Settings(SortedMap<String, String> values) {
+    this.values = Collections.unmodifiableSortedMap(values);
+  }
+
+  public static Settings empty() {
+    return new Settings(new TreeMap<>());
+  }
+
+  public static Settings of(Map<String, String> values) {
+    return empty().withOverrides(values);
+  }
+
+  /**
+   * Reads the UTF-8 properties file {@code file} and applies {@code overrides}.
+   *
+   * @throws ConfigurationException if the file is malformed or assigns two values to one key
+   */
+  public static Settings load(Path file, Map<String, String> overrides) throws IOException {
+    return of(PropertiesFile.read(file)).withOverrides(overrides);
+  }
+
+  /** Writes the explicit values to {@code file} in the format that {@link #load} reads. */
+  public void store(Path file) throws IOException {
+    PropertiesFile.write(file, values);
+  }
+
+  /** Returns a copy in which {@code overrides} replace existing values. */
+  public Settings withOverrides(Map<String, String> overrides) {
+    SortedMap<String, String> merged = new TreeMap<>(values);
+    overrides.forEach((key, value) -> merged.put(key.strip(), value.strip()));
+    return new Settings(merged);
+  }
+
+  /**
+   * Returns the configured value or the default. Each call parses the text, so callers on a hot
+   * path keep the result.
+   *
+   * @throws ConfigurationException if the configured value is invalid
+   */
+  public <T> T get(Setting<T> setting) {
+    String text = values.get(setting.key());
+    return text == null ? setting.defaultValue() : setting.parse(text);
+  }
+
+  /** Returns whether {@code setting} has an explicit value. */
+  public boolean contains(Setting<?> setting) {
+    return values.containsKey(setting.key());
+  }
+
+  /** Returns the explicit values, sorted by key. */
+  public SortedMap<String, String> asMap() {
+    return values;
+  }
+
+  /**
+   * Checks every explicit value against {@code declaredSettings}.
+   *
+   * @throws ConfigurationException for the first unknown key or invalid value
+   */
+  public void validate(Collection<? extends Setting<?>> declaredSettings) {
+    List<String> declaredKeys =
+        declaredSettings.stream().map(Setting::key).distinct().sorted().toList();
+    for (String key : values.keySet()) {
+      if (!declaredKeys.contains(key)) {
+        throw new ConfigurationException(
+            "unknown configuration key '%s'; %s".formatted(key, suggestKeys(key, declaredKeys)));
+      }
+    }
+    declaredSettings.forEach(this::get);
+  }
+
+  /** Lists the declared keys that share the longest dot-separated prefix with {@code key}. */
+  private static String suggestKeys(String key, List<String> declaredKeys) {
+    for (int end = key.lastIndexOf('.'); end > 0; end = key.lastIndexOf('.', end - 1)) {
+      String prefix = key.substring(0, end + 1);
+      List<String> candidates =
+          declaredKeys.stream().filter(candidate -> candidate.startsWith(prefix)).toList();
+      if (!candidates.isEmpty()) {
+        return "accepted " + prefix + "* keys: " + String.join(", ", candidates);
+      }
+    }
+    return "accepted keys: " + String.join(", ", declaredKeys);
+  }
+
+  @Override
+  public String toString() {
+    return values.toString();
+  }
+}
