@@ -354,6 +354,16 @@
   </build>
 
   <profiles>
+    <!-- The formatter uses javac internals, so each JDK needs a release that knows them. -->
+    <profile>
+      <id>jdk-25</id>
+      <activation>
+        <jdk>[25,)</jdk>
+      </activation>
+      <properties>
+        <google-java-format.version>1.30.0</google-java-format.version>
+      </properties>
+    </profile>
     <!-- Spotless, Error Prone and NullAway. -Dquick skips them. -->
     <profile>
       <id>static-checks</id>
