@@ -364,6 +364,42 @@
         <google-java-format.version>1.30.0</google-java-format.version>
       </properties>
     </profile>
+    <!-- Makes the next checked build recompile, or it would accept unchecked classes as current. -->
+    <profile>
+      <id>quick</id>
+      <activation>
+        <property>
+          <name>quick</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-clean-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>invalidate-checked-build</id>
+                <phase>initialize</phase>
+                <goals>
+                  <goal>clean</goal>
+                </goals>
+                <configuration>
+                  <excludeDefaultDirectories>true</excludeDefaultDirectories>
+                  <filesets>
+                    <fileset>
+                      <directory>${project.build.directory}/maven-status</directory>
+                      <includes>
+                        <include>**/checked-*/inputFiles.lst</include>
+                      </includes>
+                    </fileset>
+                  </filesets>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Spotless, Error Prone and NullAway. -Dquick skips them. -->
     <profile>
       <id>static-checks</id>
@@ -396,8 +432,7 @@
                 </path>
               </annotationProcessorPaths>
             </configuration>
-            <!-- Separate execution IDs have separate incremental state, so that classes compiled
-                 with -Dquick are compiled again under the checks. -->
+            <!-- These executions have their own incremental state, which -Dquick invalidates. -->
             <executions>
               <execution>
                 <id>default-compile</id>
