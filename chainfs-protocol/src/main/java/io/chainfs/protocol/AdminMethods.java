@@ -1,0 +1,27 @@
+package io.chainfs.protocol;
+
+import io.chainfs.protocol.message.CheckFileRequest;
+import io.chainfs.protocol.message.CheckFileResponse;
+import io.chainfs.protocol.message.ClusterSummary;
+import io.chainfs.protocol.message.DecommissionNodeRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ListNodesResponse;
+import io.chainfs.protocol.message.ListOpenFilesRequest;
+import io.chainfs.protocol.message.ListOpenFilesResponse;
+import io.chainfs.protocol.message.NodeInfo;
+
+/** Operators' calls to the metadata leader. */
+public final class AdminMethods {
+  public static final RpcMethod<Empty, ClusterSummary> GET_CLUSTER_SUMMARY =
+      new RpcMethod<>(300, "GetClusterSummary", Role.USER, Empty.parser(), ClusterSummary.parser());
+  public static final RpcMethod<Empty, ListNodesResponse> LIST_NODES =
+      new RpcMethod<>(301, "ListNodes", Role.ADMIN, Empty.parser(), ListNodesResponse.parser());
+  public static final RpcMethod<ListOpenFilesRequest, ListOpenFilesResponse> LIST_OPEN_FILES =
+      new RpcMethod<>(302, "ListOpenFiles", Role.ADMIN, ListOpenFilesRequest.parser(), ListOpenFilesResponse.parser());
+  public static final RpcMethod<DecommissionNodeRequest, NodeInfo> DECOMMISSION_NODE =
+      new RpcMethod<>(303, "DecommissionNode", Role.ADMIN, DecommissionNodeRequest.parser(), NodeInfo.parser());
+  public static final RpcMethod<CheckFileRequest, CheckFileResponse> CHECK_FILE =
+      new RpcMethod<>(304, "CheckFile", Role.USER, CheckFileRequest.parser(), CheckFileResponse.parser());
+
+  private AdminMethods() {}
+}

@@ -1,0 +1,87 @@
+package io.chainfs.protocol;
+
+import com.google.protobuf.ByteString;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.Pipeline;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** Signs and verifies block tokens: an expiry time followed by an HMAC. Not thread-safe. */
+public final class BlockTokens {
+  public static final int KEY_BYTES = 32;
+  public static final Duration LIFETIME = Duration.ofHours(1);
+
+  private static final String ALGORITHM = "HmacSHA256";
+  private static final int SIGNATURE_BYTES = 16;
+  private static final int TOKEN_BYTES = Long.BYTES + SIGNATURE_BYTES;
+  private static final byte READ_SCOPE = 1;
+  private static final byte PIPELINE_SCOPE = 2;
+
+  private final Mac mac;
+
+  public BlockTokens(ByteString key) {
+    try {
+      mac = Mac.getInstance(ALGORITHM);
+      mac.init(new SecretKeySpec(key.toByteArray(), ALGORITHM));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(ALGORITHM + " is unavailable", e);
+    }
+  }
+
+  public ByteString createReadToken(long blockId, long nowMillis) {
+    return createToken(READ_SCOPE, encodeLong(blockId), nowMillis + LIFETIME.toMillis());
+  }
+
+  /** Returns the pipeline with a token that covers its members, sources and stamps. */
+  public Pipeline signPipeline(Pipeline pipeline, long nowMillis) {
+    long expiryMillis = nowMillis + LIFETIME.toMillis();
+    return pipeline.toBuilder()
+        .setToken(createToken(PIPELINE_SCOPE, encodePipeline(pipeline), expiryMillis))
+        .build();
+  }
+
+  public void verifyReadToken(ByteString token, long blockId, long nowMillis)
+      throws ChainFsException {
+    verifyToken(token, READ_SCOPE, encodeLong(blockId), blockId, nowMillis);
+  }
+
+  public void verifyPipeline(Pipeline pipeline, long nowMillis) throws ChainFsException {
+    verifyToken(
+        pipeline.getToken(), PIPELINE_SCOPE, encodePipeline(pipeline), pipeline.getBlockId(),
+        nowMillis);
+  }
+
+  private void verifyToken(
+      ByteString token, byte scope, byte[] subject, long blockId, long nowMillis)
+      throws ChainFsException {
+    long expiryMillis = token.size() == TOKEN_BYTES ? token.asReadOnlyByteBuffer().getLong() : 0;
+    ByteString expected = createToken(scope, subject, expiryMillis);
+    if (!MessageDigest.isEqual(expected.toByteArray(), token.toByteArray())) {
+      throw new ChainFsException(
+          ErrorCode.PERMISSION_DENIED, "invalid block token for blockId=" + blockId);
+    }
+    if (expiryMillis < nowMillis) {
+      throw new ChainFsException(
+          ErrorCode.PERMISSION_DENIED, "expired block token for blockId=" + blockId);
+    }
+  }
+
+  private ByteString createToken(byte scope, byte[] subject, long expiryMillis) {
+    mac.update(scope);
+    mac.update(encodeLong(expiryMillis));
+    ByteBuffer token = ByteBuffer.allocate(TOKEN_BYTES).putLong(expiryMillis);
+    return ByteString.copyFrom(token.put(mac.doFinal(subject), 0, SIGNATURE_BYTES).flip());
+  }
+
+  private static byte[] encodePipeline(Pipeline pipeline) {
+    return pipeline.toBuilder().clearToken().build().toByteArray();
+  }
+
+  private static byte[] encodeLong(long value) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+  }
+}

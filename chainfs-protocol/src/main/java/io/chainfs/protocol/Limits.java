@@ -1,0 +1,20 @@
+package io.chainfs.protocol;
+
+/** Constants of the wire protocol. */
+public final class Limits {
+  public static final int WIRE_VERSION = 1;
+  public static final int REPLICA_COUNT = 3;
+  public static final int MAX_FRAME_BYTES = 8 << 20;
+  public static final int MAX_PACKET_PAYLOAD_BYTES = 1 << 20;
+  public static final int MAX_READ_BYTES = 4 << 20;
+  public static final long MIN_BLOCK_BYTES = 4096;
+  public static final long MAX_BLOCK_BYTES = 1L << 30;
+  public static final int MAX_OPEN_BLOCKS_PER_FILE = 16;
+  public static final int MAX_PATH_BYTES = 8192;
+  public static final int MAX_NAME_BYTES = 1024;
+  public static final int MAX_PATH_DEPTH = 256;
+  public static final int MAX_PAGE_ENTRIES = 1000;
+  public static final int MAX_WAIT_MILLIS = 10_000;
+
+  private Limits() {}
+}
