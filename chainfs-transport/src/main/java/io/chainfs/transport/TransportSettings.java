@@ -1,0 +1,64 @@
+package io.chainfs.transport;
+
+import io.chainfs.transport.config.Setting;
+import io.chainfs.transport.config.Settings;
+import java.util.List;
+
+/** Configuration keys of listeners, connections and TLS. */
+public final class TransportSettings {
+  public static final Setting<String> LISTEN_ADDRESS =
+      Setting.ofString("listen.address", "127.0.0.1:7400", "The host:port that the server binds.");
+  public static final Setting<String> ADVERTISED_ADDRESS =
+      Setting.ofString(
+          "advertised.address",
+          "",
+          "The host:port that peers connect to. Empty selects listen.address.");
+  public static final Setting<String> HTTP_ADDRESS =
+      Setting.ofString(
+          "http.address",
+          "",
+          "The host:port of the metrics and health endpoints. Empty disables them.");
+  public static final Setting<List<String>> METADATA_ADDRESSES =
+      Setting.ofList("metadata.addresses", "", "The host:port of each metadata member.");
+  public static final Setting<Boolean> INSECURE =
+      Setting.ofBoolean(
+          "security.insecure", "false", "Allows a listener on a non-loopback address without TLS.");
+  public static final Setting<String> TLS_DIRECTORY =
+      Setting.ofString(
+          "tls.directory",
+          "",
+          "The directory with ca.pem, certificate.pem and key.pem. Empty disables TLS.");
+  public static final Setting<String> USER_NAME =
+      Setting.ofString(
+          "security.user",
+          "",
+          "The user name claimed on connections without TLS. Empty selects the process owner.");
+  public static final Setting<Integer> BULK_THREADS =
+      Setting.ofInt("network.bulk.threads", "2", "Threads for the socket I/O of bulk transfers.")
+          .withRange("1", "64");
+  public static final Setting<Integer> MAX_CONNECTIONS =
+      Setting.ofInt(
+              "network.max.connections",
+              "16384",
+              "Accepted connections per listener. Further connections are closed.")
+          .withRange("1", "1000000");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          LISTEN_ADDRESS,
+          ADVERTISED_ADDRESS,
+          HTTP_ADDRESS,
+          METADATA_ADDRESSES,
+          INSECURE,
+          TLS_DIRECTORY,
+          USER_NAME,
+          BULK_THREADS,
+          MAX_CONNECTIONS);
+
+  private TransportSettings() {}
+
+  public static String getAdvertisedAddress(Settings settings) {
+    String advertisedAddress = settings.get(ADVERTISED_ADDRESS);
+    return advertisedAddress.isEmpty() ? settings.get(LISTEN_ADDRESS) : advertisedAddress;
+  }
+}

@@ -1,0 +1,162 @@
+package io.chainfs.transport.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.Connection;
+import io.chainfs.transport.ConnectionHandler;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.TrafficClass;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The calls on one outgoing connection. One timer serves all their timeouts and the idle check. */
+final class ClientConnection implements ConnectionHandler {
+  private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** After this long without a response, a timeout moves later calls to a new connection. */
+  private static final long UNRESPONSIVE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long TIMER_RESOLUTION_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long MAX_GRACE_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final EventLoop eventLoop;
+  private final String address;
+  private final Consumer<ClientConnection> closeListener;
+  private final Connection connection;
+  private final Map<Long, PendingCall<?, ?>> pendingCalls = new LinkedHashMap<>();
+  private long nextCallId = 1;
+  private long lastActivityNanos;
+  private boolean awaitingResponse;
+  private long awaitingSinceNanos;
+  private boolean retired;
+  private EventLoop.@Nullable Timer timer;
+  private long timerDeadlineNanos;
+
+  ClientConnection(
+      Network network,
+      String address,
+      TrafficClass trafficClass,
+      Consumer<ClientConnection> closeListener) {
+    this.eventLoop = network.getEventLoop();
+    this.address = address;
+    this.closeListener = closeListener;
+    this.connection = network.connect(address, trafficClass, this);
+  }
+
+  boolean acceptsCalls() {
+    return !retired && connection.isOpen();
+  }
+
+  void send(MessageLite request, PendingCall<?, ?> call) {
+    if (pendingCalls.size() >= RpcFrame.MAX_PENDING_CALLS) {
+      call.fail(ErrorCode.OVERLOADED, address, pendingCalls.size() + " calls are pending");
+      return;
+    }
+    long nowNanos = eventLoop.nanoTime();
+    lastActivityNanos = nowNanos;
+    if (!awaitingResponse) {
+      awaitingResponse = true;
+      awaitingSinceNanos = nowNanos;
+    }
+    long callId = nextCallId++;
+    call.deadlineNanos = nowNanos + call.timeout.toNanos();
+    pendingCalls.put(callId, call);
+    RpcFrame.encode(
+        connection.appendFrame(RpcFrame.getEncodedBytes(request)),
+        FrameType.REQUEST,
+        callId,
+        call.getMethodId(),
+        request);
+    scheduleTimer(nowNanos, Math.min(call.timeout.toNanos(), IDLE_TIMEOUT_NANOS));
+  }
+
+  void close() {
+    connection.close();
+  }
+
+  @Override
+  public void onFrame(ByteBuf frame) throws IOException {
+    RpcFrame response = RpcFrame.decode(frame, FrameType.RESPONSE);
+    lastActivityNanos = eventLoop.nanoTime();
+    PendingCall<?, ?> call = pendingCalls.remove(response.callId());
+    awaitingResponse = !pendingCalls.isEmpty();
+    awaitingSinceNanos = lastActivityNanos;
+    if (call != null) {
+      call.complete(response, address);
+    }
+  }
+
+  @Override
+  public void onClosed(ChainFsException cause) {
+    retired = true;
+    if (timer != null) {
+      timer.cancel();
+    }
+    closeListener.accept(this);
+    List<PendingCall<?, ?>> failedCalls = List.copyOf(pendingCalls.values());
+    pendingCalls.clear();
+    failedCalls.forEach(
+        call -> call.fail(cause.getCode(), address, cause.toResponse().getMessage()));
+  }
+
+  private void scheduleTimer(long nowNanos, long delayNanos) {
+    if (timer != null) {
+      if (timerDeadlineNanos - nowNanos <= delayNanos) {
+        return;
+      }
+      timer.cancel();
+    }
+    timerDeadlineNanos = nowNanos + delayNanos;
+    timer = eventLoop.schedule(Duration.ofNanos(delayNanos), this::checkDeadlines);
+  }
+
+  /**
+   * A call expires in two steps with a poll of the sockets in between, because its response may
+   * have arrived while this process was paused. A late timer extends that grace period.
+   */
+  private void checkDeadlines() {
+    timer = null;
+    long nowNanos = eventLoop.nanoTime();
+    long graceNanos = Math.min(nowNanos - timerDeadlineNanos, MAX_GRACE_NANOS);
+    long nextDelayNanos = IDLE_TIMEOUT_NANOS;
+    List<PendingCall<?, ?>> expiredCalls = new ArrayList<>();
+    for (Iterator<PendingCall<?, ?>> calls = pendingCalls.values().iterator(); calls.hasNext(); ) {
+      PendingCall<?, ?> call = calls.next();
+      if (call.deadlineNanos - nowNanos <= 0) {
+        if (call.overdue) {
+          calls.remove();
+          expiredCalls.add(call);
+          continue;
+        }
+        call.overdue = true;
+        call.deadlineNanos = nowNanos + graceNanos;
+      }
+      nextDelayNanos = Math.min(nextDelayNanos, call.deadlineNanos - nowNanos);
+    }
+    // TCP's retransmission backoff would keep this connection stalled long after a partition ends.
+    retired |= !expiredCalls.isEmpty() && nowNanos - awaitingSinceNanos >= UNRESPONSIVE_NANOS;
+    if (pendingCalls.isEmpty()) {
+      nextDelayNanos = lastActivityNanos + IDLE_TIMEOUT_NANOS - nowNanos;
+    }
+    if (pendingCalls.isEmpty() && (retired || nextDelayNanos <= 0)) {
+      close();
+    } else {
+      scheduleTimer(nowNanos, Math.max(nextDelayNanos, TIMER_RESOLUTION_NANOS));
+    }
+    for (PendingCall<?, ?> call : expiredCalls) {
+      call.fail(
+          ErrorCode.TIMEOUT, address, "no response within " + call.timeout.toMillis() + " ms");
+    }
+  }
+}

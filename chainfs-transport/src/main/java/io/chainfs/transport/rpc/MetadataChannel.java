@@ -1,0 +1,304 @@
+package io.chainfs.transport.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ErrorResponse;
+import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the metadata leader, wherever it is. Confined to one event loop.
+ *
+ * <p>A slow call is not repeated, because the leader may be busy or may hold a long poll. Instead
+ * the channel asks another member who leads, and moves its calls only if the answer has changed.
+ */
+public final class MetadataChannel {
+  private static final Duration MAX_ATTEMPT_TIMEOUT =
+      Duration.ofMillis(Limits.MAX_WAIT_MILLIS).plusSeconds(5);
+  private static final Duration SLOW_CALL_THRESHOLD = Duration.ofMillis(100);
+  private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(3);
+  private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long ELECTION_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final EventLoop eventLoop;
+  private final RpcClient rpcClient;
+  private final MemberDirectory members;
+  private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
+
+  /** In ascending order. */
+  private final Set<Long> pendingSequences = new LinkedHashSet<>();
+
+  private @Nullable String clientId;
+  private long nextSequence = 1;
+  private boolean membersRequested;
+  private boolean contacted;
+  private boolean leaderCheckScheduled;
+  private String statusAddress = "";
+  private boolean statusNamedLeader;
+  private boolean closed;
+
+  /** Any one member in {@code addresses} suffices to discover the others. */
+  public MetadataChannel(EventLoop eventLoop, RpcClient rpcClient, List<String> addresses) {
+    this.eventLoop = eventLoop;
+    this.rpcClient = rpcClient;
+    this.members = new MemberDirectory(addresses);
+  }
+
+  /** Returns the random identity in this channel's call IDs. */
+  public String getClientId() {
+    if (clientId == null) {
+      RandomGenerator random = eventLoop.getRandom();
+      clientId = new UUID(random.nextLong(), random.nextLong()).toString();
+    }
+    return clientId;
+  }
+
+  /**
+   * Sends an idempotent request until the leader answers it. Fails with the leader's error, with
+   * {@code TIMEOUT} after {@code totalTimeout}, or with {@code UNAVAILABLE} if the channel is
+   * closed or has never reached a member. After the last two, the request may have been executed.
+   */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request, Duration totalTimeout) {
+    Call<Q, R> call = new Call<>(method, request, totalTimeout);
+    if (closed) {
+      call.abort();
+    } else {
+      calls.add(call);
+      call.startAttempt();
+    }
+    return call.future;
+  }
+
+  /** Like {@link #call}, for a mutation that the leader applies once per call ID. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> mutate(
+      RpcMethod<Q, R> method, Function<CallId, Q> requestFactory, Duration totalTimeout) {
+    long sequence = nextSequence++;
+    Q request =
+        requestFactory.apply(
+            CallId.newBuilder()
+                .setClientId(getClientId())
+                .setSequence(sequence)
+                .setLowestPendingSequence(
+                    pendingSequences.isEmpty() ? sequence : pendingSequences.iterator().next())
+                .build());
+    pendingSequences.add(sequence);
+    CompletableFuture<R> future = call(method, request, totalTimeout);
+    future.whenComplete((response, error) -> pendingSequences.remove(sequence));
+    return future;
+  }
+
+  /** Fails all pending and later calls. The {@link RpcClient} stays open. */
+  public void close() {
+    closed = true;
+    List.copyOf(calls).forEach(Call::abort);
+  }
+
+  private void discoverMembers(String address) {
+    if (!membersRequested) {
+      membersRequested = true;
+      requestStatus(address, MAX_ATTEMPT_TIMEOUT)
+          .whenComplete((status, error) -> membersRequested = error == null);
+    }
+  }
+
+  private CompletableFuture<MemberStatus> requestStatus(String address, Duration timeout) {
+    return rpcClient
+        .call(address, GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), timeout)
+        .thenApply(
+            status -> {
+              contacted = true;
+              members.update(status.getMemberAddressesList(), "");
+              return status;
+            });
+  }
+
+  private void scheduleLeaderCheck() {
+    if (!leaderCheckScheduled && !calls.isEmpty()) {
+      leaderCheckScheduled = true;
+      eventLoop.schedule(LEADER_CHECK_INTERVAL, this::checkLeader);
+    }
+  }
+
+  private void checkLeader() {
+    leaderCheckScheduled = false;
+    scheduleLeaderCheck();
+    String slowAddress =
+        calls.stream()
+            .filter(Call::isSlow)
+            .map(call -> call.attemptAddress)
+            .findFirst()
+            .orElse(null);
+    if (slowAddress == null || members.getAddresses().size() == 1) {
+      return;
+    }
+    // Staying with a member that knows the leader saves a connection per client.
+    if (!statusNamedLeader) {
+      statusAddress = members.getSuccessor(statusAddress);
+    }
+    if (statusAddress.equals(slowAddress)) {
+      statusAddress = members.getSuccessor(slowAddress);
+    }
+    statusNamedLeader = false;
+    requestStatus(statusAddress, STATUS_TIMEOUT).thenAccept(this::moveSlowCalls);
+  }
+
+  private void moveSlowCalls(MemberStatus status) {
+    String leaderAddress = status.getLeaderAddress();
+    if (leaderAddress.isEmpty()) {
+      return;
+    }
+    statusNamedLeader = true;
+    members.update(status.getMemberAddressesList(), leaderAddress);
+    for (Call<?, ?> call : List.copyOf(calls)) {
+      if (call.isSlow() && !call.attemptAddress.equals(leaderAddress)) {
+        call.startAttempt();
+      }
+    }
+  }
+
+  private final class Call<Q extends MessageLite, R extends MessageLite> {
+    private final CompletableFuture<R> future = new CompletableFuture<>();
+    private final RpcMethod<Q, R> method;
+    private final Q request;
+    private final Duration totalTimeout;
+    private final long startNanos = eventLoop.nanoTime();
+    private int attemptCount;
+    private boolean redirected;
+    private long attemptStartNanos;
+
+    /** Empty between attempts. */
+    private String attemptAddress = "";
+
+    Call(RpcMethod<Q, R> method, Q request, Duration totalTimeout) {
+      this.method = method;
+      this.request = request;
+      this.totalTimeout = totalTimeout;
+    }
+
+    boolean isSlow() {
+      return !attemptAddress.isEmpty()
+          && eventLoop.nanoTime() - attemptStartNanos >= SLOW_CALL_THRESHOLD.toNanos();
+    }
+
+    void startAttempt() {
+      if (future.isDone()) {
+        calls.remove(this);
+        return;
+      }
+      int attempt = ++attemptCount;
+      attemptAddress = members.getPresumedLeader();
+      attemptStartNanos = eventLoop.nanoTime();
+      long remainingNanos = totalTimeout.toNanos() - (attemptStartNanos - startNanos);
+      Duration timeout =
+          Duration.ofNanos(Math.max(0, Math.min(remainingNanos, MAX_ATTEMPT_TIMEOUT.toNanos())));
+      discoverMembers(attemptAddress);
+      scheduleLeaderCheck();
+      rpcClient
+          .call(attemptAddress, method, request, timeout)
+          .whenComplete(
+              (response, error) -> {
+                if (error == null) {
+                  contacted = true;
+                  calls.remove(this);
+                  future.complete(response);
+                } else if (attempt == attemptCount) {
+                  handleFailure(ChainFsException.from(error));
+                }
+              });
+    }
+
+    void abort() {
+      fail(
+          new ChainFsException(
+              ErrorCode.UNAVAILABLE, method.name() + " failed: the client is closed"));
+    }
+
+    private void handleFailure(ChainFsException error) {
+      String address = attemptAddress;
+      attemptAddress = "";
+      ErrorResponse response = error.toResponse();
+      switch (error.getCode()) {
+        case NOT_LEADER -> {
+          contacted = true;
+          members.update(response.getMemberAddressesList(), response.getLeaderAddress());
+          if (response.getLeaderAddress().isEmpty()) {
+            members.reportFailure(address);
+          }
+        }
+        case UNAVAILABLE, TIMEOUT -> members.reportFailure(address);
+        case OVERLOADED -> contacted = true;
+        default -> {
+          fail(error);
+          return;
+        }
+      }
+      // Two redirects in a row need a backoff, because members can name each other.
+      redirected = !redirected && !response.getLeaderAddress().isEmpty();
+      scheduleRetry(error);
+    }
+
+    private void scheduleRetry(ChainFsException error) {
+      long elapsedNanos = eventLoop.nanoTime() - startNanos;
+      long remainingNanos = totalTimeout.toNanos() - elapsedNanos;
+      long backoffNanos = redirected ? 0 : chooseBackoffNanos(error.getCode(), elapsedNanos);
+      if (!contacted
+          && error.getCode() == ErrorCode.UNAVAILABLE
+          && attemptCount > members.getAddresses().size()
+          && elapsedNanos >= FIRST_CONTACT_TIMEOUT.toNanos()) {
+        fail(
+            new ChainFsException(
+                ErrorCode.UNAVAILABLE,
+                "cannot reach the metadata service at %s: %s"
+                    .formatted(String.join(", ", members.getAddresses()), error.getMessage()),
+                error));
+      } else if (backoffNanos < remainingNanos) {
+        eventLoop.schedule(Duration.ofNanos(backoffNanos), this::startAttempt);
+      } else {
+        String message =
+            "no metadata leader at %s answered %s within %d ms; last error: %s"
+                .formatted(
+                    String.join(", ", members.getAddresses()),
+                    method.name(),
+                    totalTimeout.toMillis(),
+                    error.getMessage());
+        eventLoop.schedule(
+            Duration.ofNanos(Math.max(0, remainingNanos)),
+            () -> fail(new ChainFsException(ErrorCode.TIMEOUT, message, error)));
+      }
+    }
+
+    /** Stays short for the duration of an election, and grows in an overload or a long outage. */
+    private long chooseBackoffNanos(ErrorCode code, long elapsedNanos) {
+      long limitNanos =
+          code == ErrorCode.OVERLOADED
+              ? MAX_BACKOFF_NANOS
+              : Math.min(MAX_BACKOFF_NANOS, Math.max(ELECTION_BACKOFF_NANOS, elapsedNanos / 20));
+      long backoffNanos = Math.min(limitNanos, MIN_BACKOFF_NANOS << Math.min(attemptCount, 10));
+      return eventLoop.getRandom().nextLong(backoffNanos / 2, backoffNanos);
+    }
+
+    private void fail(ChainFsException error) {
+      calls.remove(this);
+      future.completeExceptionally(error);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.chainfs.transport.rpc;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ErrorResponse;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** An unanswered call with response type {@code R}, whose future has the value type {@code T}. */
+final class PendingCall<R extends MessageLite, T> {
+  interface Completer<R, T> {
+    void complete(CompletableFuture<T> future, R message, ByteBuf attachment);
+  }
+
+  final CompletableFuture<T> future = new CompletableFuture<>();
+  final Duration timeout;
+  long deadlineNanos;
+
+  /** The timeout has passed, and {@link #deadlineNanos} is the end of the grace period. */
+  boolean overdue;
+
+  private final RpcMethod<?, R> method;
+  private final Completer<R, T> completer;
+
+  PendingCall(RpcMethod<?, R> method, Duration timeout, Completer<R, T> completer) {
+    this.method = method;
+    this.timeout = timeout;
+    this.completer = completer;
+  }
+
+  int getMethodId() {
+    return method.id();
+  }
+
+  void complete(RpcFrame response, String address) {
+    try {
+      if (response.code() == RpcFrame.STATUS_OK) {
+        completer.complete(
+            future, response.parseMessage(method.responseParser()), response.attachment());
+      } else {
+        future.completeExceptionally(
+            new ChainFsException(response.parseMessage(ErrorResponse.parser())));
+      }
+    } catch (InvalidProtocolBufferException e) {
+      fail(ErrorCode.UNAVAILABLE, address, "malformed response: " + e.getMessage());
+    }
+  }
+
+  void fail(ErrorCode code, String address, String reason) {
+    future.completeExceptionally(
+        new ChainFsException(code, method.name() + " to " + address + " failed: " + reason));
+  }
+}

@@ -1,0 +1,171 @@
+package io.chainfs.transport.simulation;
+
+import io.chainfs.transport.Connection;
+import io.chainfs.transport.ConnectionHandler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/** The links between simulated hosts: delays, partitions and frame interceptors. */
+public final class SimulatedNetwork {
+  /** Matches every host in the methods that take host names. */
+  public static final String ANY_HOST = "*";
+
+  private static final long MIN_DELAY_NANOS = 20_000;
+  private static final long MAX_DELAY_NANOS = 300_000;
+  private static final long MAX_RETRANSMISSION_NANOS = Duration.ofMillis(200).toNanos();
+
+  record Binding(SimulatedProcess process, Function<Connection, ConnectionHandler> acceptor) {}
+
+  private record Link(String source, String destination) {
+    boolean matches(String sourceHost, String destinationHost) {
+      return (source.equals(sourceHost) || source.equals(ANY_HOST))
+          && (destination.equals(destinationHost) || destination.equals(ANY_HOST))
+          && !sourceHost.equals(destinationHost);
+    }
+  }
+
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final Map<String, Binding> bindings = new HashMap<>();
+  private final Set<String> unpoweredHosts = new HashSet<>();
+  private final List<Link> blockedLinks = new ArrayList<>();
+  private final Map<Link, Duration> extraDelays = new LinkedHashMap<>();
+  private final Set<SimulatedPipe> stalledPipes = new LinkedHashSet<>();
+  private final CRC32C trafficChecksum = new CRC32C();
+  private List<Consumer<SimulatedFrame>> interceptors = List.of();
+  private long timingHash;
+
+  SimulatedNetwork(Simulation simulation, RandomGenerator random) {
+    this.simulation = simulation;
+    this.random = random;
+  }
+
+  /** Stalls traffic from {@code source} to {@code destination}. As with TCP, none of it is lost. */
+  public void block(String source, String destination) {
+    blockedLinks.add(new Link(source, destination));
+  }
+
+  /** Reverts one call of {@link #block} with the same arguments. */
+  public void unblock(String source, String destination) {
+    blockedLinks.remove(new Link(source, destination));
+    retransmit();
+  }
+
+  public void partition(String firstHost, String secondHost) {
+    block(firstHost, secondHost);
+    block(secondHost, firstHost);
+  }
+
+  public void isolate(String host) {
+    partition(host, ANY_HOST);
+  }
+
+  /** Adds a one-way delay to a link, in place of the previous one. */
+  public void setDelay(String source, String destination, Duration delay) {
+    extraDelays.compute(
+        new Link(source, destination), (link, previous) -> delay.isZero() ? null : delay);
+  }
+
+  /** Ends all partitions and added delays. */
+  public void heal() {
+    blockedLinks.clear();
+    extraDelays.clear();
+    retransmit();
+  }
+
+  public boolean isReachable(String source, String destination) {
+    for (Link link : blockedLinks) {
+      if (link.matches(source, destination)) {
+        return false;
+      }
+    }
+    return !unpoweredHosts.contains(destination);
+  }
+
+  /** Shows {@code interceptor} every frame as it is sent. The returned task removes it. */
+  public Runnable addInterceptor(Consumer<SimulatedFrame> interceptor) {
+    interceptors = Stream.concat(interceptors.stream(), Stream.of(interceptor)).toList();
+    return () ->
+        interceptors = interceptors.stream().filter(other -> !other.equals(interceptor)).toList();
+  }
+
+  /** Returns a hash of the content and the time of every frame so far. */
+  public long getTrafficHash() {
+    return 31 * timingHash + trafficChecksum.getValue();
+  }
+
+  void intercept(SimulatedFrame frame) {
+    trafficChecksum.update(frame.getBytes());
+    timingHash = 31 * timingHash + simulation.nanoTime();
+    for (Consumer<SimulatedFrame> interceptor : interceptors) {
+      interceptor.accept(frame);
+    }
+  }
+
+  RandomGenerator getRandom() {
+    return random;
+  }
+
+  long chooseDelayNanos(String source, String destination) {
+    long delayNanos = random.nextLong(MIN_DELAY_NANOS, MAX_DELAY_NANOS);
+    if (!extraDelays.isEmpty()) {
+      for (Map.Entry<Link, Duration> entry : extraDelays.entrySet()) {
+        delayNanos += entry.getKey().matches(source, destination) ? entry.getValue().toNanos() : 0;
+      }
+    }
+    return delayNanos;
+  }
+
+  void bind(String address, Binding binding) {
+    if (findBinding(address) != null) {
+      throw new IllegalStateException("address=" + address + " is already in use");
+    }
+    bindings.put(address, binding);
+  }
+
+  void unbind(String address, SimulatedProcess process) {
+    bindings.computeIfPresent(
+        address, (key, binding) -> binding.process() == process ? null : binding);
+  }
+
+  Binding findBinding(String address) {
+    Binding binding = bindings.get(address);
+    return binding != null && binding.process().isRunning() ? binding : null;
+  }
+
+  String resolveHost(String address) {
+    Binding binding = bindings.get(address);
+    return binding != null ? binding.process().getName() : address.replaceFirst(":\\d+$", "");
+  }
+
+  void setPowered(String host, boolean powered) {
+    if (!powered) {
+      unpoweredHosts.add(host);
+    } else if (unpoweredHosts.remove(host)) {
+      retransmit();
+    }
+  }
+
+  void addStalledPipe(SimulatedPipe pipe) {
+    stalledPipes.add(pipe);
+  }
+
+  private void retransmit() {
+    for (SimulatedPipe pipe : stalledPipes) {
+      pipe.scheduleDelivery(random.nextLong(MAX_RETRANSMISSION_NANOS));
+    }
+    stalledPipes.clear();
+  }
+}

@@ -1,0 +1,134 @@
+package io.chainfs.transport.simulation;
+
+import io.chainfs.transport.Connection;
+import io.chainfs.transport.ConnectionHandler;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.TrafficClass;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** One run of a process, from its start to its crash. It is its own {@link Network}. */
+public final class SimulatedProcess implements Network {
+  private final Simulation simulation;
+  private final String name;
+  private final SimulatedEventLoop eventLoop;
+  private final CountingAllocator allocator = new CountingAllocator();
+  private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  private PeerIdentity identity;
+
+  SimulatedProcess(Simulation simulation, String name, RandomGenerator random) {
+    this.simulation = simulation;
+    this.name = name;
+    this.eventLoop = new SimulatedEventLoop(simulation, random);
+    this.identity = PeerIdentity.createUnauthenticated(name);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public Network getNetwork() {
+    return this;
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public CountingAllocator getAllocator() {
+    return allocator;
+  }
+
+  @Override
+  public Connection connect(String address, TrafficClass trafficClass, ConnectionHandler handler) {
+    return SimulatedConnection.connect(simulation, this, address, handler);
+  }
+
+  @Override
+  public Listener listen(String address, Function<Connection, ConnectionHandler> acceptor) {
+    simulation.getNetwork().bind(address, new SimulatedNetwork.Binding(this, acceptor));
+    return () -> {
+      simulation.getNetwork().unbind(address, this);
+      List.copyOf(connections).stream()
+          .filter(connection -> connection.isAcceptedAt(address))
+          .forEach(Connection::close);
+    };
+  }
+
+  public PeerIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Sets the identity that servers see on this process's later connections. */
+  public void setIdentity(PeerIdentity identity) {
+    this.identity = identity;
+  }
+
+  public int getConnectionCount() {
+    return connections.size();
+  }
+
+  public boolean isRunning() {
+    return !eventLoop.isTerminated();
+  }
+
+  public boolean isPaused() {
+    return eventLoop.isPaused();
+  }
+
+  /** Like SIGKILL: no further task runs, and peers see their connections reset. */
+  public void crash() {
+    terminate(true);
+  }
+
+  /** Like {@link #crash}, but the host sends nothing until it is restarted. */
+  public void losePower() {
+    simulation.getNetwork().setPowered(name, false);
+    terminate(false);
+  }
+
+  /** Like SIGSTOP: input and timers accumulate until {@link #resume}. */
+  public void pause() {
+    eventLoop.setPaused(true);
+  }
+
+  public void resume() {
+    eventLoop.setPaused(false);
+  }
+
+  /** Moves the wall clock. Monotonic time is unaffected. */
+  public void jumpClock(Duration offset) {
+    eventLoop.jumpClock(offset);
+  }
+
+  /** Resets every connection of this process, and discards the frames in transit. */
+  public void resetConnections() {
+    List.copyOf(connections).forEach(SimulatedConnection::reset);
+  }
+
+  SimulatedEventLoop getSimulatedEventLoop() {
+    return eventLoop;
+  }
+
+  Set<SimulatedConnection> getConnections() {
+    return connections;
+  }
+
+  private void terminate(boolean notifyPeers) {
+    eventLoop.terminate();
+    List.copyOf(connections).forEach(connection -> connection.abandon(notifyPeers));
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
