@@ -1,0 +1,53 @@
+package io.chainfs.metadata.service;
+
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.state.StateListener;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The soft state and background jobs of one leadership, confined to the event loop. */
+public interface Leader extends StateListener {
+  /** Lives as long as the service. */
+  interface Factory {
+    /** Returns the methods that each leader registers. A follower answers {@code NOT_LEADER}. */
+    List<RpcMethod<?, ?>> getMethods();
+
+    /** Creates a leader, registers its handlers and starts its jobs. */
+    Leader startLeader(LeaderContext context);
+  }
+
+  /**
+   * Returns the storage IDs of three nodes on distinct hosts, in chain order. A node that holds a
+   * valid replica of the block becomes a survivor; any other gets a new replica.
+   *
+   * @param block the open block, or null for a new one
+   * @param request the default instance for the first pipeline of a create or append
+   * @throws ChainFsException if no pipeline can be placed
+   */
+  List<Long> choosePipeline(
+      @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
+      throws ChainFsException;
+
+  /** Returns whether the node is slow, draining or unreachable. */
+  boolean isDegraded(long storageId);
+
+  /**
+   * Stops the writers of deleted open blocks; the response to the delete waits for the result. The
+   * blocks had committed pipelines, and their replicas are already in the deletion queues. A
+   * retried delete passes the same blocks again, possibly to a later leader.
+   */
+  CompletableFuture<Void> fenceDeletedBlocks(List<BlockRecord> blocks);
+
+  Duration getLeaseTimeout();
+
+  /** Returns a complete HTML page. */
+  String renderStatusPage();
+
+  /** Cancels all timers. No other call follows. */
+  void close();
+}
