@@ -1,0 +1,95 @@
+package io.chainfs.transport.http;
+
+import io.chainfs.transport.Network;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.netty.NettyTransport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * A server's read-only HTTP interface: /metrics, /health, /ready and added pages. Thread-safe.
+ * Requests run on a bulk thread, so gauges and suppliers must tolerate calls from outside the loop.
+ */
+public final class HttpEndpoint implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 64;
+  private static final String PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4";
+
+  private final MeterRegistry meterRegistry;
+  private final Map<String, Supplier<CompletableFuture<Page>>> routes;
+  private final Network.Listener listener;
+
+  private HttpEndpoint(
+      MeterRegistry meterRegistry,
+      Map<String, Supplier<CompletableFuture<Page>>> routes,
+      Network.Listener listener) {
+    this.meterRegistry = meterRegistry;
+    this.routes = routes;
+    this.listener = listener;
+  }
+
+  /** Listens on {@code http.address}, unless that is empty. */
+  public static HttpEndpoint start(
+      Settings settings, NettyTransport transport, BooleanSupplier ready) throws IOException {
+    String address = settings.get(TransportSettings.HTTP_ADDRESS);
+    Map<String, Supplier<CompletableFuture<Page>>> routes = new ConcurrentHashMap<>();
+    if (address.isEmpty()) {
+      return new HttpEndpoint(new SimpleMeterRegistry(), routes, () -> {});
+    }
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    new JvmMemoryMetrics().bindTo(registry);
+    new FileDescriptorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+    routes.put(
+        "/metrics",
+        () ->
+            CompletableFuture.completedFuture(
+                new Page(HttpResponseStatus.OK, PROMETHEUS_CONTENT_TYPE, registry.scrape())));
+    routes.put("/health", () -> reportCondition(true));
+    routes.put("/ready", () -> reportCondition(ready.getAsBoolean()));
+    Network.Listener listener =
+        transport.listenWithPipeline(
+            address,
+            settings,
+            MAX_CONNECTIONS,
+            pipeline -> pipeline.addLast(new HttpServerCodec(), new HttpRequestHandler(routes)));
+    return new HttpEndpoint(registry, routes, listener);
+  }
+
+  public MeterRegistry getMeterRegistry() {
+    return meterRegistry;
+  }
+
+  /**
+   * Serves HTML at {@code path}. Browsers allow it inline styles, but no scripts or other assets.
+   */
+  public void addPage(String path, Supplier<CompletableFuture<String>> html) {
+    routes.put(
+        path,
+        () -> html.get().thenApply(body -> new Page(HttpResponseStatus.OK, "text/html", body)));
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    meterRegistry.close();
+  }
+
+  private static CompletableFuture<Page> reportCondition(boolean satisfied) {
+    return CompletableFuture.completedFuture(
+        Page.ofStatus(satisfied ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE));
+  }
+}

@@ -1,0 +1,104 @@
+package io.chainfs.transport.netty;
+
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.ConfigurationException;
+import io.chainfs.transport.config.Settings;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.uring.IoUring;
+import io.netty.channel.uring.IoUringChannelOption;
+import io.netty.channel.uring.IoUringIoHandler;
+import io.netty.channel.uring.IoUringServerSocketChannel;
+import io.netty.channel.uring.IoUringSocketChannel;
+import java.util.function.Supplier;
+import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
+
+/** The kernel interface for socket I/O: epoll, io_uring, or the JDK's portable selector. */
+record IoBackend(
+    IoHandlerFactory handlerFactory,
+    Supplier<Channel> socketFactory,
+    Supplier<Channel> serverSocketFactory,
+    KeepaliveOptions keepaliveOptions,
+    boolean readsSynchronously) {
+  private static final int KEEPALIVE_IDLE_SECONDS = 15;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
+  private static final int KEEPALIVE_PROBE_COUNT = 3;
+
+  record KeepaliveOptions(
+      ChannelOption<Integer> idle, ChannelOption<Integer> interval, ChannelOption<Integer> count) {}
+
+  static IoBackend select(Settings settings) {
+    return switch (settings.get(TransportSettings.IO_BACKEND)) {
+      case "epoll" -> createEpoll();
+      case "io_uring" -> createIoUring();
+      case "nio" -> createNio();
+      default -> Epoll.isAvailable() ? createEpoll() : createNio();
+    };
+  }
+
+  void configureSocket(Channel channel) {
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel.config().setOption(keepaliveOptions.idle(), KEEPALIVE_IDLE_SECONDS);
+    channel.config().setOption(keepaliveOptions.interval(), KEEPALIVE_INTERVAL_SECONDS);
+    channel.config().setOption(keepaliveOptions.count(), KEEPALIVE_PROBE_COUNT);
+  }
+
+  private static IoBackend createEpoll() {
+    checkAvailable("epoll", Epoll.unavailabilityCause());
+    return new IoBackend(
+        EpollIoHandler.newFactory(),
+        EpollSocketChannel::new,
+        EpollServerSocketChannel::new,
+        new KeepaliveOptions(
+            EpollChannelOption.TCP_KEEPIDLE,
+            EpollChannelOption.TCP_KEEPINTVL,
+            EpollChannelOption.TCP_KEEPCNT),
+        true);
+  }
+
+  private static IoBackend createIoUring() {
+    checkAvailable("io_uring", IoUring.unavailabilityCause());
+    return new IoBackend(
+        IoUringIoHandler.newFactory(),
+        IoUringSocketChannel::new,
+        IoUringServerSocketChannel::new,
+        new KeepaliveOptions(
+            IoUringChannelOption.TCP_KEEPIDLE,
+            IoUringChannelOption.TCP_KEEPINTVL,
+            IoUringChannelOption.TCP_KEEPCNT),
+        false);
+  }
+
+  private static IoBackend createNio() {
+    return new IoBackend(
+        NioIoHandler.newFactory(),
+        NioSocketChannel::new,
+        NioServerSocketChannel::new,
+        new KeepaliveOptions(
+            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT)),
+        true);
+  }
+
+  private static void checkAvailable(String name, @Nullable Throwable cause) {
+    if (cause != null) {
+      throw new ConfigurationException(
+          "%s=%s is unavailable on this system: %s"
+              .formatted(TransportSettings.IO_BACKEND, name, cause),
+          cause);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.chainfs.transport.netty;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.Connection;
+import io.chainfs.transport.ConnectionHandler;
+import io.chainfs.transport.PeerIdentity;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The half of a connection that lives on the state machine's loop. See {@link SocketHandler}. */
+final class NettyConnection implements Connection {
+  private final NettyEventLoop eventLoop;
+  private final OutputQueue output;
+  private final Runnable socketWrite = this::writeOutput;
+  private ConnectionHandler handler;
+  private @Nullable SocketHandler socket;
+  private @Nullable PeerIdentity peer;
+  private boolean writable;
+  private boolean writeScheduled;
+  private boolean open = true;
+
+  NettyConnection(
+      NettyEventLoop eventLoop,
+      ByteBufAllocator allocator,
+      Function<NettyConnection, ConnectionHandler> handlerFactory) {
+    this.eventLoop = eventLoop;
+    this.output = new OutputQueue(allocator);
+    this.handler = handlerFactory.apply(this);
+  }
+
+  @Override
+  public ByteBuf appendFrame(int frameBytes) {
+    scheduleWrite();
+    return output.appendFrame(frameBytes);
+  }
+
+  @Override
+  public void sendFrame(ByteBuf header, ByteBuf payload, int payloadIndex, int payloadBytes) {
+    scheduleWrite();
+    output.addFrame(header, payload, payloadIndex, payloadBytes);
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return open ? output.getQueuedBytes() + (socket == null ? 0 : socket.getUnwrittenBytes()) : 0;
+  }
+
+  @Override
+  public void setReadPaused(boolean paused) {
+    if (socket != null) {
+      socket.setReadPaused(paused);
+    }
+  }
+
+  @Override
+  public PeerIdentity getPeer() {
+    return requireNonNull(peer, "the peer's identity is not known");
+  }
+
+  @Override
+  public boolean isOpen() {
+    return open;
+  }
+
+  @Override
+  public void close() {
+    close(new ChainFsException(ErrorCode.UNAVAILABLE, "connection closed locally"));
+  }
+
+  void close(ChainFsException cause) {
+    if (open) {
+      writeQueuedFrames();
+      open = false;
+      output.discard();
+      eventLoop.execute(() -> handler.onClosed(cause));
+      if (socket != null) {
+        socket.close();
+      }
+    }
+  }
+
+  void setSocket(SocketHandler socket) {
+    this.socket = socket;
+  }
+
+  void setHandler(ConnectionHandler handler) {
+    this.handler = handler;
+  }
+
+  void setPeer(PeerIdentity peer) {
+    this.peer = peer;
+  }
+
+  /** Called once the socket is connected, and the peer verified if TLS is on. */
+  void startWriting() {
+    writable = true;
+    scheduleWrite();
+  }
+
+  void moveSocket(NettyEventLoop socketLoop) {
+    writable = false;
+    requireNonNull(socket).moveTo(socketLoop);
+  }
+
+  void deliverFrame(ByteBuf frame) {
+    if (!open) {
+      return;
+    }
+    try {
+      handler.onFrame(frame);
+    } catch (IOException e) {
+      close(new ChainFsException(ErrorCode.UNAVAILABLE, "malformed frame: " + e.getMessage(), e));
+    } catch (RuntimeException | Error e) {
+      output.discard();
+      close(ChainFsException.from(e));
+      eventLoop.reportError(e);
+    }
+  }
+
+  private void scheduleWrite() {
+    if (!writeScheduled) {
+      writeScheduled = true;
+      eventLoop.scheduleSocketWrite(socketWrite);
+    }
+  }
+
+  private void writeOutput() {
+    writeScheduled = false;
+    if (open) {
+      writeQueuedFrames();
+    } else {
+      output.discard();
+    }
+  }
+
+  private void writeQueuedFrames() {
+    if (writable && output.getQueuedBytes() > 0) {
+      output.writeTo(requireNonNull(socket).getChannel());
+    }
+  }
+}

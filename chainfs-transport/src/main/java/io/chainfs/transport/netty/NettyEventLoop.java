@@ -1,0 +1,175 @@
+package io.chainfs.transport.netty;
+
+import io.chainfs.transport.EventLoop;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.Future;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+
+/**
+ * One thread, started on first use. Each iteration reads the ready sockets, then runs timers, tasks
+ * and after-batch tasks, and finally writes each connection that has queued frames.
+ */
+final class NettyEventLoop implements EventLoop {
+  /** Generations of tasks per iteration. A task that resubmits itself cannot starve the sockets. */
+  private static final int MAX_TASK_ROUNDS = 4;
+
+  private static final int TASK_QUEUE_CHUNK_SIZE = 1024;
+
+  private final IoLoop ioLoop;
+  private final Consumer<Throwable> uncaughtErrorHandler;
+  private final SharedReadBuffer readBuffer;
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(TASK_QUEUE_CHUNK_SIZE);
+  private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
+  private final Queue<Runnable> socketWrites = new ArrayDeque<>();
+  private volatile boolean started;
+
+  NettyEventLoop(
+      ThreadFactory threadFactory,
+      IoHandlerFactory handlerFactory,
+      ByteBufAllocator allocator,
+      Consumer<Throwable> uncaughtErrorHandler) {
+    this.uncaughtErrorHandler = uncaughtErrorHandler;
+    this.readBuffer = new SharedReadBuffer(allocator);
+    this.ioLoop = new IoLoop(threadFactory, handlerFactory);
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long currentTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public boolean inEventLoop() {
+    return ioLoop.inEventLoop();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!tryExecute(task) && !inEventLoop()) {
+      throw new RejectedExecutionException("the event loop is closed");
+    }
+  }
+
+  @Override
+  public void executeAfterBatch(Runnable task) {
+    afterBatchTasks.add(task);
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    Future<?> future = ioLoop.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  /** Returns false if the loop has terminated. */
+  boolean tryExecute(Runnable task) {
+    if (ioLoop.isShutdown()) {
+      return false;
+    }
+    tasks.add(task);
+    if (!started) {
+      started = true;
+      ioLoop.execute(() -> {});
+    } else if (!inEventLoop()) {
+      ioLoop.interruptPoll();
+    }
+    return true;
+  }
+
+  void scheduleSocketWrite(Runnable write) {
+    socketWrites.add(write);
+  }
+
+  void reportError(Throwable error) {
+    uncaughtErrorHandler.accept(error);
+  }
+
+  SharedReadBuffer getReadBuffer() {
+    return readBuffer;
+  }
+
+  ChannelFuture register(Channel channel) {
+    return ioLoop.register(channel);
+  }
+
+  /** Closes the loop's sockets and ends its thread. */
+  Future<?> shutDown() {
+    return ioLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  private void runTasks(Queue<Runnable> queue) {
+    for (int round = 0; round < MAX_TASK_ROUNDS && !queue.isEmpty(); round++) {
+      for (int remainingCount = queue.size(); remainingCount > 0; remainingCount--) {
+        runTask(queue.remove());
+      }
+    }
+  }
+
+  private void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      reportError(e);
+    }
+  }
+
+  private final class IoLoop extends SingleThreadIoEventLoop {
+    IoLoop(ThreadFactory threadFactory, IoHandlerFactory handlerFactory) {
+      super(null, threadFactory, handlerFactory);
+    }
+
+    void interruptPoll() {
+      wakeup(false);
+    }
+
+    @Override
+    protected void run() {
+      try {
+        super.run();
+      } finally {
+        readBuffer.release();
+      }
+    }
+
+    @Override
+    protected boolean hasTasks() {
+      return super.hasTasks()
+          || !tasks.isEmpty()
+          || !afterBatchTasks.isEmpty()
+          || !socketWrites.isEmpty();
+    }
+
+    @Override
+    protected void afterRunningAllTasks() {
+      super.afterRunningAllTasks();
+      runTasks(tasks);
+      runTasks(afterBatchTasks);
+      runTasks(socketWrites);
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package io.chainfs.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.Connection;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.TrafficClass;
+import io.chainfs.transport.config.Settings;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.uring.IoUring;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class NettyNetworkTest {
+  private static final Settings DEFAULTS = Settings.empty();
+  private static final String VALID_HELLO = "000000080143484653000100";
+
+  private LoopbackFixture fixture = new LoopbackFixture("auto");
+
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "auto,LOW_LATENCY",
+    "auto,BULK",
+    "nio,LOW_LATENCY",
+    "nio,BULK",
+    "io_uring,LOW_LATENCY",
+    "io_uring,BULK"
+  })
+  void framesOfAllSizesArriveInOrderAndRetainedSlicesStayIntact(
+      String backend, TrafficClass trafficClass) throws Exception {
+    selectBackend(backend);
+    RecordingPeer peer = fixture.connect(DEFAULTS, startEchoServer(DEFAULTS), trafficClass);
+    Random random = new Random(1);
+    List<byte[]> frames = new ArrayList<>();
+    for (int index = 0; index < 400; index++) {
+      byte[] frame =
+          new byte
+              [index == 200 ? Limits.MAX_FRAME_BYTES : 1 + random.nextInt(1 << random.nextInt(21))];
+      random.nextBytes(frame);
+      frame[0] = FrameType.PACKET;
+      frames.add(frame);
+      peer.sendFrame(frame);
+    }
+    for (byte[] expected : frames) {
+      assertThat(Arrays.mismatch(peer.takeFrame(), expected)).isEqualTo(-1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"auto,LOW_LATENCY", "auto,BULK", "nio,BULK", "io_uring,BULK"})
+  void pausedReaderMakesFramesQueueAtTheSender(String backend, TrafficClass trafficClass)
+      throws Exception {
+    selectBackend(backend);
+    Network server = fixture.getTransport().createNetwork(DEFAULTS);
+    String address = LoopbackFixture.findFreeAddress();
+    CompletableFuture<Connection> accepted = new CompletableFuture<>();
+    server.listen(
+        address,
+        connection -> {
+          connection.setReadPaused(true);
+          accepted.complete(connection);
+          return LoopbackFixture.createEchoHandler(connection);
+        });
+    RecordingPeer peer = fixture.connect(DEFAULTS, address, trafficClass);
+    Connection connection = accepted.get();
+    for (int index = 0; index < 48; index++) {
+      peer.sendFrame(new byte[1 << 20]);
+    }
+    await().during(Duration.ofMillis(200)).until(() -> peer.getQueuedBytes() > 16 << 20);
+
+    LoopbackFixture.runOnLoop(server, () -> connection.setReadPaused(false));
+    for (int index = 0; index < 48; index++) {
+      assertThat(peer.takeFrame()).hasSize(1 << 20);
+    }
+    await().until(() -> peer.getQueuedBytes() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "nio", "io_uring"})
+  void listenerBoundOnItsLoopClosesItsConnections(String backend) throws Exception {
+    selectBackend(backend);
+    Network server = fixture.getTransport().createNetwork(DEFAULTS);
+    String address = LoopbackFixture.findFreeAddress();
+    Network.Listener listener =
+        LoopbackFixture.callOnLoop(
+            server,
+            () -> {
+              try {
+                return server.listen(address, LoopbackFixture::createEchoHandler);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+    RecordingPeer peer = fixture.connect(DEFAULTS, address, TrafficClass.BULK);
+    peer.verifyEcho();
+
+    LoopbackFixture.runOnLoop(server, listener::close);
+
+    assertThat(peer.awaitClosure().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(TrafficClass.class)
+  void refusedConnectionIsReportedToTheHandler(TrafficClass trafficClass) throws Exception {
+    ChainFsException cause =
+        fixture.connect(DEFAULTS, LoopbackFixture.findFreeAddress(), trafficClass).awaitClosure();
+    assertThat(cause.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cause).hasMessageContaining("refused");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "localhost", "localhost:0", "localhost:65536", "::1:80", "a b:1"})
+  void malformedAddressIsReportedToTheHandler(String address) throws Exception {
+    assertThat(fixture.connect(DEFAULTS, address, TrafficClass.LOW_LATENCY).awaitClosure())
+        .hasMessageContaining("expected host:port");
+  }
+
+  @Test
+  void serverSeesTheClaimedUserOfAConnectionByHostName() throws Exception {
+    CompletableFuture<PeerIdentity> identity = new CompletableFuture<>();
+    String address =
+        fixture.startServer(
+            DEFAULTS,
+            connection -> {
+              identity.complete(connection.getPeer());
+              return LoopbackFixture.createEchoHandler(connection);
+            });
+    fixture
+        .connect(
+            Settings.of(Map.of("security.user", "zoë")),
+            address.replace("127.0.0.1", "localhost"),
+            TrafficClass.BULK)
+        .verifyEcho();
+    assertThat(identity.get()).isEqualTo(PeerIdentity.createUnauthenticated("zoë"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "474554202f20485454502f312e310d0a0d0a",
+        "00000000",
+        "00000401",
+        "0000000101",
+        "000000080100000000000100",
+        VALID_HELLO + "00800001",
+        VALID_HELLO + "ffffffff",
+        VALID_HELLO + "00000000"
+      })
+  void malformedInputClosesOnlyItsOwnConnection(String hexInput) throws Exception {
+    String address = startEchoServer(DEFAULTS);
+    RecordingPeer healthyPeer = fixture.connect(DEFAULTS, address, TrafficClass.LOW_LATENCY);
+    try (Socket socket = LoopbackFixture.openSocket(address)) {
+      socket.getOutputStream().write(ByteBufUtil.decodeHexDump(hexInput));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    healthyPeer.verifyEcho();
+  }
+
+  @Test
+  void otherWireVersionIsRefusedWithBothVersions() throws Exception {
+    try (Socket socket = LoopbackFixture.openSocket(startEchoServer(DEFAULTS))) {
+      socket.getOutputStream().write(ByteBufUtil.decodeHexDump("000000080143484653006300"));
+      ChainFsException refusal =
+          Hello.decodeRefusal(
+              Unpooled.wrappedBuffer(socket.getInputStream().readAllBytes())
+                  .skipBytes(Integer.BYTES));
+      assertThat(refusal.getCode()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
+      assertThat(refusal)
+          .hasMessageContainingAll("wireVersion=99", "wireVersion=" + Limits.WIRE_VERSION);
+    }
+  }
+
+  @Test
+  void connectionsBeyondTheLimitAreClosedUntilOneEnds() throws Exception {
+    String address = startEchoServer(Settings.of(Map.of("network.max.connections", "1")));
+    try (Socket first = LoopbackFixture.openSocket(address)) {
+      assertThat(
+              fixture.connect(DEFAULTS, address, TrafficClass.LOW_LATENCY).awaitClosure().getCode())
+          .isEqualTo(ErrorCode.UNAVAILABLE);
+      first.shutdownOutput();
+      assertThat(first.getInputStream().read()).isEqualTo(-1);
+    }
+    fixture.connect(DEFAULTS, address, TrafficClass.LOW_LATENCY).verifyEcho();
+  }
+
+  @Test
+  void localCloseNotifiesTheHandlerAndDiscardsLaterFrames() throws Exception {
+    RecordingPeer peer = fixture.connect(DEFAULTS, startEchoServer(DEFAULTS), TrafficClass.BULK);
+    peer.close();
+    peer.sendFrame(new byte[100]);
+    assertThat(peer.awaitClosure()).hasMessageContaining("closed locally");
+    assertThat(peer.getQueuedBytes()).isZero();
+  }
+
+  @Test
+  void nonLoopbackAddressRequiresTlsOrTheInsecureSetting() throws Exception {
+    Network network = fixture.getTransport().createNetwork(DEFAULTS);
+    assertThatThrownBy(() -> network.listen("0.0.0.0:7400", LoopbackFixture::createEchoHandler))
+        .hasMessageContainingAll("tls.directory", "security.insecure");
+    assertThat(
+            Addresses.resolveListenAddress(
+                    "0.0.0.0:7400", Settings.of(Map.of("security.insecure", "true")))
+                .getPort())
+        .isEqualTo(7400);
+  }
+
+  @Test
+  void addressInUseIsNamedInTheError() throws Exception {
+    String address = startEchoServer(DEFAULTS);
+    Network network = fixture.getTransport().createNetwork(DEFAULTS);
+    assertThatThrownBy(() -> network.listen(address, LoopbackFixture::createEchoHandler))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(address);
+  }
+
+  private String startEchoServer(Settings settings) throws IOException {
+    return fixture.startServer(settings, LoopbackFixture::createEchoHandler);
+  }
+
+  private void selectBackend(String backend) {
+    assumeTrue(!backend.equals("io_uring") || IoUring.isAvailable());
+    fixture.close();
+    fixture = new LoopbackFixture(backend);
+  }
+}
