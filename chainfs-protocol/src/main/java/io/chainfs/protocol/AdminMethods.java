@@ -17,11 +17,18 @@ public final class AdminMethods {
   public static final RpcMethod<Empty, ListNodesResponse> LIST_NODES =
       new RpcMethod<>(301, "ListNodes", Role.ADMIN, Empty.parser(), ListNodesResponse.parser());
   public static final RpcMethod<ListOpenFilesRequest, ListOpenFilesResponse> LIST_OPEN_FILES =
-      new RpcMethod<>(302, "ListOpenFiles", Role.ADMIN, ListOpenFilesRequest.parser(), ListOpenFilesResponse.parser());
+      new RpcMethod<>(
+          302,
+          "ListOpenFiles",
+          Role.ADMIN,
+          ListOpenFilesRequest.parser(),
+          ListOpenFilesResponse.parser());
   public static final RpcMethod<DecommissionNodeRequest, NodeInfo> DECOMMISSION_NODE =
-      new RpcMethod<>(303, "DecommissionNode", Role.ADMIN, DecommissionNodeRequest.parser(), NodeInfo.parser());
+      new RpcMethod<>(
+          303, "DecommissionNode", Role.ADMIN, DecommissionNodeRequest.parser(), NodeInfo.parser());
   public static final RpcMethod<CheckFileRequest, CheckFileResponse> CHECK_FILE =
-      new RpcMethod<>(304, "CheckFile", Role.USER, CheckFileRequest.parser(), CheckFileResponse.parser());
+      new RpcMethod<>(
+          304, "CheckFile", Role.USER, CheckFileRequest.parser(), CheckFileResponse.parser());
 
   private AdminMethods() {}
 }

@@ -51,7 +51,10 @@ public final class BlockTokens {
 
   public void verifyPipeline(Pipeline pipeline, long nowMillis) throws ChainFsException {
     verifyToken(
-        pipeline.getToken(), PIPELINE_SCOPE, encodePipeline(pipeline), pipeline.getBlockId(),
+        pipeline.getToken(),
+        PIPELINE_SCOPE,
+        encodePipeline(pipeline),
+        pipeline.getBlockId(),
         nowMillis);
   }
 

@@ -44,7 +44,10 @@ public final class Checksums {
           ErrorCode.CHECKSUM_MISMATCH,
           "response with offset=%d length=%d does not cover offset=%d length=%d of replicaId=%d"
               .formatted(
-                  response.getOffset(), length, request.getOffset(), request.getLength(),
+                  response.getOffset(),
+                  length,
+                  request.getOffset(),
+                  request.getLength(),
                   request.getReplicaId()));
     }
     int start = attachment.readerIndex();

@@ -27,35 +27,66 @@ import io.chainfs.protocol.message.SetAttributesRequest;
 /** Calls from clients to the metadata leader. */
 public final class NamespaceMethods {
   public static final RpcMethod<CreateRequest, OpenWriterResponse> CREATE =
-      new RpcMethod<>(100, "Create", Role.USER, CreateRequest.parser(), OpenWriterResponse.parser());
+      new RpcMethod<>(
+          100, "Create", Role.USER, CreateRequest.parser(), OpenWriterResponse.parser());
   public static final RpcMethod<AppendRequest, OpenWriterResponse> APPEND =
-      new RpcMethod<>(101, "Append", Role.USER, AppendRequest.parser(), OpenWriterResponse.parser());
+      new RpcMethod<>(
+          101, "Append", Role.USER, AppendRequest.parser(), OpenWriterResponse.parser());
   public static final RpcMethod<AllocatePipelineRequest, Pipeline> ALLOCATE_PIPELINE =
-      new RpcMethod<>(102, "AllocatePipeline", Role.USER, AllocatePipelineRequest.parser(), Pipeline.parser());
+      new RpcMethod<>(
+          102, "AllocatePipeline", Role.USER, AllocatePipelineRequest.parser(), Pipeline.parser());
   public static final RpcMethod<CommitRequest, Empty> COMMIT =
       new RpcMethod<>(103, "Commit", Role.USER, CommitRequest.parser(), Empty.parser());
   public static final RpcMethod<RenewLeasesRequest, RenewLeasesResponse> RENEW_LEASES =
-      new RpcMethod<>(104, "RenewLeases", Role.USER, RenewLeasesRequest.parser(), RenewLeasesResponse.parser());
+      new RpcMethod<>(
+          104, "RenewLeases", Role.USER, RenewLeasesRequest.parser(), RenewLeasesResponse.parser());
   public static final RpcMethod<RecoverLeaseRequest, RecoverLeaseResponse> RECOVER_LEASE =
-      new RpcMethod<>(105, "RecoverLease", Role.USER, RecoverLeaseRequest.parser(), RecoverLeaseResponse.parser());
+      new RpcMethod<>(
+          105,
+          "RecoverLease",
+          Role.USER,
+          RecoverLeaseRequest.parser(),
+          RecoverLeaseResponse.parser());
   public static final RpcMethod<AwaitRecoveryRequest, RecoverLeaseResponse> AWAIT_RECOVERY =
-      new RpcMethod<>(106, "AwaitRecovery", Role.USER, AwaitRecoveryRequest.parser(), RecoverLeaseResponse.parser());
+      new RpcMethod<>(
+          106,
+          "AwaitRecovery",
+          Role.USER,
+          AwaitRecoveryRequest.parser(),
+          RecoverLeaseResponse.parser());
   public static final RpcMethod<CreateDirectoriesRequest, Empty> CREATE_DIRECTORIES =
-      new RpcMethod<>(107, "CreateDirectories", Role.USER, CreateDirectoriesRequest.parser(), Empty.parser());
+      new RpcMethod<>(
+          107, "CreateDirectories", Role.USER, CreateDirectoriesRequest.parser(), Empty.parser());
   public static final RpcMethod<RenameRequest, Empty> RENAME =
       new RpcMethod<>(108, "Rename", Role.USER, RenameRequest.parser(), Empty.parser());
   public static final RpcMethod<DeleteRequest, Empty> DELETE =
       new RpcMethod<>(109, "Delete", Role.USER, DeleteRequest.parser(), Empty.parser());
   public static final RpcMethod<SetAttributesRequest, Empty> SET_ATTRIBUTES =
-      new RpcMethod<>(110, "SetAttributes", Role.USER, SetAttributesRequest.parser(), Empty.parser());
+      new RpcMethod<>(
+          110, "SetAttributes", Role.USER, SetAttributesRequest.parser(), Empty.parser());
   public static final RpcMethod<PathRequest, FileInfo> GET_STATUS =
       new RpcMethod<>(111, "GetStatus", Role.USER, PathRequest.parser(), FileInfo.parser());
   public static final RpcMethod<ListDirectoryRequest, ListDirectoryResponse> LIST_DIRECTORY =
-      new RpcMethod<>(112, "ListDirectory", Role.USER, ListDirectoryRequest.parser(), ListDirectoryResponse.parser());
+      new RpcMethod<>(
+          112,
+          "ListDirectory",
+          Role.USER,
+          ListDirectoryRequest.parser(),
+          ListDirectoryResponse.parser());
   public static final RpcMethod<LocateBlocksRequest, LocateBlocksResponse> LOCATE_BLOCKS =
-      new RpcMethod<>(113, "LocateBlocks", Role.USER, LocateBlocksRequest.parser(), LocateBlocksResponse.parser());
+      new RpcMethod<>(
+          113,
+          "LocateBlocks",
+          Role.USER,
+          LocateBlocksRequest.parser(),
+          LocateBlocksResponse.parser());
   public static final RpcMethod<ReportCorruptReplicaRequest, Empty> REPORT_CORRUPT_REPLICA =
-      new RpcMethod<>(114, "ReportCorruptReplica", Role.USER, ReportCorruptReplicaRequest.parser(), Empty.parser());
+      new RpcMethod<>(
+          114,
+          "ReportCorruptReplica",
+          Role.USER,
+          ReportCorruptReplicaRequest.parser(),
+          Empty.parser());
 
   private NamespaceMethods() {}
 }

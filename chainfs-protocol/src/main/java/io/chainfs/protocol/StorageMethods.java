@@ -18,21 +18,36 @@ import io.chainfs.protocol.message.UpdateReplicasRequest;
 /** Calls that storage nodes serve. */
 public final class StorageMethods {
   public static final RpcMethod<ProbeStreamRequest, ProbeStreamResponse> PROBE_STREAM =
-      new RpcMethod<>(500, "ProbeStream", Role.USER, ProbeStreamRequest.parser(), ProbeStreamResponse.parser());
+      new RpcMethod<>(
+          500, "ProbeStream", Role.USER, ProbeStreamRequest.parser(), ProbeStreamResponse.parser());
   public static final RpcMethod<PrecopyReplicaRequest, Empty> PRECOPY_REPLICA =
-      new RpcMethod<>(501, "PrecopyReplica", Role.USER, PrecopyReplicaRequest.parser(), Empty.parser());
+      new RpcMethod<>(
+          501, "PrecopyReplica", Role.USER, PrecopyReplicaRequest.parser(), Empty.parser());
   public static final RpcMethod<ReadReplicaRequest, ReadReplicaResponse> READ_REPLICA =
-      new RpcMethod<>(502, "ReadReplica", Role.USER, ReadReplicaRequest.parser(), ReadReplicaResponse.parser());
+      new RpcMethod<>(
+          502, "ReadReplica", Role.USER, ReadReplicaRequest.parser(), ReadReplicaResponse.parser());
   public static final RpcMethod<GetReplicaLengthRequest, ReplicaLength> GET_REPLICA_LENGTH =
-      new RpcMethod<>(503, "GetReplicaLength", Role.USER, GetReplicaLengthRequest.parser(), ReplicaLength.parser());
+      new RpcMethod<>(
+          503,
+          "GetReplicaLength",
+          Role.USER,
+          GetReplicaLengthRequest.parser(),
+          ReplicaLength.parser());
   public static final RpcMethod<FenceReplicaRequest, ReplicaLength> FENCE_REPLICA =
-      new RpcMethod<>(504, "FenceReplica", Role.NODE, FenceReplicaRequest.parser(), ReplicaLength.parser());
+      new RpcMethod<>(
+          504, "FenceReplica", Role.NODE, FenceReplicaRequest.parser(), ReplicaLength.parser());
   public static final RpcMethod<CopyReplicaRequest, Empty> COPY_REPLICA =
       new RpcMethod<>(505, "CopyReplica", Role.NODE, CopyReplicaRequest.parser(), Empty.parser());
   public static final RpcMethod<UpdateReplicasRequest, Empty> UPDATE_REPLICAS =
-      new RpcMethod<>(506, "UpdateReplicas", Role.NODE, UpdateReplicasRequest.parser(), Empty.parser());
+      new RpcMethod<>(
+          506, "UpdateReplicas", Role.NODE, UpdateReplicasRequest.parser(), Empty.parser());
   public static final RpcMethod<ListReplicasRequest, ListReplicasResponse> LIST_REPLICAS =
-      new RpcMethod<>(507, "ListReplicas", Role.NODE, ListReplicasRequest.parser(), ListReplicasResponse.parser());
+      new RpcMethod<>(
+          507,
+          "ListReplicas",
+          Role.NODE,
+          ListReplicasRequest.parser(),
+          ListReplicasResponse.parser());
   public static final RpcMethod<Empty, Authority> GET_WITNESSED_HISTORY =
       new RpcMethod<>(508, "GetWitnessedHistory", Role.NODE, Empty.parser(), Authority.parser());
   public static final RpcMethod<Authority, Empty> CHECK_READY =

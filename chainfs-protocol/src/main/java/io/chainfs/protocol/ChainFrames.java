@@ -1,0 +1,101 @@
+package io.chainfs.protocol;
+
+import io.chainfs.protocol.message.ErrorCode;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The codec of packets and acks, which share one header: type, flags, stamp, offset and checksum.
+ * Accessors read at the frame's reader index and allocate nothing.
+ */
+public final class ChainFrames {
+  public static final int HEADER_BYTES = 22;
+
+  /** Packet flag: the writer waits for the bytes up to the end of this packet. */
+  public static final int FLUSH = 1;
+
+  /** Packet flag: the stream ends, and its offset is the block's final length. */
+  public static final int SEAL = 2;
+
+  /** Packet flag: the stream ends, and the replica stays open. */
+  public static final int ABORT = 4;
+
+  /** Packet flag: requests an ack even without progress. Ack flag: answers that request. */
+  public static final int KEEPALIVE = 8;
+
+  /** Ack flags: bit {@code i} is set if member {@code i} asks to be replaced. */
+  public static final int LEAVING_MEMBERS = 7;
+
+  private static final int FLAGS_INDEX = 1;
+  private static final int STAMP_INDEX = 2;
+  private static final int OFFSET_INDEX = 10;
+  private static final int CHECKSUM_INDEX = 18;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private ChainFrames() {}
+
+  /** Writes a packet header. The checksum of an empty payload is 0. */
+  public static void writePacketHeader(
+      ByteBuf output, int flags, long stamp, long offset, int payloadChecksum) {
+    writeHeader(output, FrameType.PACKET, flags, stamp, offset, payloadChecksum);
+  }
+
+  public static void writeAck(ByteBuf output, int flags, long stamp, long ackedLength) {
+    writeHeader(output, FrameType.ACK, flags, stamp, ackedLength, 0);
+  }
+
+  /** Must pass before any accessor is called. */
+  public static void checkHeaderLength(ByteBuf frame) throws ChainFsException {
+    int payloadBytes = getPayloadBytes(frame);
+    if (payloadBytes < 0 || payloadBytes > Limits.MAX_PACKET_PAYLOAD_BYTES) {
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT,
+          "payloadBytes=%d is outside [0, %d]"
+              .formatted(payloadBytes, Limits.MAX_PACKET_PAYLOAD_BYTES));
+    }
+  }
+
+  /** Returns whether the checksum matches the header and the payload. */
+  public static boolean isIntact(ByteBuf frame) {
+    int payloadBytes = getPayloadBytes(frame);
+    int payloadChecksum =
+        payloadBytes == 0 ? 0 : Checksums.compute(frame, getPayloadIndex(frame), payloadBytes);
+    return frame.getInt(frame.readerIndex() + CHECKSUM_INDEX)
+        == (payloadChecksum ^ hashHeader(getFlags(frame), getStamp(frame), getOffset(frame)));
+  }
+
+  public static int getFlags(ByteBuf frame) {
+    return frame.getUnsignedByte(frame.readerIndex() + FLAGS_INDEX);
+  }
+
+  public static long getStamp(ByteBuf frame) {
+    return frame.getLong(frame.readerIndex() + STAMP_INDEX);
+  }
+
+  /** Returns a packet's offset in the block, or an ack's cumulative length. */
+  public static long getOffset(ByteBuf frame) {
+    return frame.getLong(frame.readerIndex() + OFFSET_INDEX);
+  }
+
+  public static int getPayloadIndex(ByteBuf frame) {
+    return frame.readerIndex() + HEADER_BYTES;
+  }
+
+  public static int getPayloadBytes(ByteBuf frame) {
+    return frame.readableBytes() - HEADER_BYTES;
+  }
+
+  private static void writeHeader(
+      ByteBuf output, byte type, int flags, long stamp, long offset, int payloadChecksum) {
+    output.writeShort(type << 8 | flags).writeLong(stamp).writeLong(offset);
+    output.writeInt(payloadChecksum ^ hashHeader(flags, stamp, offset));
+  }
+
+  private static int hashHeader(int flags, long stamp, long offset) {
+    return (int) mixHash(mixHash(mixHash(flags + 1L) ^ stamp) ^ offset);
+  }
+
+  private static long mixHash(long value) {
+    long product = value * HASH_MULTIPLIER;
+    return product ^ (product >>> 32);
+  }
+}
