@@ -1,0 +1,91 @@
+package io.chainfs.storage.node;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.store.Replica;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The volatile state of an open replica: its single appender, visible length and followers. */
+final class ActiveReplica {
+  /** A stream or a copy. */
+  interface Appender {
+    /** Stops appending. Has no effect on an appender that has ended. */
+    void cancel(ChainFsException cause);
+  }
+
+  private final Replica replica;
+  private List<CompletableFuture<Void>> followers = new ArrayList<>();
+  private @Nullable Appender appender;
+  private long visibleLength;
+  private boolean restarted = true;
+
+  ActiveReplica(Replica replica) {
+    this.replica = replica;
+    visibleLength = replica.getDurableLength();
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  long getVisibleLength() {
+    return visibleLength;
+  }
+
+  /** Returns true until a writer has confirmed, in this process, that no flushed byte is absent. */
+  boolean isRestarted() {
+    return restarted;
+  }
+
+  void confirmComplete() {
+    restarted = false;
+  }
+
+  void raiseVisibleLength(long length) {
+    if (length > visibleLength) {
+      visibleLength = length;
+      notifyFollowers();
+    }
+  }
+
+  /** The previous appender must have been canceled. */
+  void setAppender(Appender newAppender) {
+    appender = newAppender;
+  }
+
+  void cancelAppender(ErrorCode code, String reason) {
+    Appender previous = appender;
+    appender = null;
+    if (previous != null) {
+      previous.cancel(
+          new ChainFsException(code, "replicaId=" + replica.getReplicaId() + " " + reason));
+    }
+  }
+
+  /** Completes when the visible length grows, the stream ends or the timeout elapses. */
+  CompletableFuture<Void> awaitChange(EventLoop loop, Duration timeout) {
+    CompletableFuture<Void> follower = new CompletableFuture<>();
+    followers.add(follower);
+    EventLoop.Timer timer =
+        loop.schedule(
+            timeout,
+            () -> {
+              follower.complete(null);
+              followers.removeIf(CompletableFuture::isDone);
+            });
+    return follower.thenRun(timer::cancel);
+  }
+
+  void notifyFollowers() {
+    if (!followers.isEmpty()) {
+      List<CompletableFuture<Void>> notified = followers;
+      followers = new ArrayList<>();
+      notified.forEach(follower -> follower.complete(null));
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.chainfs.storage.node;
+
+import io.chainfs.protocol.message.HeartbeatResponse;
+import io.chainfs.protocol.message.LinkLatency;
+import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.chain.ChainLink;
+import io.chainfs.transport.chain.ChainLinkPool;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Measures what the leader compares between nodes: pauses, link round trips and disk latency. */
+final class LoadMonitor {
+  private static final int SAMPLES_PER_HEARTBEAT = 5;
+
+  /** Shorter timer delays are scheduling noise. */
+  private static final Duration MIN_PAUSE = Duration.ofMillis(10);
+
+  /** After a partition, TCP's retransmission backoff would keep the link unusable for minutes. */
+  private static final Duration LINK_TIMEOUT = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final ReplicaStore store;
+  private final StreamService streams;
+  private final ChainLinkPool links;
+  private final TrafficStatistics statistics;
+  private final AtomicInteger streamCount = new AtomicInteger();
+  private HeartbeatResponse instructions = HeartbeatResponse.getDefaultInstance();
+  private EventLoop.@Nullable Timer sampleTimer;
+  private long sampleDueNanos;
+  private long intervalStartNanos;
+  private long pauseNanos;
+  private boolean diskProbeRunning;
+
+  LoadMonitor(
+      EventLoop loop,
+      ReplicaStore store,
+      StreamService streams,
+      ChainLinkPool links,
+      TrafficStatistics statistics,
+      MeterRegistry meters) {
+    this.loop = loop;
+    this.store = store;
+    this.streams = streams;
+    this.links = links;
+    this.statistics = statistics;
+    intervalStartNanos = loop.nanoTime();
+    meters.gauge("chainfs.storage.streams", streamCount);
+  }
+
+  void applyInstructions(HeartbeatResponse response) {
+    instructions = response;
+    scheduleSample();
+  }
+
+  /** Returns the load since the previous call. */
+  NodeLoad collectLoad() {
+    long nowNanos = loop.nanoTime();
+    recordPause(nowNanos);
+    streamCount.set(streams.getStreamCount());
+    NodeLoad.Builder load = NodeLoad.newBuilder();
+    store.collectLoad(load);
+    statistics.collectLoad(load);
+    load.setStreamCount(streams.getStreamCount())
+        .setIntervalMicros((nowNanos - intervalStartNanos) / 1000)
+        .setPauseMicros(pauseNanos / 1000);
+    for (ChainLink link : links.listOpenLinks()) {
+      LinkLatency.Builder latency = link.getRoundTripMeter().collectLatency(nowNanos);
+      if (latency.getSampleCount() > 0) {
+        load.addLinks(latency.setPeerStorageId(link.getPeerStorageId()));
+      }
+    }
+    intervalStartNanos = nowNanos;
+    pauseNanos = 0;
+    return load.build();
+  }
+
+  void close() {
+    if (sampleTimer != null) {
+      sampleTimer.cancel();
+    }
+  }
+
+  private void scheduleSample() {
+    if (sampleTimer == null && (streams.getStreamCount() > 0 || instructions.getRunProbes())) {
+      Duration interval =
+          Duration.ofMillis(Math.max(10, instructions.getIntervalMillis() / SAMPLES_PER_HEARTBEAT));
+      sampleDueNanos = loop.nanoTime() + interval.toNanos();
+      sampleTimer = loop.schedule(interval, this::takeSample);
+    }
+  }
+
+  private void takeSample() {
+    long nowNanos = loop.nanoTime();
+    recordPause(nowNanos);
+    sampleTimer = null;
+    if (instructions.getRunProbes()) {
+      instructions.getProbePeersList().forEach(peer -> links.acquireLink(peer, false));
+      probeDisk();
+    }
+    for (ChainLink link : links.listOpenLinks()) {
+      if (link.getRoundTripMeter().getPendingNanos(nowNanos) > LINK_TIMEOUT.toNanos()) {
+        link.getConnection().close();
+      } else if (!link.isBulk()) {
+        link.sendPing();
+      }
+    }
+    scheduleSample();
+  }
+
+  private void recordPause(long nowNanos) {
+    if (sampleTimer != null && nowNanos - sampleDueNanos >= MIN_PAUSE.toNanos()) {
+      pauseNanos += nowNanos - sampleDueNanos;
+      sampleDueNanos = nowNanos;
+    }
+  }
+
+  private void probeDisk() {
+    if (!diskProbeRunning) {
+      diskProbeRunning = true;
+      store
+          .recordWitnessedLogIndex(store.getWitnessedLogIndex())
+          .whenComplete((result, error) -> diskProbeRunning = false);
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package io.chainfs.storage.node;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.HeartbeatRequest;
+import io.chainfs.protocol.message.HeartbeatResponse;
+import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.rpc.MetadataChannel;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The node's life cycle toward the metadata leader: registration, heartbeats and draining. */
+final class Membership {
+  private static final Logger logger = LoggerFactory.getLogger(Membership.class);
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MIN_HEARTBEAT_INTERVAL = Duration.ofMillis(20);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+  private static final Duration WITNESS_RECORD_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
+  private final EventLoop loop;
+  private final MetadataChannel metadata;
+  private final Registration registration;
+  private final ReplicaStore store;
+  private final ReplicaTable replicas;
+  private final AccessControl access;
+  private final StreamService streams;
+  private final LoadMonitor monitor;
+  private final Consumer<ChainFsException> fatalErrorHandler;
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
+
+  /** Null while a call is running. */
+  private EventLoop.@Nullable Timer heartbeatTimer;
+
+  private volatile boolean registered;
+  private long bootId;
+  private long nextWitnessRecordNanos;
+  private boolean heartbeatRequested;
+  private boolean reportedIdle;
+  private boolean draining;
+  private boolean closed;
+
+  Membership(
+      EventLoop loop,
+      MetadataChannel metadata,
+      Registration registration,
+      ReplicaStore store,
+      ReplicaTable replicas,
+      AccessControl access,
+      StreamService streams,
+      LoadMonitor monitor,
+      Consumer<ChainFsException> fatalErrorHandler) {
+    this.loop = loop;
+    this.metadata = metadata;
+    this.registration = registration;
+    this.store = store;
+    this.replicas = replicas;
+    this.access = access;
+    this.streams = streams;
+    this.monitor = monitor;
+    this.fatalErrorHandler = fatalErrorHandler;
+    nextWitnessRecordNanos = loop.nanoTime();
+  }
+
+  void start() {
+    replicas.setDamageListener(this::requestHeartbeat);
+    streams.setFirstStreamListener(
+        () -> {
+          if (reportedIdle) {
+            requestHeartbeat();
+          }
+        });
+    startRegistration();
+  }
+
+  /** Thread-safe. */
+  boolean isRegistered() {
+    return registered;
+  }
+
+  /** Completes when no stream is left, no stream can move, or the drain has timed out. */
+  CompletableFuture<Void> drain() {
+    draining = true;
+    loop.schedule(registered ? DRAIN_TIMEOUT : Duration.ZERO, () -> drained.complete(null));
+    requestHeartbeat();
+    return drained;
+  }
+
+  void close() {
+    closed = true;
+    stopServing(new ChainFsException(ErrorCode.UNAVAILABLE, "the storage node is stopping"));
+  }
+
+  private void stopServing(ChainFsException cause) {
+    registered = false;
+    access.stopServing();
+    streams.cancelStreams(cause);
+  }
+
+  private void startRegistration() {
+    bootId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+    registerNode();
+  }
+
+  private void registerNode() {
+    if (closed) {
+      return;
+    }
+    registration
+        .registerNode(bootId, monitor.collectLoad())
+        .whenComplete(
+            (tokenKey, error) -> {
+              if (closed) {
+                return;
+              }
+              if (error == null) {
+                access.startServing(tokenKey);
+                registered = true;
+                sendHeartbeat();
+              } else {
+                retryCall("Registration", ChainFsException.from(error), this::registerNode);
+              }
+            });
+  }
+
+  private void requestHeartbeat() {
+    if (!heartbeatRequested && heartbeatTimer != null) {
+      heartbeatTimer.cancel();
+      heartbeatTimer = loop.schedule(Duration.ZERO, this::sendHeartbeat);
+    }
+    heartbeatRequested = true;
+  }
+
+  private void sendHeartbeat() {
+    if (closed) {
+      return;
+    }
+    heartbeatTimer = null;
+    heartbeatRequested = false;
+    HeartbeatRequest request =
+        HeartbeatRequest.newBuilder()
+            .setClusterId(store.getClusterId())
+            .setStorageId(store.getStorageId())
+            .setBootId(bootId)
+            .setDurableSequence(store.getDurableSequence())
+            .setWitnessedLogIndex(access.getWitnessedLogIndex())
+            .setLoad(monitor.collectLoad())
+            .setDraining(draining)
+            .addAllDamagedReplicaIds(replicas.listUnreportedDamage())
+            .build();
+    reportedIdle =
+        request.getLoad().getStreamCount() == 0 && request.getLoad().getPacketCount() == 0;
+    metadata
+        .call(MembershipMethods.HEARTBEAT, request, HEARTBEAT_TIMEOUT)
+        .whenComplete(
+            (response, error) -> {
+              if (closed) {
+                return;
+              }
+              if (error == null) {
+                applyResponse(request, response);
+              } else {
+                handleHeartbeatError(ChainFsException.from(error));
+              }
+            });
+  }
+
+  private void applyResponse(HeartbeatRequest request, HeartbeatResponse response) {
+    replicas.confirmDamageReported(request.getDamagedReplicaIdsList());
+    witnessLogIndex(response.getAuthority().getLogIndex());
+    streams.setLeaving(response.getLeavePipelines());
+    monitor.applyInstructions(response);
+    if (request.getDraining() && (streams.getStreamCount() == 0 || !response.getLeavePipelines())) {
+      drained.complete(null);
+    }
+    boolean urgent = heartbeatRequested || !replicas.listUnreportedDamage().isEmpty();
+    long delayMillis =
+        Math.max(MIN_HEARTBEAT_INTERVAL.toMillis(), urgent ? 0 : response.getIntervalMillis());
+    heartbeatTimer = loop.schedule(Duration.ofMillis(delayMillis), this::sendHeartbeat);
+  }
+
+  private void witnessLogIndex(long logIndex) {
+    access.witnessLogIndex(logIndex);
+    if (logIndex > store.getWitnessedLogIndex() && loop.nanoTime() - nextWitnessRecordNanos >= 0) {
+      nextWitnessRecordNanos = loop.nanoTime() + WITNESS_RECORD_INTERVAL.toNanos();
+      store.recordWitnessedLogIndex(logIndex);
+    }
+  }
+
+  private void handleHeartbeatError(ChainFsException error) {
+    if (draining) {
+      // Without the metadata service no writer can replace this node.
+      drained.complete(null);
+    }
+    if (error.getCode() == ErrorCode.NOT_REGISTERED) {
+      stopServing(error);
+      retryCall("Heartbeat", error, this::startRegistration);
+    } else {
+      retryCall("Heartbeat", error, this::sendHeartbeat);
+    }
+  }
+
+  private void retryCall(String callName, ChainFsException error, Runnable retry) {
+    if (error.getCode() == ErrorCode.WRONG_CLUSTER
+        || error.getCode() == ErrorCode.PERMISSION_DENIED) {
+      fatalErrorHandler.accept(error);
+    } else {
+      logger.warn("{} failed: {}", callName, error.getMessage());
+      loop.schedule(RETRY_DELAY, retry);
+    }
+  }
+}

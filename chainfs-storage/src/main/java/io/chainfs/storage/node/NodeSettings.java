@@ -1,0 +1,31 @@
+package io.chainfs.storage.node;
+
+import io.chainfs.transport.config.Setting;
+import java.util.List;
+
+/** Configuration keys of a storage node's protocol layer. */
+public final class NodeSettings {
+  public static final Setting<String> HOST =
+      Setting.ofString(
+          "node.host",
+          "",
+          "The machine's name. No block has two replicas on one host. Empty selects the host of advertised.address.");
+  public static final Setting<String> RACK =
+      Setting.ofString("node.rack", "", "The rack's name. Blocks span racks where racks are set.");
+  public static final Setting<Long> REPAIR_RATE =
+      Setting.ofSize(
+              "storage.repair.rate",
+              "64MiB",
+              "Bytes per second that this node copies for repair and rebalancing.")
+          .withRange("64KiB", "64GiB");
+  public static final Setting<Long> TRANSFER_BUFFER_SIZE =
+      Setting.ofSize(
+              "storage.transfer.buffer.size",
+              "32MiB",
+              "Unacked bytes of the log streams that this node heads, above which it stops reading from writers. Recovery copies buffer the same amount.")
+          .withRange("64KiB", "4GiB");
+
+  public static final List<Setting<?>> ALL = List.of(HOST, RACK, REPAIR_RATE, TRANSFER_BUFFER_SIZE);
+
+  private NodeSettings() {}
+}

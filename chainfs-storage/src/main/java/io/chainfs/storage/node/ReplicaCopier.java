@@ -1,0 +1,101 @@
+package io.chainfs.storage.node;
+
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.storage.store.Replica;
+import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.rpc.RpcClient;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Starts copies within a memory budget. Recovery copies are unpaced and never wait for repair. */
+final class ReplicaCopier {
+  private static final ReplicaCopy.Policy RECOVERY_POLICY =
+      new ReplicaCopy.Policy(Duration.ofSeconds(1), byteCount -> 0);
+  private static final Duration REPAIR_READ_TIMEOUT = Duration.ofSeconds(3);
+
+  private final EventLoop loop;
+  private final RpcClient rpc;
+  private final ReplicaStore store;
+  private final long repairBytesPerSecond;
+  private final CopyQueue recoveryQueue;
+  private final CopyQueue repairQueue;
+  private long nextRepairNanos;
+
+  ReplicaCopier(
+      EventLoop loop, RpcClient rpc, ReplicaStore store, Settings settings, MeterRegistry meters) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.store = store;
+    repairBytesPerSecond = settings.get(NodeSettings.REPAIR_RATE);
+    long bufferBytes = settings.get(NodeSettings.TRANSFER_BUFFER_SIZE);
+    recoveryQueue =
+        new CopyQueue(
+            bufferBytes, meters.counter("chainfs.storage.copied.bytes", "purpose", "recovery"));
+    repairQueue =
+        new CopyQueue(
+            bufferBytes / 4, meters.counter("chainfs.storage.copied.bytes", "purpose", "repair"));
+    nextRepairNanos = loop.nanoTime();
+  }
+
+  ReplicaCopy copyPrefix(Replica replica, Pipeline pipeline, long length) {
+    return copyForRecovery(
+        new ReplicaCopy.Task(
+            replica, pipeline.getSourcesList(), pipeline.getCommittedStamp(), length));
+  }
+
+  ReplicaCopy copyForRecovery(ReplicaCopy.Task task) {
+    return recoveryQueue.add(new ReplicaCopy(loop, rpc, store, task, RECOVERY_POLICY));
+  }
+
+  ReplicaCopy copyForRepair(ReplicaCopy.Task task) {
+    var policy = new ReplicaCopy.Policy(REPAIR_READ_TIMEOUT, this::reserveRepairBandwidth);
+    return repairQueue.add(new ReplicaCopy(loop, rpc, store, task, policy));
+  }
+
+  private long reserveRepairBandwidth(int byteCount) {
+    long nowNanos = loop.nanoTime();
+    long delayNanos = Math.max(0, nextRepairNanos - nowNanos);
+    nextRepairNanos = nowNanos + delayNanos + byteCount * 1_000_000_000L / repairBytesPerSecond;
+    return delayNanos;
+  }
+
+  /** Copies that start in arrival order as buffer memory becomes available. */
+  private final class CopyQueue {
+    private final Queue<ReplicaCopy> waitingCopies = new ArrayDeque<>();
+    private final Counter copiedBytes;
+    private long availableBytes;
+
+    CopyQueue(long bufferBytes, Counter copiedBytes) {
+      this.availableBytes = bufferBytes;
+      this.copiedBytes = copiedBytes;
+    }
+
+    ReplicaCopy add(ReplicaCopy copy) {
+      waitingCopies.add(copy);
+      loop.execute(this::startCopies);
+      return copy;
+    }
+
+    private void startCopies() {
+      while (availableBytes > 0 && !waitingCopies.isEmpty()) {
+        ReplicaCopy copy = waitingCopies.remove();
+        long totalBytes = copy.getRemainingBytes();
+        long reservedBytes = Math.min(totalBytes, ReplicaCopy.WINDOW_BYTES);
+        availableBytes -= reservedBytes;
+        copy.getResult()
+            .whenComplete(
+                (result, error) -> {
+                  copiedBytes.increment((double) (totalBytes - copy.getRemainingBytes()));
+                  availableBytes += reservedBytes;
+                  loop.execute(this::startCopies);
+                });
+        copy.start();
+      }
+    }
+  }
+}

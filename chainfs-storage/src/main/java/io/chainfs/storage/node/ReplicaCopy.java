@@ -1,0 +1,237 @@
+package io.chainfs.storage.node;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Checksums;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ReadReplicaRequest;
+import io.chainfs.protocol.message.ReadReplicaResponse;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.storage.store.Replica;
+import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.TrafficClass;
+import io.chainfs.transport.rpc.RpcClient;
+import io.chainfs.transport.rpc.RpcReply;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Extends a replica with verified ranges from other nodes. Ranges alternate between the two
+ * preferred sources, each fails over by itself, and they are appended in order.
+ */
+final class ReplicaCopy implements ActiveReplica.Appender {
+  /**
+   * What to copy.
+   *
+   * @param minimumStamp the least stamp of an open source
+   */
+  record Task(Replica replica, List<ReplicaLocation> sources, long minimumStamp, long length) {}
+
+  /**
+   * How fast to copy.
+   *
+   * @param reserveBandwidth returns the nanoseconds to wait before reading a number of bytes
+   */
+  record Policy(Duration readTimeout, IntToLongFunction reserveBandwidth) {}
+
+  private static final int RANGE_BYTES = 512 << 10;
+  static final int WINDOW_BYTES = 8 * RANGE_BYTES;
+
+  /** A shorter copy uses the journal and a low-latency connection. */
+  private static final int MIN_BULK_BYTES = 128 << 10;
+
+  /** Each source gets a second, longer attempt, so overload alone does not fail a copy. */
+  private static final int ROUND_COUNT = 2;
+
+  private static final int RETRY_TIMEOUT_FACTOR = 5;
+  private static final Duration SATURATION_POLL_INTERVAL = Duration.ofMillis(1);
+  private static final Duration SATURATION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final RpcClient rpc;
+  private final ReplicaStore store;
+  private final Task task;
+  private final Policy policy;
+  private final boolean bulk;
+  private final List<ReplicaLocation> sources;
+  private final Set<Long> failedReplicaIds = new HashSet<>();
+  private final Map<Long, ByteBuf> receivedRanges = new HashMap<>();
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private long requestedLength;
+  private int rangeCount;
+  private long lastAppendNanos;
+  private boolean pollScheduled;
+
+  ReplicaCopy(EventLoop loop, RpcClient rpc, ReplicaStore store, Task task, Policy policy) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.store = store;
+    this.task = task;
+    this.policy = policy;
+    requestedLength = task.replica().getLength();
+    bulk = task.length() - requestedLength >= MIN_BULK_BYTES;
+    sources =
+        task.sources().stream()
+            .filter(source -> source.getReplicaId() != task.replica().getReplicaId())
+            .toList();
+  }
+
+  /** Completes when all bytes are appended, which does not imply that they are durable. */
+  CompletableFuture<Void> getResult() {
+    return result;
+  }
+
+  long getRemainingBytes() {
+    return Math.max(0, task.length() - task.replica().getLength());
+  }
+
+  void start() {
+    lastAppendNanos = loop.nanoTime();
+    requestRanges();
+  }
+
+  @Override
+  public void cancel(ChainFsException cause) {
+    receivedRanges.values().forEach(ByteBuf::release);
+    receivedRanges.clear();
+    result.completeExceptionally(cause);
+  }
+
+  private void requestRanges() {
+    if (getRemainingBytes() == 0) {
+      result.complete(null);
+    }
+    while (!result.isDone()
+        && requestedLength < Math.min(task.length(), task.replica().getLength() + WINDOW_BYTES)) {
+      if (store.isSaturated(bulk)) {
+        awaitStore();
+        return;
+      }
+      long offset = requestedLength;
+      int length = (int) Math.min(RANGE_BYTES - offset % RANGE_BYTES, task.length() - offset);
+      requestedLength += length;
+      Runnable read =
+          () -> readRange(offset, length, orderSources(), 0, "the block has no other replica");
+      long delayNanos = policy.reserveBandwidth().applyAsLong(length);
+      if (delayNanos > 0) {
+        loop.schedule(Duration.ofNanos(delayNanos), read);
+      } else {
+        read.run();
+      }
+    }
+  }
+
+  private void awaitStore() {
+    if (loop.nanoTime() - lastAppendNanos > SATURATION_TIMEOUT.toNanos()) {
+      cancel(
+          new ChainFsException(
+              ErrorCode.OVERLOADED,
+              "the disk accepted no copied bytes for " + SATURATION_TIMEOUT.toSeconds() + " s"));
+    } else if (!pollScheduled) {
+      pollScheduled = true;
+      loop.schedule(
+          SATURATION_POLL_INTERVAL,
+          () -> {
+            pollScheduled = false;
+            requestRanges();
+          });
+    }
+  }
+
+  private List<ReplicaLocation> orderSources() {
+    List<ReplicaLocation> order = new ArrayList<>(sources);
+    if (order.size() > 1 && rangeCount++ % 2 == 1) {
+      Collections.swap(order, 0, 1);
+    }
+    order.sort(Comparator.comparing(source -> failedReplicaIds.contains(source.getReplicaId())));
+    return order;
+  }
+
+  private void readRange(
+      long offset, int length, List<ReplicaLocation> order, int attempt, String lastError) {
+    if (result.isDone()) {
+      return;
+    }
+    long blockId = task.replica().getBlockId();
+    if (attempt == ROUND_COUNT * order.size()) {
+      cancel(
+          new ChainFsException(
+              ErrorCode.BLOCK_UNAVAILABLE,
+              "no source supplied offset=%d of blockId=%d: %s"
+                  .formatted(offset, blockId, lastError)));
+      return;
+    }
+    ReplicaLocation source = order.get(attempt % order.size());
+    ReadReplicaRequest request =
+        ReadReplicaRequest.newBuilder()
+            .setBlockId(blockId)
+            .setReplicaId(source.getReplicaId())
+            .setStamp(task.minimumStamp())
+            .setOffset(offset)
+            .setLength(length)
+            .build();
+    rpc.callWithAttachment(
+            source.getAddress(),
+            bulk ? TrafficClass.BULK : TrafficClass.LOW_LATENCY,
+            StorageMethods.READ_REPLICA,
+            request,
+            policy.readTimeout().multipliedBy(attempt < order.size() ? 1 : RETRY_TIMEOUT_FACTOR))
+        .thenApply(reply -> verifyReply(request, reply))
+        .whenComplete(
+            (range, error) -> {
+              if (error == null) {
+                appendRanges(offset, range);
+              } else {
+                failedReplicaIds.add(source.getReplicaId());
+                readRange(
+                    offset,
+                    length,
+                    order,
+                    attempt + 1,
+                    source.getAddress() + ": " + ChainFsException.from(error).getMessage());
+              }
+            });
+  }
+
+  private static ByteBuf verifyReply(
+      ReadReplicaRequest request, RpcReply<ReadReplicaResponse> reply) {
+    try {
+      return Checksums.verifyRead(request, reply.message(), reply.attachment());
+    } catch (ChainFsException e) {
+      reply.attachment().release();
+      throw new CompletionException(e);
+    }
+  }
+
+  private void appendRanges(long offset, ByteBuf receivedRange) {
+    if (result.isDone()) {
+      receivedRange.release();
+      return;
+    }
+    receivedRanges.put(offset, receivedRange);
+    ByteBuf range;
+    while ((range = receivedRanges.remove(task.replica().getLength())) != null) {
+      try {
+        task.replica().append(range, range.readerIndex(), range.readableBytes(), bulk);
+        lastAppendNanos = loop.nanoTime();
+      } catch (ChainFsException e) {
+        cancel(e);
+      } finally {
+        range.release();
+      }
+    }
+    requestRanges();
+  }
+}

@@ -1,0 +1,53 @@
+package io.chainfs.storage.node;
+
+import io.chainfs.protocol.message.NodeLoad;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
+
+/** Counts the node's packets and flush latencies, for heartbeats and metrics. */
+final class TrafficStatistics {
+  private final Histogram flushLatencyMicros = new Histogram(2);
+  private final Counter packets;
+  private final Counter receivedBytes;
+  private final Counter corruptPackets;
+  private final AtomicLong flushP99Micros = new AtomicLong();
+  private long packetCount;
+  private long byteCount;
+
+  TrafficStatistics(MeterRegistry meters) {
+    packets = meters.counter("chainfs.storage.packets");
+    receivedBytes = meters.counter("chainfs.storage.received.bytes");
+    corruptPackets = meters.counter("chainfs.storage.corrupt.packets");
+    meters.gauge(
+        "chainfs.storage.flush.p99.seconds", flushP99Micros, micros -> micros.doubleValue() / 1e6);
+  }
+
+  void recordPacket(int payloadBytes) {
+    packetCount++;
+    byteCount += payloadBytes;
+  }
+
+  void recordCorruptPacket() {
+    corruptPackets.increment();
+  }
+
+  void recordFlushLatency(long nanos) {
+    flushLatencyMicros.recordValue(nanos / 1000);
+  }
+
+  /** Sets the traffic fields and starts a new interval. */
+  void collectLoad(NodeLoad.Builder load) {
+    load.setPacketCount(packetCount)
+        .setWrittenBytes(byteCount)
+        .setFlushP50Micros(flushLatencyMicros.getValueAtPercentile(50))
+        .setFlushP99Micros(flushLatencyMicros.getValueAtPercentile(99));
+    flushP99Micros.set(load.getFlushP99Micros());
+    packets.increment((double) packetCount);
+    receivedBytes.increment((double) byteCount);
+    packetCount = 0;
+    byteCount = 0;
+    flushLatencyMicros.reset();
+  }
+}
