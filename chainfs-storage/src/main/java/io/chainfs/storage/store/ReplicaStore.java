@@ -17,7 +17,7 @@ public interface ReplicaStore {
     /** A read, the scrubber, a failed data disk or {@link Replica#markDamaged} found damage. */
     void onReplicaDamaged(Replica replica);
 
-    /** {@link #isSaturated} has changed to false. */
+    /** {@link #isSaturated} has returned true for a budget, and would now return false. */
     void onSaturationEnded();
 
     /** The journal or the last data disk has failed. Nothing becomes durable anymore. */
@@ -32,7 +32,10 @@ public interface ReplicaStore {
   /** Returns an empty string until the first {@link #completeRegistration}. */
   String getClusterId();
 
-  /** Returns a number that grows with every journal sync and is never lower after a restart. */
+  /**
+   * Returns a number that is lower after a restart only if synced writes were lost. It keeps its
+   * recovered value until {@link #completeRegistration}, and then grows with every journal sync.
+   */
   long getDurableSequence();
 
   /**

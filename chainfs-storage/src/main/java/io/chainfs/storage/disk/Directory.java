@@ -1,0 +1,50 @@
+package io.chainfs.storage.disk;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Blocking, thread-safe access to a flat directory. Creations, renames and deletions become durable
+ * in any order, at the latest in {@link #sync}.
+ */
+public interface Directory {
+  /** How a file is opened. */
+  enum Mode {
+    READ,
+    /** Creates the file if it is absent. Writes are durable after {@link DiskFile#sync}. */
+    WRITE,
+    /**
+     * Each write to the existing file is durable when it returns. Its position, length and buffer
+     * address are multiples of {@link Disk#PAGE_BYTES}.
+     */
+    SYNCHRONOUS
+  }
+
+  /** The size of the file system, and the part that this process can still allocate. */
+  record Space(long capacityBytes, long usableBytes) {}
+
+  /**
+   * Creates the directory if it is absent and locks the named file until {@link Disk#close}.
+   * Precedes all other calls.
+   *
+   * @return false if the lock has another holder
+   */
+  boolean tryLock(String name) throws IOException;
+
+  /**
+   * @throws java.nio.file.NoSuchFileException if the file is absent and the mode does not create it
+   */
+  DiskFile open(String name, Mode mode) throws IOException;
+
+  List<String> listFiles() throws IOException;
+
+  /** Atomically replaces {@code target}. */
+  void rename(String source, String target) throws IOException;
+
+  /** Has no effect if the file is absent. */
+  void delete(String name) throws IOException;
+
+  void sync() throws IOException;
+
+  Space getSpace() throws IOException;
+}

@@ -1,0 +1,197 @@
+package io.chainfs.storage.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** {@link Directory} on {@link FileChannel}. */
+final class LocalDirectory implements Directory, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalDirectory.class);
+
+  /** ENOSPC, EDQUOT, EMFILE and ENFILE. The JDK exposes errno only as text. */
+  private static final Pattern EXHAUSTION_MESSAGE =
+      Pattern.compile("No space left on device|[Qq]uota exceeded|Too many open files");
+
+  private final Path path;
+  private final List<FileChannel> ownedChannels = new CopyOnWriteArrayList<>();
+  private volatile @Nullable FileChannel directoryChannel;
+  private volatile @Nullable FileStore fileStore;
+
+  LocalDirectory(Path path) {
+    this.path = path.toAbsolutePath();
+  }
+
+  @Override
+  public boolean tryLock(String name) throws IOException {
+    createDurably(path);
+    fileStore = Files.getFileStore(path);
+    directoryChannel = openOwnedChannel(path, READ);
+    try {
+      return openOwnedChannel(path.resolve(name), CREATE, WRITE).tryLock() != null;
+    } catch (OverlappingFileLockException heldByThisProcess) {
+      return false;
+    }
+  }
+
+  private FileChannel openOwnedChannel(Path file, OpenOption... options) throws IOException {
+    FileChannel channel = FileChannel.open(file, options);
+    ownedChannels.add(channel);
+    return channel;
+  }
+
+  private static void createDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent == null || Files.isDirectory(directory)) {
+      return;
+    }
+    createDurably(parent);
+    Files.createDirectories(directory);
+    try (FileChannel channel = FileChannel.open(parent, READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public DiskFile open(String name, Mode mode) throws IOException {
+    Path file = path.resolve(name);
+    try {
+      return new LocalFile(
+          file,
+          switch (mode) {
+            case READ -> FileChannel.open(file, READ);
+            case WRITE -> FileChannel.open(file, CREATE, WRITE);
+            case SYNCHRONOUS -> openSynchronous(file);
+          });
+    } catch (IOException error) {
+      throw classifyError(error);
+    }
+  }
+
+  private FileChannel openSynchronous(Path file) throws IOException {
+    try {
+      if (Disk.PAGE_BYTES % Objects.requireNonNull(fileStore).getBlockSize() == 0) {
+        // A direct reference causes a compiler warning that cannot be suppressed.
+        Object direct =
+            Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+        return FileChannel.open(file, WRITE, DSYNC, (OpenOption) direct);
+      }
+    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException error) {
+      LOG.debug("Opening {} with O_DIRECT failed", file, error);
+    }
+    LOG.info("O_DIRECT is unavailable for {}; using buffered synchronous writes", file);
+    return FileChannel.open(file, WRITE, DSYNC);
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+
+  @Override
+  public void rename(String source, String target) throws IOException {
+    try {
+      Files.move(path.resolve(source), path.resolve(target), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException error) {
+      throw classifyError(error);
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(path.resolve(name));
+  }
+
+  @Override
+  public void sync() throws IOException {
+    Objects.requireNonNull(directoryChannel).force(true);
+  }
+
+  @Override
+  public Space getSpace() throws IOException {
+    FileStore store = Objects.requireNonNull(fileStore);
+    return new Space(store.getTotalSpace(), store.getUsableSpace());
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (FileChannel channel : ownedChannels) {
+      channel.close();
+    }
+  }
+
+  private static IOException classifyError(IOException error) {
+    String message = String.valueOf(error.getMessage());
+    return EXHAUSTION_MESSAGE.matcher(message).find()
+        ? new ResourceExhaustedException(message, error)
+        : error;
+  }
+
+  private record LocalFile(Path path, FileChannel channel) implements DiskFile {
+    @Override
+    public long getSize() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void read(long position, ByteBuffer destination) throws IOException {
+      long end = position + destination.remaining();
+      while (destination.hasRemaining()) {
+        if (channel.read(destination, end - destination.remaining()) < 0) {
+          throw new EOFException("%s ends before position=%d".formatted(path, end));
+        }
+      }
+    }
+
+    @Override
+    public void write(long position, ByteBuffer... sources) throws IOException {
+      long end = position;
+      for (ByteBuffer source : sources) {
+        end += source.remaining();
+      }
+      try {
+        long next = position;
+        while (next < end) {
+          next +=
+              sources.length == 1
+                  ? channel.write(sources[0], next)
+                  : channel.position(next).write(sources);
+        }
+      } catch (IOException error) {
+        throw classifyError(error);
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

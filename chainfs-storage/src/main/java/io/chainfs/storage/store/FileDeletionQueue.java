@@ -1,0 +1,91 @@
+package io.chainfs.storage.store;
+
+import io.chainfs.storage.disk.Directory;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.transport.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Removes the files of deleted replicas from one volume, in bounded batches with pauses. */
+final class FileDeletionQueue {
+  private static final Duration BATCH_DELAY = Duration.ofMillis(10);
+  private static final int MAX_BATCH_FILE_COUNT = 128;
+  private static final long MAX_BATCH_BYTES = 32 << 20;
+
+  private final Volume volume;
+  private final EventLoop loop;
+  private final Set<StoredReplica> replicas = new LinkedHashSet<>();
+  private boolean running;
+
+  FileDeletionQueue(Volume volume, EventLoop loop) {
+    this.volume = volume;
+    this.loop = loop;
+  }
+
+  void add(StoredReplica replica) {
+    replicas.add(replica);
+    scheduleBatch();
+  }
+
+  /** Returns the replicas whose removal is not yet durable. */
+  Collection<StoredReplica> getReplicas() {
+    return replicas;
+  }
+
+  private void scheduleBatch() {
+    if (!running && !replicas.isEmpty()) {
+      running = true;
+      loop.schedule(BATCH_DELAY, this::startBatch);
+    }
+  }
+
+  private void startBatch() {
+    if (!volume.isInService()) {
+      return;
+    }
+    List<StoredReplica> batch = new ArrayList<>();
+    long byteCount = 0;
+    for (StoredReplica replica : replicas) {
+      if (batch.size() == MAX_BATCH_FILE_COUNT || byteCount >= MAX_BATCH_BYTES) {
+        break;
+      }
+      ReplicaWriter writer = replica.getWriter();
+      if (writer == null || !writer.isWriting()) {
+        batch.add(replica);
+        byteCount += replica.getStoredLength();
+      }
+    }
+    List<ReplicaFileName> names = batch.stream().map(StoredReplica::getName).toList();
+    volume
+        .getDisk()
+        .call(Disk.Queue.WRITE, directory -> deleteFiles(directory, names))
+        .whenComplete(
+            (space, error) -> {
+              if (error != null) {
+                volume.fail(error);
+                return;
+              }
+              volume.setSpace(space);
+              batch.forEach(replicas::remove);
+              running = false;
+              scheduleBatch();
+            });
+  }
+
+  private static Directory.Space deleteFiles(Directory directory, List<ReplicaFileName> names)
+      throws IOException {
+    for (ReplicaFileName name : names) {
+      directory.delete(name.toOpen().toString());
+      if (name.isSealed()) {
+        directory.delete(name.toString());
+      }
+    }
+    directory.sync();
+    return directory.getSpace();
+  }
+}

@@ -1,0 +1,70 @@
+package io.chainfs.storage.store;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.disk.LocalDisk;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.config.Settings;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Opens a {@link ReplicaStore}, formatting empty directories. Any thread may call these methods.
+ */
+public final class ReplicaStores {
+  private ReplicaStores() {}
+
+  /** Opens the configured directories of the local file system. */
+  public static CompletableFuture<ReplicaStore> openLocal(
+      EventLoop loop, ByteBufAllocator allocator, Settings settings, MeterRegistry meters) {
+    List<String> dataDirectories = settings.get(StoreSettings.DATA_DIRECTORIES);
+    String journalDirectory = settings.get(StoreSettings.JOURNAL_DIRECTORY);
+    if (journalDirectory.isEmpty() && !dataDirectories.isEmpty()) {
+      journalDirectory = dataDirectories.get(0);
+    }
+    int threadCount = settings.get(StoreSettings.DISK_THREADS);
+    List<LocalDisk> dataDisks =
+        dataDirectories.stream().map(path -> new LocalDisk(Path.of(path), threadCount)).toList();
+    Disk journalDisk = new LocalDisk(Path.of(journalDirectory), 1);
+    return open(loop, allocator, journalDisk, dataDisks, settings, meters);
+  }
+
+  /** The store closes the disks, also if opening fails. The future completes on {@code loop}. */
+  public static CompletableFuture<ReplicaStore> open(
+      EventLoop loop,
+      ByteBufAllocator allocator,
+      Disk journalDisk,
+      List<? extends Disk> dataDisks,
+      Settings settings,
+      MeterRegistry meters) {
+    if (dataDisks.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new ChainFsException(
+              ErrorCode.INVALID_ARGUMENT,
+              "storage.data.directories must name at least one directory"));
+    }
+    StoreEnvironment environment =
+        new StoreEnvironment(
+            loop, allocator, journalDisk, List.copyOf(dataDisks), settings, meters);
+    CompletableFuture<ReplicaStore> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          environment.attachDisks();
+          new StoreRecovery(environment)
+              .openStore()
+              .whenComplete(
+                  (store, error) -> {
+                    if (error == null) {
+                      result.complete(store);
+                    } else {
+                      result.completeExceptionally(ChainFsException.from(error));
+                    }
+                  });
+        });
+    return result;
+  }
+}

@@ -1,0 +1,67 @@
+package io.chainfs.storage.store;
+
+import io.chainfs.transport.config.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** Configuration keys of the replica store. */
+public final class StoreSettings {
+  public static final Setting<List<String>> DATA_DIRECTORIES =
+      Setting.ofList(
+          "storage.data.directories", "", "Directories for replica files, one per disk.");
+
+  public static final Setting<String> JOURNAL_DIRECTORY =
+      Setting.ofString(
+          "storage.journal.directory",
+          "",
+          "Directory for the journal, preferably on an SSD. Empty selects the first data directory.");
+
+  public static final Setting<Long> JOURNAL_SIZE =
+      Setting.ofSize(
+              "storage.journal.size",
+              "256MiB",
+              "Preallocated size of the journal. A larger journal needs fewer replica file syncs.")
+          .withRange("64KiB", "16GiB");
+
+  public static final Setting<Long> BUFFER_SIZE =
+      Setting.ofSize(
+              "storage.buffer.size",
+              "128MiB",
+              "Memory for journaled bytes that await write-back. Bulk writes may use half as much"
+                  + " in addition.")
+          .withRange("64KiB", "16GiB");
+
+  public static final Setting<Integer> DISK_THREADS =
+      Setting.ofInt(
+              "storage.disk.threads",
+              "4",
+              "Maximum number of write threads, and of read threads, per data directory.")
+          .withRange("1", "64");
+
+  public static final Setting<Long> RESERVED_SIZE =
+      Setting.ofSize(
+          "storage.reserved.size",
+          "512MiB",
+          "Free space per data directory below which writes are refused.");
+
+  public static final Setting<Long> SCRUB_RATE =
+      Setting.ofSize("storage.scrub.rate", "16MiB", "Bytes that the scrubber verifies per second.")
+          .withRange("4KiB", "16GiB");
+
+  public static final Setting<Duration> SCRUB_DELAY =
+      Setting.ofDuration("storage.scrub.delay", "600s", "Delay before each pass of the scrubber.")
+          .withRange("10ms", "8760h");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          DATA_DIRECTORIES,
+          JOURNAL_DIRECTORY,
+          JOURNAL_SIZE,
+          BUFFER_SIZE,
+          DISK_THREADS,
+          RESERVED_SIZE,
+          SCRUB_RATE,
+          SCRUB_DELAY);
+
+  private StoreSettings() {}
+}

@@ -1,0 +1,135 @@
+package io.chainfs.storage.store;
+
+import io.chainfs.storage.journal.Journal;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Accounts for buffered bytes and decides when each replica is written to its file.
+ *
+ * <p>Open replicas are written round-robin, at a rate proportional to the journal's, so that one
+ * round takes one <i>cycle</i> of journal bytes. File syncs are therefore evenly spaced, even if
+ * all replicas were created at the same time.
+ */
+final class WriteBackPolicy {
+  /** Lets small files share a directory sync, and short-lived ones skip the disk. */
+  private static final Duration FINALIZATION_DELAY = Duration.ofMillis(50);
+
+  private static final int LARGE_WRITE_BYTES = 1 << 20;
+  private static final int SMALL_WRITE_BYTES = 16 << 10;
+
+  private final EventLoop loop;
+  private final Journal journal;
+  private final Runnable saturationListener;
+  private final long bufferBytes;
+  private final Set<ReplicaWriter> openWriters = new LinkedHashSet<>();
+  private final Set<ReplicaWriter> sealedWriters = new LinkedHashSet<>();
+  private long journaledBytes;
+  private long directBytes;
+  private long journalPosition;
+  private double dueWriteCount;
+  private boolean finalizationScheduled;
+  private boolean journaledSaturationReported;
+  private boolean directSaturationReported;
+
+  WriteBackPolicy(EventLoop loop, Journal journal, long bufferBytes, Runnable saturationListener) {
+    this.loop = loop;
+    this.journal = journal;
+    this.bufferBytes = bufferBytes;
+    this.saturationListener = saturationListener;
+  }
+
+  long getBufferedBytes() {
+    return journaledBytes + directBytes;
+  }
+
+  /** After returning true, calls the saturation listener once the result changes. */
+  boolean checkSaturation(boolean direct) {
+    boolean saturated = isSaturated(direct);
+    directSaturationReported |= saturated && direct;
+    journaledSaturationReported |= saturated && !direct;
+    return saturated;
+  }
+
+  private boolean isSaturated(boolean direct) {
+    return direct
+        ? directBytes >= bufferBytes / 2 || journaledBytes >= bufferBytes
+        : journaledBytes >= bufferBytes || journal.isSaturated();
+  }
+
+  /** Applies a change in a writer's buffered bytes, and queues it according to its state. */
+  void updateWriter(ReplicaWriter writer, int journaledDelta, int directDelta) {
+    journaledBytes += journaledDelta;
+    directBytes += directDelta;
+    if (!writer.canStartWrite()) {
+      openWriters.remove(writer);
+      sealedWriters.remove(writer);
+      getQueue(writer).remove(writer);
+      reportEndOfSaturation();
+    } else if (writer.getDirectBytes() > 0) {
+      getQueue(writer).addDirect(writer);
+    } else if (writer.getWritableBytes() >= Math.min(LARGE_WRITE_BYTES, bufferBytes / 4)) {
+      getQueue(writer).addBackground(writer);
+    } else if (writer.canFinalize()) {
+      sealedWriters.add(writer);
+      scheduleFinalization();
+    } else {
+      openWriters.add(writer);
+    }
+    if (journaledBytes > bufferBytes / 4 * 3) {
+      writeAll(sealedWriters);
+      writeAll(openWriters);
+    }
+  }
+
+  void onJournalProgress() {
+    long cycleBytes = Math.min(bufferBytes, journal.getCapacityBytes() / 2);
+    long addedBytes = journal.getEndPosition() - journalPosition;
+    journalPosition += addedBytes;
+    dueWriteCount += Math.min(1, (double) addedBytes / cycleBytes) * openWriters.size();
+    for (; dueWriteCount >= 1 && !openWriters.isEmpty(); dueWriteCount--) {
+      ReplicaWriter writer = openWriters.iterator().next();
+      openWriters.remove(writer);
+      if (writer.getWritableBytes() >= Math.min(SMALL_WRITE_BYTES, bufferBytes / 16)) {
+        getQueue(writer).addBackground(writer);
+      } else {
+        // Copying a few chunks into checkpoints costs less than a file sync.
+        openWriters.add(writer);
+      }
+    }
+    reportEndOfSaturation();
+  }
+
+  private void scheduleFinalization() {
+    if (!finalizationScheduled) {
+      finalizationScheduled = true;
+      loop.schedule(
+          FINALIZATION_DELAY,
+          () -> {
+            finalizationScheduled = false;
+            writeAll(sealedWriters);
+          });
+    }
+  }
+
+  private void reportEndOfSaturation() {
+    boolean directEnded = directSaturationReported && !isSaturated(true);
+    boolean journaledEnded = journaledSaturationReported && !isSaturated(false);
+    if (directEnded || journaledEnded) {
+      directSaturationReported &= !directEnded;
+      journaledSaturationReported &= !journaledEnded;
+      saturationListener.run();
+    }
+  }
+
+  private static void writeAll(Set<ReplicaWriter> writers) {
+    writers.forEach(writer -> getQueue(writer).addBackground(writer));
+    writers.clear();
+  }
+
+  private static FileWriteQueue getQueue(ReplicaWriter writer) {
+    return writer.getReplica().getVolume().getWriteQueue();
+  }
+}

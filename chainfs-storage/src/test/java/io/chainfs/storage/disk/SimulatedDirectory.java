@@ -1,0 +1,217 @@
+package io.chainfs.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** The file system of a {@link SimulatedDisk}, which sets its fault fields. */
+final class SimulatedDirectory implements Directory {
+  /** Ends a task when its process has crashed. */
+  static final class CrashException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    CrashException() {
+      super("process crashed", null, false, false);
+    }
+  }
+
+  final Map<String, SimulatedFile> files = new TreeMap<>();
+  final Set<String> locks = new HashSet<>();
+  long capacityBytes = 1L << 40;
+  boolean full;
+  boolean failed;
+  Predicate<String> failingSync;
+  long operationsUntilCrash = Long.MAX_VALUE;
+  long syncCount;
+
+  private final RandomGenerator random;
+  private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
+  private final List<Runnable> unsyncedChanges = new ArrayList<>();
+
+  SimulatedDirectory(RandomGenerator random) {
+    this.random = random;
+  }
+
+  @Override
+  public boolean tryLock(String name) throws IOException {
+    beginOperation();
+    return locks.add(name);
+  }
+
+  @Override
+  public DiskFile open(String name, Mode mode) throws IOException {
+    beginOperation();
+    if (mode == Mode.WRITE && !files.containsKey(name)) {
+      requireSpace(1);
+      SimulatedFile created = new SimulatedFile();
+      files.put(name, created);
+      unsyncedChanges.add(() -> durableFiles.put(name, created));
+    }
+    return new OpenFile(name, getFile(name), mode);
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    beginOperation();
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public void rename(String source, String target) throws IOException {
+    beginOperation();
+    SimulatedFile file = getFile(source);
+    files.remove(source);
+    files.put(target, file);
+    unsyncedChanges.add(
+        () -> {
+          durableFiles.remove(source);
+          durableFiles.put(target, file);
+        });
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    beginOperation();
+    files.remove(name);
+    unsyncedChanges.add(() -> durableFiles.remove(name));
+  }
+
+  @Override
+  public void sync() throws IOException {
+    beginOperation();
+    applyChanges();
+  }
+
+  @Override
+  public Space getSpace() throws IOException {
+    beginOperation();
+    return new Space(capacityBytes, getUsableBytes());
+  }
+
+  void losePower(boolean keepRandomWrites) {
+    unsyncedChanges.removeIf(change -> !keepRandomWrites || random.nextBoolean());
+    applyChanges();
+    files.clear();
+    files.putAll(durableFiles);
+    for (SimulatedFile file : files.values()) {
+      if (keepRandomWrites) {
+        file.writePartially(random);
+      }
+      file.dropCache();
+    }
+  }
+
+  void replaceFiles(Map<String, SimulatedFile> replacements) {
+    files.clear();
+    replacements.forEach((name, file) -> files.put(name, file.copy()));
+    unsyncedChanges.clear();
+    durableFiles.clear();
+    durableFiles.putAll(files);
+  }
+
+  void removeDurably(String name) {
+    applyChanges();
+    files.remove(name);
+    durableFiles.remove(name);
+  }
+
+  private void applyChanges() {
+    unsyncedChanges.forEach(Runnable::run);
+    unsyncedChanges.clear();
+  }
+
+  private SimulatedFile getFile(String name) throws NoSuchFileException {
+    SimulatedFile file = files.get(name);
+    if (file == null) {
+      throw new NoSuchFileException(name);
+    }
+    return file;
+  }
+
+  private long getUsableBytes() {
+    long usableBytes = capacityBytes;
+    for (SimulatedFile file : files.values()) {
+      usableBytes -= file.getSize();
+    }
+    return full ? 0 : Math.max(0, usableBytes);
+  }
+
+  private void requireSpace(long byteCount) throws ResourceExhaustedException {
+    if (byteCount > 0 && byteCount > getUsableBytes()) {
+      throw new ResourceExhaustedException("No space left on device", null);
+    }
+  }
+
+  private void beginOperation() throws IOException {
+    if (operationsUntilCrash-- <= 0) {
+      throw new CrashException();
+    }
+    if (failed) {
+      throw new IOException("simulated device failure");
+    }
+  }
+
+  private final class OpenFile implements DiskFile {
+    private final String name;
+    private final SimulatedFile file;
+    private final Mode mode;
+
+    OpenFile(String name, SimulatedFile file, Mode mode) {
+      this.name = name;
+      this.file = file;
+      this.mode = mode;
+    }
+
+    @Override
+    public long getSize() {
+      return file.getSize();
+    }
+
+    @Override
+    public void read(long position, ByteBuffer destination) throws IOException {
+      beginOperation();
+      file.read(position, destination);
+    }
+
+    @Override
+    public void write(long position, ByteBuffer... sources) throws IOException {
+      int next = Math.toIntExact(position);
+      for (ByteBuffer source : sources) {
+        beginOperation();
+        int length = source.remaining();
+        if (mode == Mode.SYNCHRONOUS && (next | length) % Disk.PAGE_BYTES != 0) {
+          throw new AssertionError("unaligned position=%d length=%d".formatted(next, length));
+        }
+        requireSpace((long) next + length - file.getSize());
+        file.write(next, source);
+        next += length;
+      }
+      if (mode == Mode.SYNCHRONOUS) {
+        sync();
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      beginOperation();
+      syncCount++;
+      if (failingSync != null && failingSync.test(name)) {
+        failingSync = null;
+        file.dropDirtySectors(random.nextBoolean());
+        throw new IOException("simulated sync failure of " + name);
+      }
+      file.sync();
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,245 @@
+package io.chainfs.storage.disk;
+
+import io.chainfs.transport.EventLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * An in-memory disk that runs tasks at seeded virtual times and outlives its process. After
+ * crashing the process, call {@link #killProcess} or {@link #losePower}, then open the same object
+ * again. One instance may serve as both the journal disk and a data disk.
+ */
+public final class SimulatedDisk implements Disk {
+  /** Store settings that keep a simulation cheap and recycle the journal often. */
+  public static final Map<String, String> SMALL_STORE_SETTINGS =
+      Map.of(
+          "storage.journal.size", "128KiB",
+          "storage.buffer.size", "128KiB",
+          "storage.reserved.size", "256KiB");
+
+  private static final long MIN_LATENCY_NANOS = 50_000;
+  private static final long MAX_LATENCY_NANOS = 400_000;
+
+  /** The content of every file at one instant. */
+  public static final class Snapshot {
+    private final Map<String, SimulatedFile> files = new TreeMap<>();
+
+    private Snapshot() {}
+  }
+
+  private final String name;
+  private final RandomGenerator random;
+  private final SimulatedDirectory directory;
+  private final List<Task> scheduledTasks = new ArrayList<>();
+  private final List<Task> blockedTasks = new ArrayList<>();
+  private EventLoop loop;
+  private int processGeneration;
+  private int pendingTaskCount;
+  private CompletableFuture<Void> closed;
+  private Duration addedLatency = Duration.ZERO;
+  private boolean writesBlocked;
+
+  public SimulatedDisk(String name, long seed) {
+    this.name = name;
+    random = new SplittableRandom(seed);
+    directory = new SimulatedDirectory(random);
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public void attach(EventLoop loop) {
+    killProcess();
+    this.loop = loop;
+  }
+
+  @Override
+  public ByteBuffer allocateAlignedBuffer(int capacity) {
+    return ByteBuffer.allocate(capacity);
+  }
+
+  @Override
+  public void submit(Queue queue, Task task) {
+    if (loop == null) {
+      return;
+    }
+    pendingTaskCount++;
+    if (writesBlocked && queue != Queue.READ) {
+      blockedTasks.add(task);
+    } else {
+      scheduleTask(task);
+    }
+  }
+
+  private void scheduleTask(Task task) {
+    scheduledTasks.add(task);
+    scheduleStep(
+        addedLatency,
+        () -> {
+          scheduledTasks.remove(task);
+          IOException error = runTask(task);
+          scheduleStep(
+              Duration.ZERO,
+              () -> {
+                pendingTaskCount--;
+                task.complete(error);
+                closeIfIdle();
+              });
+        });
+  }
+
+  private void scheduleStep(Duration extraDelay, Runnable step) {
+    int generation = processGeneration;
+    long maxNanos = random.nextInt(16) == 0 ? 10 * MAX_LATENCY_NANOS : MAX_LATENCY_NANOS;
+    loop.schedule(
+        extraDelay.plusNanos(random.nextLong(MIN_LATENCY_NANOS, maxNanos)),
+        () -> {
+          if (generation == processGeneration) {
+            step.run();
+          }
+        });
+  }
+
+  private IOException runTask(Task task) {
+    try {
+      task.run(directory);
+      return null;
+    } catch (IOException error) {
+      return error;
+    } catch (SimulatedDirectory.CrashException crash) {
+      return new IOException(crash);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    if (closed == null) {
+      closed = new CompletableFuture<>();
+    }
+    closeIfIdle();
+    return closed;
+  }
+
+  private void closeIfIdle() {
+    if (closed != null && pendingTaskCount == 0) {
+      directory.locks.clear();
+      closed.complete(null);
+    }
+  }
+
+  /** Stops each running task after a random number of operations. Unsynced data stays cached. */
+  public void killProcess() {
+    for (Task task : scheduledTasks) {
+      directory.operationsUntilCrash = random.nextInt(2 << random.nextInt(5));
+      runTask(task);
+    }
+    directory.operationsUntilCrash = Long.MAX_VALUE;
+    directory.locks.clear();
+    scheduledTasks.clear();
+    blockedTasks.clear();
+    pendingTaskCount = 0;
+    processGeneration++;
+    closed = null;
+    loop = null;
+  }
+
+  /** Kills the process. Each unsynced sector and directory change is kept, dropped or torn. */
+  public void losePower() {
+    killProcess();
+    directory.losePower(true);
+  }
+
+  /** Kills the process and drops every unsynced sector and directory change. */
+  public void loseUnsyncedWrites() {
+    killProcess();
+    directory.losePower(false);
+  }
+
+  /** Fails the next sync of a matching file and drops its dirty pages. Later syncs succeed. */
+  public void failNextSync(Predicate<String> fileNameFilter) {
+    directory.failingSync = fileNameFilter;
+  }
+
+  /** Makes every operation fail. */
+  public void setFailed(boolean failed) {
+    directory.failed = failed;
+  }
+
+  /** Simulates another program that takes all free space. */
+  public void setFull(boolean full) {
+    directory.full = full;
+  }
+
+  public void setCapacityBytes(long capacityBytes) {
+    directory.capacityBytes = capacityBytes;
+  }
+
+  public void setAddedLatency(Duration addedLatency) {
+    this.addedLatency = addedLatency;
+  }
+
+  /** Holds back new journal and write tasks, or releases them. */
+  public void setWritesBlocked(boolean blocked) {
+    writesBlocked = blocked;
+    if (!blocked) {
+      blockedTasks.forEach(this::scheduleTask);
+      blockedTasks.clear();
+    }
+  }
+
+  public Snapshot takeSnapshot() {
+    Snapshot snapshot = new Snapshot();
+    directory.files.forEach((fileName, file) -> snapshot.files.put(fileName, file.copy()));
+    return snapshot;
+  }
+
+  /** Kills the process and restores the snapshot. */
+  public void rollBack(Snapshot snapshot) {
+    killProcess();
+    directory.replaceFiles(snapshot.files);
+  }
+
+  /** Kills the process and removes every file. */
+  public void wipe() {
+    rollBack(new Snapshot());
+  }
+
+  /** Returns the names in ascending order. Replica files end in ".open" or ".sealed". */
+  public List<String> listFiles() {
+    return List.copyOf(directory.files.keySet());
+  }
+
+  public int getFileSize(String fileName) {
+    return directory.files.get(fileName).getSize();
+  }
+
+  /** Returns the number of file syncs and synchronous writes. */
+  public long getSyncCount() {
+    return directory.syncCount;
+  }
+
+  /** Flips a random bit of the byte at {@code position}. */
+  public void flipBit(String fileName, int position) {
+    directory.files.get(fileName).flipBit(position, random.nextInt(Byte.SIZE));
+  }
+
+  public void truncateFile(String fileName, int size) {
+    directory.files.get(fileName).truncate(size);
+  }
+
+  public void removeFile(String fileName) {
+    directory.removeDurably(fileName);
+  }
+}
