@@ -1,0 +1,122 @@
+package io.chainfs.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Role;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.TrafficClass;
+import io.chainfs.transport.config.Settings;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(60)
+class MutualTlsTest {
+  private final LoopbackFixture fixture = new LoopbackFixture("auto");
+  private final CompletableFuture<PeerIdentity> acceptedPeer = new CompletableFuture<>();
+  private X509Bundle authority;
+  @TempDir private Path directory;
+
+  @BeforeEach
+  void createClusterAuthority() throws Exception {
+    authority = createAuthority();
+  }
+
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(TrafficClass.class)
+  void certificateDeterminesTheIdentity(TrafficClass trafficClass) throws Exception {
+    Settings client =
+        issueCertificate("CN=ingest,OU=admin,O=logs,O=staff", authority)
+            .withOverrides(Map.of("security.user", "root"));
+    RecordingPeer peer =
+        fixture.connect(client, startServer("CN=storage,OU=node", authority), trafficClass);
+    byte[] frame = new byte[3 << 20];
+    new Random(1).nextBytes(frame);
+
+    peer.verifyEcho();
+    peer.sendFrame(frame);
+
+    assertThat(Arrays.mismatch(peer.takeFrame(), frame)).isEqualTo(-1);
+    assertThat(acceptedPeer.get())
+        .isEqualTo(new PeerIdentity("ingest", List.of("staff", "logs"), Role.ADMIN, true));
+  }
+
+  @Test
+  void serverWithUserCertificateIsRefused() throws Exception {
+    assertThat(
+            awaitRefusal(
+                issueCertificate("CN=a,OU=user", authority),
+                startServer("CN=b,OU=user", authority)))
+        .hasMessageContaining("expected NODE");
+  }
+
+  @Test
+  void serverOfAnotherAuthorityIsRefused() throws Exception {
+    ChainFsException cause =
+        awaitRefusal(
+            issueCertificate("CN=a,OU=user", authority),
+            startServer("CN=b,OU=node", createAuthority()));
+    assertThat(cause.getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void clientWithoutValidCertificateIsNeverAccepted() throws Exception {
+    String address = startServer("CN=b,OU=node", authority);
+    awaitRefusal(issueCertificate("CN=a,OU=user", createAuthority()), address);
+    awaitRefusal(issueCertificate("CN=a", authority), address);
+    awaitRefusal(Settings.empty(), address);
+  }
+
+  private ChainFsException awaitRefusal(Settings client, String address) throws Exception {
+    ChainFsException cause =
+        fixture.connect(client, address, TrafficClass.LOW_LATENCY).awaitClosure();
+    assertThat(acceptedPeer).isNotDone();
+    return cause;
+  }
+
+  private String startServer(String subject, X509Bundle issuer) throws Exception {
+    return fixture.startServer(
+        issueCertificate(subject, issuer),
+        connection -> {
+          acceptedPeer.complete(connection.getPeer());
+          return LoopbackFixture.createEchoHandler(connection);
+        });
+  }
+
+  private Settings issueCertificate(String subject, X509Bundle issuer) throws Exception {
+    X509Bundle bundle = new CertificateBuilder().subject(subject).buildIssuedBy(issuer);
+    Path tlsDirectory = Files.createTempDirectory(directory, "tls");
+    Files.writeString(tlsDirectory.resolve(TlsContext.CA_FILE), authority.getCertificatePEM());
+    Files.writeString(
+        tlsDirectory.resolve(TlsContext.CERTIFICATE_FILE), bundle.getCertificatePEM());
+    Files.writeString(tlsDirectory.resolve(TlsContext.KEY_FILE), bundle.getPrivateKeyPEM());
+    return Settings.of(Map.of("tls.directory", tlsDirectory.toString()));
+  }
+
+  private static X509Bundle createAuthority() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=authority")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+}

@@ -1,0 +1,140 @@
+package io.chainfs.transport.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ErrorResponse;
+import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.transport.simulation.SimulatedProcess;
+import io.chainfs.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MetadataChannelTest {
+  private static final List<String> ADDRESSES =
+      List.of("metadata-0:1", "metadata-1:1", "metadata-2:1");
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final Simulation simulation = new Simulation(1);
+  private final List<SimulatedProcess> members = ADDRESSES.stream().map(this::startMember).toList();
+  private final SimulatedProcess client = simulation.startProcess("client");
+  private final MetadataChannel channel =
+      new MetadataChannel(client.getEventLoop(), new RpcClient(client), ADDRESSES.subList(0, 1));
+  private final List<CallId> receivedCalls = new ArrayList<>();
+  private String leaderAddress = ADDRESSES.get(0);
+  private Duration responseDelay = Duration.ZERO;
+
+  @Test
+  void followerRedirectsToTheLeaderUnderTheSameCallId() {
+    leaderAddress = ADDRESSES.get(2);
+    simulation.await(sendMutation());
+    assertThat(receivedCalls).hasSize(2).containsOnly(receivedCalls.get(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callReachesTheNewLeaderSoonAfterTheElection(boolean frozen) {
+    simulation.await(sendMutation());
+    if (frozen) {
+      members.get(0).pause();
+    } else {
+      members.get(0).crash();
+    }
+    CompletableFuture<Empty> mutation = sendMutation();
+    simulation.runFor(Duration.ofMillis(1100));
+    assertThat(mutation).isNotDone();
+
+    leaderAddress = ADDRESSES.get(2);
+    simulation.runFor(Duration.ofMillis(300));
+    assertThat(mutation).isCompleted();
+  }
+
+  @Test
+  void slowLeaderReceivesTheRequestOnce() {
+    responseDelay = Duration.ofMillis(Limits.MAX_WAIT_MILLIS);
+    simulation.await(sendMutation());
+    assertThat(receivedCalls).hasSize(1);
+  }
+
+  @Test
+  void lowestPendingSequenceCoversEveryUnfinishedMutation() {
+    simulation.await(CompletableFuture.allOf(sendMutation(), sendMutation()));
+    simulation.await(sendMutation());
+    assertThat(receivedCalls).extracting(CallId::getSequence).containsExactly(1L, 2L, 3L);
+    assertThat(receivedCalls)
+        .extracting(CallId::getLowestPendingSequence)
+        .containsExactly(1L, 1L, 3L);
+  }
+
+  @Test
+  void serviceThatWasNeverReachableFailsBeforeTheTimeout() {
+    members.forEach(SimulatedProcess::crash);
+    assertThat(simulation.awaitFailure(sendMutation()))
+        .hasMessageContainingAll("cannot reach", ADDRESSES.get(0), "refused");
+    assertThat(Duration.ofNanos(simulation.nanoTime())).isLessThan(Duration.ofSeconds(4));
+  }
+
+  @Test
+  void outageAfterFirstContactIsRetriedUntilTheTimeout() {
+    simulation.await(sendMutation());
+    members.forEach(SimulatedProcess::crash);
+    assertThat(simulation.awaitFailure(sendMutation()).getCode()).isEqualTo(ErrorCode.TIMEOUT);
+    assertThat(Duration.ofNanos(simulation.nanoTime())).isBetween(TIMEOUT, TIMEOUT.plusSeconds(1));
+  }
+
+  @Test
+  void closeFailsPendingAndLaterCalls() {
+    CompletableFuture<Empty> pending = sendMutation();
+    channel.close();
+    assertThat(pending).isCompletedExceptionally();
+    assertThat(sendMutation()).isCompletedExceptionally();
+  }
+
+  private CompletableFuture<Empty> sendMutation() {
+    return channel.mutate(
+        NamespaceMethods.DELETE, call -> DeleteRequest.newBuilder().setCall(call).build(), TIMEOUT);
+  }
+
+  private SimulatedProcess startMember(String address) {
+    SimulatedProcess process = simulation.startProcess(address.substring(0, address.indexOf(':')));
+    RpcServer server = new RpcServer(process.getEventLoop());
+    server.register(
+        GroupMethods.GET_MEMBER_STATUS,
+        (peer, request) ->
+            CompletableFuture.completedFuture(
+                MemberStatus.newBuilder()
+                    .setLeaderAddress(leaderAddress)
+                    .addAllMemberAddresses(ADDRESSES)
+                    .build()));
+    server.register(
+        NamespaceMethods.DELETE,
+        (peer, request) -> {
+          receivedCalls.add(request.getCall());
+          if (!address.equals(leaderAddress)) {
+            throw new ChainFsException(
+                ErrorResponse.newBuilder()
+                    .setCode(ErrorCode.NOT_LEADER)
+                    .setLeaderAddress(leaderAddress)
+                    .build());
+          }
+          return process
+              .getEventLoop()
+              .sleep(responseDelay)
+              .thenApply(unused -> Empty.getDefaultInstance());
+        });
+    process.listen(address, server::accept);
+    return process;
+  }
+}
