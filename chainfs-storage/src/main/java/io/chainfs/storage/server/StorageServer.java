@@ -1,0 +1,182 @@
+package io.chainfs.storage.server;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.storage.node.NodeSettings;
+import io.chainfs.storage.node.StorageNode;
+import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.storage.store.ReplicaStores;
+import io.chainfs.storage.store.StoreSettings;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.ConfigurationException;
+import io.chainfs.transport.config.Setting;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.http.HttpEndpoint;
+import io.chainfs.transport.netty.NettyTransport;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A storage node on real sockets, threads and disks. */
+public final class StorageServer implements AutoCloseable {
+  public static final List<Setting<?>> SETTINGS =
+      Stream.of(TransportSettings.ALL, NodeSettings.ALL, StoreSettings.ALL)
+          .flatMap(List::stream)
+          .toList();
+
+  private static final Logger logger = LoggerFactory.getLogger(StorageServer.class);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(40);
+
+  private final CompletableFuture<Void> termination;
+  private final NettyTransport transport;
+  private final EventLoop loop;
+  private final HttpEndpoint http;
+  private final ReplicaStore store;
+  private final StorageNode node;
+  private boolean closed;
+
+  private StorageServer(
+      Settings settings, NettyTransport transport, CompletableFuture<Void> termination)
+      throws IOException {
+    this.transport = transport;
+    this.termination = termination;
+    Network network = transport.createNetwork(settings);
+    loop = network.getEventLoop();
+    CompletableFuture<StorageNode> startedNode = new CompletableFuture<>();
+    http =
+        HttpEndpoint.start(
+            settings, transport, () -> startedNode.isDone() && startedNode.join().isReady());
+    MeterRegistry meters = http.getMeterRegistry();
+    ReplicaStore openedStore =
+        await(
+            callOnLoop(
+                loop,
+                () -> ReplicaStores.openLocal(loop, network.getAllocator(), settings, meters)));
+    store = openedStore;
+    try {
+      node =
+          await(
+              callOnLoop(
+                  loop,
+                  () -> {
+                    StorageNode newNode =
+                        new StorageNode(
+                            network,
+                            openedStore,
+                            settings,
+                            meters,
+                            termination::completeExceptionally);
+                    newNode.start();
+                    startedNode.complete(newNode);
+                    return startedNode;
+                  }));
+    } catch (IOException | RuntimeException e) {
+      await(callOnLoop(loop, openedStore::close));
+      throw e;
+    }
+  }
+
+  /** Replays the journal and listens. Registration continues in the background. */
+  public static StorageServer start(Settings settings) throws IOException {
+    settings.validate(SETTINGS);
+    if (settings.get(TransportSettings.METADATA_ADDRESSES).isEmpty()) {
+      throw new ConfigurationException("metadata.addresses must list at least one host:port");
+    }
+    CompletableFuture<Void> termination = new CompletableFuture<>();
+    NettyTransport transport =
+        NettyTransport.create(
+            "storage",
+            1,
+            settings.get(TransportSettings.BULK_THREADS),
+            settings,
+            StorageServer::haltProcess);
+    try {
+      return new StorageServer(settings, transport, termination);
+    } catch (IOException | RuntimeException e) {
+      transport.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Blocks until the server is closed.
+   *
+   * @throws IOException if the node stopped by itself, as after a journal failure
+   */
+  public void awaitTermination() throws IOException, InterruptedException {
+    try {
+      termination.get();
+    } catch (ExecutionException e) {
+      throw ChainFsException.from(e);
+    }
+  }
+
+  /** Moves the node's streams to other nodes, and stops. */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try {
+      await(
+          callOnLoop(
+                  loop,
+                  () ->
+                      node.drain()
+                          .thenRunAsync(node::close, loop)
+                          .thenCompose(stopped -> store.close()))
+              .orTimeout(CLOSE_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+    } catch (IOException e) {
+      logger.warn("The node did not stop cleanly: {}", e.getMessage());
+    } finally {
+      http.close();
+      transport.close();
+      termination.complete(null);
+    }
+  }
+
+  /** After a violated invariant the node's state is unknown, so it must not send another ack. */
+  private static void haltProcess(Throwable error) {
+    try {
+      logger.error("Stopping after an unexpected error", error);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  private static <T> CompletableFuture<T> callOnLoop(
+      EventLoop loop, Callable<CompletableFuture<T>> operation) {
+    return CompletableFuture.completedFuture(operation)
+        .thenComposeAsync(
+            task -> {
+              try {
+                return task.call();
+              } catch (Exception e) {
+                return CompletableFuture.failedFuture(e);
+              }
+            },
+            loop);
+  }
+
+  private static <T> T await(CompletableFuture<T> future) throws IOException {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw e.getCause() instanceof IOException cause ? cause : ChainFsException.from(e);
+    }
+  }
+}
