@@ -46,8 +46,8 @@ public interface Replica {
    * Appends a range of {@code data}, which is copied or retained.
    *
    * @param direct false journals the bytes in the next group commit. True writes them to the
-   *     replica file only; they become durable at the next sync step, {@link #sync} or journaled
-   *     append.
+   *     replica file at once, except for a partial last chunk, which awaits more bytes, a {@link
+   *     #sync} or a journaled append.
    * @throws ChainFsException with {@code NO_SPACE}, {@code DISK_FAILED} or {@code REPLICA_UNKNOWN}
    */
   void append(ByteBuf data, int index, int length, boolean direct) throws ChainFsException;
