@@ -13,16 +13,18 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes UTF-8 files in the syntax of {@link Properties}. */
 final class PropertiesFile {
   private static final int MAX_FILE_BYTES = 1 << 20;
+  private static final Pattern TRAILING_COMMENT = Pattern.compile("(^|\\s)#");
 
   private PropertiesFile() {}
 
   static Map<String, String> read(Path file) throws IOException {
-    Properties properties = new UniqueKeyProperties();
+    Properties properties = new StrictProperties();
     try {
       properties.load(new StringReader(readText(file).replaceFirst("^\uFEFF", "")));
     } catch (CharacterCodingException e) {
@@ -45,6 +47,9 @@ final class PropertiesFile {
   }
 
   private static String readText(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IllegalArgumentException("expected a properties file, found a directory");
+    }
     try (InputStream input = Files.newInputStream(file)) {
       byte[] content = input.readNBytes(MAX_FILE_BYTES + 1);
       if (content.length > MAX_FILE_BYTES) {
@@ -55,13 +60,22 @@ final class PropertiesFile {
     }
   }
 
-  /** Refuses conflicting assignments, of which {@link Properties} silently keeps the last. */
-  private static final class UniqueKeyProperties extends Properties {
+  /** Refuses the likely mistakes that {@link Properties} accepts silently. */
+  private static final class StrictProperties extends Properties {
     private static final long serialVersionUID = 1;
 
     @Override
     public synchronized @Nullable Object put(Object key, Object value) {
       String text = value.toString().strip();
+      if (TRAILING_COMMENT.matcher(text).find()) {
+        throw new IllegalArgumentException(
+            "the value '%s' of %s contains a comment, which needs its own line"
+                .formatted(text, key));
+      }
+      if (text.startsWith("\"") || text.startsWith("'")) {
+        throw new IllegalArgumentException(
+            "the value %s of %s must be written without quotes".formatted(text, key));
+      }
       Object previous = super.put(key, text);
       if (previous != null && !previous.equals(text)) {
         throw new IllegalArgumentException(
