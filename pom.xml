@@ -52,6 +52,7 @@
       -Xep:EscapedEntity:OFF
       -Xep:InvalidParam:OFF
       -XepOpt:NullAway:AnnotatedPackages=io.chainfs
+      -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine
     </errorprone.options>
   </properties>
 
@@ -480,6 +481,13 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <!-- Benchmark backends for HDFS and BookKeeper. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>chainfs-bench/peers</module>
+      </modules>
     </profile>
   </profiles>
 </project>
