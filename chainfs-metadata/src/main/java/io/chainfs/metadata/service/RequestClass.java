@@ -1,15 +1,29 @@
 package io.chainfs.metadata.service;
 
-/** Selects a bounded queue. Classes are served in this order, each with its own quota. */
+/**
+ * Selects a bounded queue. A log entry takes commands in this order, each class up to its quota.
+ */
 public enum RequestClass {
   /** Registrations, sequence records and damage reports. */
-  MEMBERSHIP,
+  MEMBERSHIP(8192, 256, 512 << 10),
   /** Pipeline allocation and commit, and lease recovery. */
-  RECOVERY,
+  RECOVERY(65_536, 1024, 512 << 10),
   /** Namespace operations of constant cost. */
-  NAMESPACE,
+  NAMESPACE(32_768, 256, 256 << 10),
   /** Listings and recursive deletes. */
-  BULK,
+  BULK(8192, 64, 64 << 10),
   /** Repair, inventory, deletion queues and reclamation. */
-  BACKGROUND
+  BACKGROUND(8192, 16, 16 << 10);
+
+  /** The most queued commands, and separately the most waiting reads. */
+  final int queueCapacity;
+
+  final int commandQuota;
+  final int byteQuota;
+
+  RequestClass(int queueCapacity, int commandQuota, int byteQuota) {
+    this.queueCapacity = queueCapacity;
+    this.commandQuota = commandQuota;
+    this.byteQuota = byteQuota;
+  }
 }

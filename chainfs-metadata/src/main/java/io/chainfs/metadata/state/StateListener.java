@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state;
 
+import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.OpenFile;
 
 /**
@@ -15,6 +16,9 @@ public interface StateListener {
 
   /** The file was closed, recovered or deleted. */
   default void onFileClosed(long fileId) {}
+
+  /** A writer or a lease recovery has sealed the block. */
+  default void onBlockSealed(BlockRecord block) {}
 
   /** The node registered, was removed, or one of its flags changed. */
   default void onNodeChanged(long storageId) {}

@@ -1,0 +1,69 @@
+package io.chainfs.metadata.service;
+
+import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.state.MetadataState;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.transport.PeerIdentity;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Everything that exists only while this member leads. */
+final class Leadership {
+  private final ServiceDependencies dependencies;
+  private final LeadershipContext context;
+  private final Leader leader;
+  private final ReclaimDriver reclaimDriver;
+  private final PendingFutures pendingCalls = new PendingFutures();
+  private boolean closed;
+
+  Leadership(ServiceDependencies dependencies, MetadataState state, Leader.Factory leaderFactory) {
+    this.dependencies = dependencies;
+    context = new LeadershipContext(dependencies, state);
+    leader = leaderFactory.startLeader(context);
+    reclaimDriver = new ReclaimDriver(context, state, leader);
+    new NamespaceHandlers(context, state, leader, reclaimDriver).registerHandlers();
+    reclaimDriver.continueReclaim();
+  }
+
+  Leader getLeader() {
+    return leader;
+  }
+
+  /** A call that is pending when the leadership ends fails with NOT_LEADER, whatever it awaits. */
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> handleCall(
+      RpcMethod<Q, R> method, PeerIdentity peer, Q request) throws ChainFsException {
+    CompletableFuture<R> handled = context.getHandler(method).handle(peer, request);
+    if (handled.isDone()) {
+      return handled;
+    }
+    CompletableFuture<R> call = new CompletableFuture<>();
+    pendingCalls.add(call);
+    handled.whenComplete(
+        (response, error) -> {
+          if (closed) {
+            return;
+          }
+          if (error == null) {
+            call.complete(response);
+          } else {
+            call.completeExceptionally(error);
+          }
+        });
+    return call;
+  }
+
+  void completeEntry(LogEntry entry, List<CommandResult> results) {
+    context.completeBatch(entry, results);
+    reclaimDriver.continueReclaim();
+  }
+
+  void close() {
+    closed = true;
+    leader.close();
+    context.close();
+    pendingCalls.failAll(dependencies.createNotLeaderError());
+  }
+}

@@ -1,0 +1,118 @@
+package io.chainfs.metadata.service;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.state.StateView;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.rpc.RpcClient;
+import io.chainfs.transport.rpc.RpcServer;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The handlers, queues and connections of one leadership. */
+final class LeadershipContext implements LeaderContext {
+  private final ServiceDependencies dependencies;
+  private final StateView view;
+  private final RpcClient rpcClient;
+  private final ProposalBatcher batcher;
+  private final ReadBarriers barriers;
+  private final Map<Integer, RpcServer.Handler<?, ?>> handlers = new HashMap<>();
+  private boolean closed;
+
+  LeadershipContext(ServiceDependencies dependencies, StateView view) {
+    this.dependencies = dependencies;
+    this.view = view;
+    rpcClient = new RpcClient(dependencies.network());
+    batcher = new ProposalBatcher(dependencies, view.getSummary().getTokenKey().isEmpty());
+    barriers = new ReadBarriers(dependencies);
+  }
+
+  @SuppressWarnings("unchecked") // register stores each handler under a method of the same types.
+  <Q extends MessageLite, R extends MessageLite> RpcServer.Handler<Q, R> getHandler(
+      RpcMethod<Q, R> method) {
+    return (RpcServer.Handler<Q, R>) requireNonNull(handlers.get(method.id()), method.name());
+  }
+
+  void completeBatch(LogEntry entry, List<CommandResult> results) {
+    batcher.completeBatch(entry, results);
+  }
+
+  void close() {
+    closed = true;
+    ChainFsException error = dependencies.createNotLeaderError();
+    batcher.failProposals(error);
+    barriers.failReads(error);
+    rpcClient.close();
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> void register(
+      RpcMethod<Q, R> method, RpcServer.Handler<Q, R> handler) {
+    handlers.put(method.id(), handler);
+  }
+
+  @Override
+  public CompletableFuture<CommandResult> propose(Command command, RequestClass requestClass) {
+    return closed ? dependencies.createNotLeaderFuture() : batcher.propose(command, requestClass);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadBarrier(RequestClass requestClass) {
+    return closed ? dependencies.createNotLeaderFuture() : barriers.awaitBarrier(requestClass);
+  }
+
+  @Override
+  public void reportWitnessedIndex(long logIndex, String witness) {
+    dependencies.log().reportWitnessedIndex(logIndex, witness);
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return dependencies.network().getEventLoop();
+  }
+
+  @Override
+  public RpcClient getRpcClient() {
+    return rpcClient;
+  }
+
+  @Override
+  public StateView getView() {
+    return view;
+  }
+
+  @Override
+  public Settings getSettings() {
+    return dependencies.settings();
+  }
+
+  @Override
+  public MeterRegistry getMeterRegistry() {
+    return dependencies.registry();
+  }
+
+  @Override
+  public String getClusterId() {
+    return dependencies.clusterId();
+  }
+
+  @Override
+  public String getLeaderAddress() {
+    return dependencies.log().getLeaderAddress();
+  }
+
+  @Override
+  public List<String> getMemberAddresses() {
+    return dependencies.log().getMemberAddresses();
+  }
+}

@@ -1,0 +1,173 @@
+package io.chainfs.metadata.service;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.kv.KeyValueStore;
+import io.chainfs.metadata.log.ReplicatedLog;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.state.MetadataState;
+import io.chainfs.metadata.state.StateListener;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.rpc.RpcServer;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One metadata member above its log and store: it applies entries, and serves calls while it leads.
+ * Apart from the constructors, it is confined to the network's event loop.
+ */
+public final class MetadataService {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataService.class);
+  private static final StateListener NO_LISTENER = new StateListener() {};
+
+  private final ServiceDependencies dependencies;
+  private final KeyValueStore store;
+  private final Leader.Factory leaderFactory;
+  private @Nullable MetadataState state;
+  private @Nullable Leadership leadership;
+  private boolean closed;
+
+  /**
+   * Creates a service and registers its methods.
+   *
+   * @param keyRandom the source of a new cluster's token key
+   */
+  public MetadataService(
+      Network network,
+      ReplicatedLog log,
+      KeyValueStore store,
+      RpcServer rpcServer,
+      Settings settings,
+      String clusterId,
+      MeterRegistry registry,
+      Leader.Factory leaderFactory,
+      RandomGenerator keyRandom) {
+    this.dependencies =
+        new ServiceDependencies(
+            network, log, settings, clusterId, registry, new ServiceMetrics(registry), keyRandom);
+    this.store = store;
+    this.leaderFactory = leaderFactory;
+    NamespaceHandlers.getMethods().forEach(method -> registerMethod(rpcServer, method));
+    leaderFactory.getMethods().forEach(method -> registerMethod(rpcServer, method));
+  }
+
+  /** Prepares a restored offline store, so that no log index or identifier is issued twice. */
+  public static void prepareRestore(KeyValueStore store, long floor) {
+    MetadataState.prepareRestore(store, floor);
+  }
+
+  /** Loads the state, which checks its format version, and starts the log. */
+  public void start() {
+    state = getState();
+    dependencies.log().start(new LogListener());
+  }
+
+  /** Stops serving. Entries are still applied until the owner closes the log. */
+  public void close() {
+    closed = true;
+    endLeadership();
+  }
+
+  /** Returns the addresses of the storage nodes in this member's applied state. */
+  public List<String> getStorageAddresses() {
+    return getState().getNodes().stream().map(NodeRecord::getAddress).distinct().toList();
+  }
+
+  /** May be called from any thread. */
+  public CompletableFuture<String> renderStatusPage() {
+    CompletableFuture<String> page = new CompletableFuture<>();
+    dependencies
+        .network()
+        .getEventLoop()
+        .execute(
+            () ->
+                page.complete(
+                    leadership == null
+                        ? renderFollowerPage()
+                        : leadership.getLeader().renderStatusPage()));
+    return page;
+  }
+
+  private String renderFollowerPage() {
+    String hint = dependencies.createNotLeaderError().toResponse().getMessage();
+    return "<!DOCTYPE html><meta charset=\"utf-8\"><title>ChainFS</title><p>Only the leader shows the cluster status; %s.</p>"
+        .formatted(hint.replace("&", "&amp;").replace("<", "&lt;"));
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void registerMethod(
+      RpcServer rpcServer, RpcMethod<Q, R> method) {
+    rpcServer.register(
+        method,
+        (peer, request) ->
+            leadership == null
+                ? dependencies.createNotLeaderFuture()
+                : leadership.handleCall(method, peer, request));
+  }
+
+  private MetadataState getState() {
+    if (state == null) {
+      state = new MetadataState(store, dependencies.settings().get(ServiceSettings.CACHE_RECORDS));
+    }
+    return state;
+  }
+
+  private void endLeadership() {
+    Leadership ended = leadership;
+    leadership = null;
+    if (ended != null) {
+      LOG.info("Stopped serving as the leader");
+      ended.close();
+    }
+  }
+
+  private final class LogListener implements ReplicatedLog.Listener {
+    @Override
+    public void applyEntry(long index, ByteString bytes) {
+      EventLoop eventLoop = dependencies.network().getEventLoop();
+      long startNanos = eventLoop.nanoTime();
+      LogEntry entry;
+      try {
+        entry = LogEntry.parseFrom(bytes);
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException("malformed log entry at index=" + index, e);
+      }
+      List<CommandResult> results =
+          getState()
+              .applyEntry(index, entry, leadership == null ? NO_LISTENER : leadership.getLeader());
+      dependencies.metrics().recordApply(results.size(), eventLoop.nanoTime() - startNanos);
+      if (leadership != null) {
+        leadership.completeEntry(entry, results);
+      }
+    }
+
+    @Override
+    public void onLeadershipAcquired() {
+      if (!closed) {
+        LOG.info("Serving as the leader from appliedIndex={}", getState().getAppliedIndex());
+        leadership = new Leadership(dependencies, getState(), leaderFactory);
+      }
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      endLeadership();
+    }
+
+    @Override
+    public void onSnapshotInstalled() {
+      endLeadership();
+      state = null;
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package io.chainfs.metadata.service;
+
+import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.message.AllocatePipelineCommand;
+import io.chainfs.metadata.message.AppendCommand;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CreateCommand;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.state.MetadataState;
+import io.chainfs.metadata.state.NamespaceReader;
+import io.chainfs.metadata.state.Permissions;
+import io.chainfs.protocol.BlockTokens;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.AppendRequest;
+import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.rpc.RpcServer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Turns clients' calls into commands and queries, for one leadership. */
+final class NamespaceHandlers {
+  /** Far above two paths of maximum length. It keeps oversized requests out of the log. */
+  private static final int MAX_REQUEST_BYTES = 64 << 10;
+
+  private interface Query<Q, R> {
+    R run(Caller caller, Q request) throws ChainFsException;
+  }
+
+  private final LeaderContext context;
+  private final MetadataState state;
+  private final Leader leader;
+  private final ReclaimDriver reclaimDriver;
+  private final long defaultBlockSize;
+  private @Nullable BlockTokens tokens;
+
+  NamespaceHandlers(
+      LeaderContext context, MetadataState state, Leader leader, ReclaimDriver reclaimDriver) {
+    this.context = context;
+    this.state = state;
+    this.leader = leader;
+    this.reclaimDriver = reclaimDriver;
+    this.defaultBlockSize = context.getSettings().get(ServiceSettings.BLOCK_SIZE);
+  }
+
+  static List<RpcMethod<?, ?>> getMethods() {
+    return List.of(
+        NamespaceMethods.CREATE,
+        NamespaceMethods.APPEND,
+        NamespaceMethods.ALLOCATE_PIPELINE,
+        NamespaceMethods.COMMIT,
+        NamespaceMethods.CREATE_DIRECTORIES,
+        NamespaceMethods.RENAME,
+        NamespaceMethods.DELETE,
+        NamespaceMethods.SET_ATTRIBUTES,
+        NamespaceMethods.GET_STATUS,
+        NamespaceMethods.LIST_DIRECTORY,
+        NamespaceMethods.LOCATE_BLOCKS);
+  }
+
+  void registerHandlers() {
+    registerHandler(NamespaceMethods.CREATE, this::createFile);
+    registerHandler(NamespaceMethods.APPEND, this::appendFile);
+    registerHandler(NamespaceMethods.ALLOCATE_PIPELINE, this::allocatePipeline);
+    registerHandler(NamespaceMethods.DELETE, this::deletePath);
+    registerHandler(
+        NamespaceMethods.COMMIT,
+        (peer, request) ->
+            proposeCommand(
+                createCommand(peer, request.getCall()).setCommit(request.toBuilder().clearCall()),
+                RequestClass.RECOVERY));
+    registerHandler(
+        NamespaceMethods.CREATE_DIRECTORIES,
+        (peer, request) ->
+            proposeCommand(
+                createCommand(peer, request.getCall())
+                    .setCreateDirectories(request.toBuilder().clearCall()),
+                RequestClass.NAMESPACE));
+    registerHandler(
+        NamespaceMethods.RENAME,
+        (peer, request) ->
+            proposeCommand(
+                createCommand(peer, request.getCall()).setRename(request.toBuilder().clearCall()),
+                RequestClass.NAMESPACE));
+    registerHandler(
+        NamespaceMethods.SET_ATTRIBUTES,
+        (peer, request) ->
+            proposeCommand(
+                createCommand(peer, request.getCall())
+                    .setSetAttributes(request.toBuilder().clearCall()),
+                RequestClass.NAMESPACE));
+
+    NamespaceReader reader = state.getReader();
+    registerQuery(
+        NamespaceMethods.GET_STATUS,
+        RequestClass.NAMESPACE,
+        (caller, request) -> reader.getStatus(caller, request.getPath()));
+    registerQuery(NamespaceMethods.LIST_DIRECTORY, RequestClass.BULK, reader::listDirectory);
+    registerQuery(
+        NamespaceMethods.LOCATE_BLOCKS,
+        RequestClass.NAMESPACE,
+        (caller, request) ->
+            reader.locateBlocks(caller, request, leader::isDegraded, this::createReadToken));
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void registerHandler(
+      RpcMethod<Q, R> method, RpcServer.Handler<Q, R> handler) {
+    context.register(
+        method,
+        (peer, request) -> {
+          if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
+            throw new ChainFsException(
+                LIMIT_EXCEEDED,
+                "%s request size is %d bytes, above the limit of %d"
+                    .formatted(method.name(), request.getSerializedSize(), MAX_REQUEST_BYTES));
+          }
+          return handler.handle(peer, request);
+        });
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void registerQuery(
+      RpcMethod<Q, R> method, RequestClass requestClass, Query<Q, R> query) {
+    registerHandler(
+        method,
+        (peer, request) ->
+            context
+                .awaitReadBarrier(requestClass)
+                .thenCompose(unused -> runQuery(query, peer, request)));
+  }
+
+  private static <Q, R> CompletableFuture<R> runQuery(
+      Query<Q, R> query, PeerIdentity peer, Q request) {
+    try {
+      return CompletableFuture.completedFuture(query.run(Permissions.createCaller(peer), request));
+    } catch (ChainFsException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private CompletableFuture<OpenWriterResponse> createFile(
+      PeerIdentity peer, CreateRequest request) {
+    long blockSize = request.getBlockSize() == 0 ? defaultBlockSize : request.getBlockSize();
+    CreateCommand.Builder create =
+        CreateCommand.newBuilder()
+            .setRequest(request.toBuilder().clearCall().setBlockSize(blockSize));
+    if (blockSize >= Limits.MIN_BLOCK_BYTES && blockSize <= Limits.MAX_BLOCK_BYTES) {
+      create.addAllStorageIds(chooseFirstPipeline(blockSize));
+    }
+    return openWriter(createCommand(peer, request.getCall()).setCreate(create));
+  }
+
+  private CompletableFuture<OpenWriterResponse> appendFile(
+      PeerIdentity peer, AppendRequest request) {
+    AppendCommand.Builder append =
+        AppendCommand.newBuilder()
+            .setPath(request.getPath())
+            .addAllStorageIds(chooseFirstPipeline(defaultBlockSize));
+    return openWriter(createCommand(peer, request.getCall()).setAppend(append));
+  }
+
+  private List<Long> chooseFirstPipeline(long blockSize) {
+    try {
+      return leader.choosePipeline(null, blockSize, AllocatePipelineRequest.getDefaultInstance());
+    } catch (ChainFsException e) {
+      // An empty file needs no pipeline. A writer gets the cause from AllocatePipeline.
+      return List.of();
+    }
+  }
+
+  private CompletableFuture<OpenWriterResponse> openWriter(Command.Builder command) {
+    return context
+        .propose(command.build(), RequestClass.NAMESPACE)
+        .thenApply(
+            result -> {
+              OpenWriterResponse.Builder response = result.getWriter().toBuilder();
+              if (response.hasPipeline()) {
+                response.setPipeline(signPipeline(response.getPipeline()));
+              }
+              return response.setLeaseTimeoutMillis(leader.getLeaseTimeout().toMillis()).build();
+            });
+  }
+
+  private CompletableFuture<Pipeline> allocatePipeline(
+      PeerIdentity peer, AllocatePipelineRequest request) {
+    Command.Builder command = createCommand(peer, request.getCall());
+    AllocatePipelineCommand.Builder allocate =
+        AllocatePipelineCommand.newBuilder()
+            .setRequest(request.toBuilder().clearCall().clearCause());
+    try {
+      OpenFile file = state.requireLease(command.getCaller(), request.getHandle());
+      BlockRecord block = state.findOpenBlock(file, request.getBlockIndex());
+      allocate.addAllStorageIds(leader.choosePipeline(block, state.getBlockSize(file), request));
+    } catch (ChainFsException e) {
+      allocate.setPlacementError(e.toResponse());
+    }
+    return context
+        .propose(command.setAllocatePipeline(allocate).build(), RequestClass.RECOVERY)
+        .thenApply(result -> signPipeline(result.getPipeline()));
+  }
+
+  private CompletableFuture<Empty> deletePath(PeerIdentity peer, DeleteRequest request) {
+    Command command =
+        createCommand(peer, request.getCall()).setDelete(request.toBuilder().clearCall()).build();
+    return context
+        .propose(command, request.getRecursive() ? RequestClass.BULK : RequestClass.NAMESPACE)
+        .thenCompose(reclaimDriver::awaitFencing)
+        .thenApply(unused -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Empty> proposeCommand(
+      Command.Builder command, RequestClass requestClass) {
+    return context
+        .propose(command.build(), requestClass)
+        .thenApply(result -> Empty.getDefaultInstance());
+  }
+
+  private static Command.Builder createCommand(PeerIdentity peer, CallId call) {
+    return Command.newBuilder().setCall(call).setCaller(Permissions.createCaller(peer));
+  }
+
+  private Pipeline signPipeline(Pipeline pipeline) {
+    return getTokens().signPipeline(pipeline, context.getEventLoop().currentTimeMillis());
+  }
+
+  private ByteString createReadToken(long blockId) {
+    return getTokens().createReadToken(blockId, context.getEventLoop().currentTimeMillis());
+  }
+
+  /** The first log entry sets the key, so it exists whenever a block does. */
+  private BlockTokens getTokens() {
+    if (tokens == null) {
+      tokens = new BlockTokens(state.getSummary().getTokenKey());
+    }
+    return tokens;
+  }
+}

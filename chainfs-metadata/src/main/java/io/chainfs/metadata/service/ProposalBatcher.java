@@ -1,0 +1,171 @@
+package io.chainfs.metadata.service;
+
+import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
+
+import com.google.protobuf.ByteString;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.state.MetadataState;
+import io.chainfs.protocol.BlockTokens;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Groups the commands of one leadership into log entries. Few entries are in flight, so batches
+ * grow with the load and an urgent command never waits behind a long log.
+ */
+final class ProposalBatcher {
+  private static final int MAX_COMMAND_BYTES = 3 << 20;
+  private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+  private static final long MAX_QUEUE_BYTES = 64 << 20;
+
+  /** A paused leader must not expire the retry cache when it resumes. */
+  private static final Duration MAX_ELAPSED_TIME = Duration.ofMinutes(1);
+
+  private record Proposal(Command command, CompletableFuture<CommandResult> future) {}
+
+  private record Batch(long proposalId, long startNanos, List<Proposal> proposals) {}
+
+  private static final class ClassQueue {
+    final Queue<Proposal> proposals = new ArrayDeque<>();
+    long byteCount;
+  }
+
+  private final ServiceDependencies dependencies;
+  private final EventLoop eventLoop;
+  private final Map<RequestClass, ClassQueue> queues = new EnumMap<>(RequestClass.class);
+  private final Queue<Batch> batchesInFlight = new ArrayDeque<>();
+  private boolean tokenKeyRequired;
+  private long clockNanos;
+  private boolean flushScheduled;
+
+  ProposalBatcher(ServiceDependencies dependencies, boolean tokenKeyRequired) {
+    this.dependencies = dependencies;
+    this.eventLoop = dependencies.network().getEventLoop();
+    this.tokenKeyRequired = tokenKeyRequired;
+    this.clockNanos = eventLoop.nanoTime();
+  }
+
+  CompletableFuture<CommandResult> propose(Command command, RequestClass requestClass) {
+    if (command.getOperationCase() == Command.OperationCase.OPERATION_NOT_SET) {
+      throw new IllegalArgumentException("command has no operation");
+    }
+    int commandBytes = command.getSerializedSize();
+    if (commandBytes > MAX_COMMAND_BYTES) {
+      return CompletableFuture.failedFuture(
+          new ChainFsException(
+              LIMIT_EXCEEDED,
+              "request size is %d bytes, above the limit of %d"
+                  .formatted(commandBytes, MAX_COMMAND_BYTES)));
+    }
+    ClassQueue queue = queues.computeIfAbsent(requestClass, unused -> new ClassQueue());
+    if (queue.proposals.size() >= requestClass.queueCapacity
+        || queue.byteCount + commandBytes > MAX_QUEUE_BYTES) {
+      return dependencies.metrics().rejectRequest(requestClass);
+    }
+    Proposal proposal = new Proposal(command, new CompletableFuture<>());
+    queue.proposals.add(proposal);
+    queue.byteCount += commandBytes;
+    scheduleFlush();
+    return proposal.future();
+  }
+
+  void completeBatch(LogEntry entry, List<CommandResult> results) {
+    Batch batch = batchesInFlight.poll();
+    if (batch == null || batch.proposalId() != entry.getProposalId()) {
+      throw new IllegalStateException(
+          "the log applied proposalId=%d out of order".formatted(entry.getProposalId()));
+    }
+    dependencies.metrics().recordCommit(eventLoop.nanoTime() - batch.startNanos());
+    scheduleFlush();
+    for (int index = 0; index < results.size(); index++) {
+      CommandResult result = results.get(index);
+      CompletableFuture<CommandResult> future = batch.proposals().get(index).future();
+      if (result.hasError()) {
+        future.completeExceptionally(new ChainFsException(result.getError()));
+      } else {
+        future.complete(result);
+      }
+    }
+  }
+
+  void failProposals(ChainFsException error) {
+    List<Proposal> proposals = new ArrayList<>();
+    batchesInFlight.forEach(batch -> proposals.addAll(batch.proposals()));
+    queues.values().forEach(queue -> proposals.addAll(queue.proposals));
+    batchesInFlight.clear();
+    queues.clear();
+    proposals.forEach(proposal -> proposal.future().completeExceptionally(error));
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled && batchesInFlight.size() < MAX_ENTRIES_IN_FLIGHT) {
+      flushScheduled = true;
+      eventLoop.executeAfterBatch(this::flushQueues);
+    }
+  }
+
+  private void flushQueues() {
+    flushScheduled = false;
+    while (batchesInFlight.size() < MAX_ENTRIES_IN_FLIGHT) {
+      List<Proposal> proposals = dequeueProposals();
+      if (proposals.isEmpty()) {
+        return;
+      }
+      appendEntry(proposals);
+    }
+  }
+
+  private List<Proposal> dequeueProposals() {
+    List<Proposal> proposals = new ArrayList<>();
+    int entryBytes = 0;
+    for (Map.Entry<RequestClass, ClassQueue> entry : queues.entrySet()) {
+      ClassQueue queue = entry.getValue();
+      int countLimit = proposals.size() + entry.getKey().commandQuota;
+      int byteLimit = entryBytes + entry.getKey().byteQuota;
+      while (!queue.proposals.isEmpty()
+          && proposals.size() < countLimit
+          && entryBytes < byteLimit) {
+        int commandBytes = queue.proposals.element().command().getSerializedSize();
+        if (entryBytes + commandBytes > MAX_COMMAND_BYTES) {
+          break;
+        }
+        proposals.add(queue.proposals.remove());
+        queue.byteCount -= commandBytes;
+        entryBytes += commandBytes;
+      }
+    }
+    return proposals;
+  }
+
+  private void appendEntry(List<Proposal> proposals) {
+    long nowNanos = eventLoop.nanoTime();
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - clockNanos);
+    clockNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
+    LogEntry.Builder entry =
+        LogEntry.newBuilder()
+            .setFormatVersion(MetadataState.FORMAT_VERSION)
+            .setProposalId(eventLoop.getRandom().nextLong())
+            .setTimeMillis(eventLoop.currentTimeMillis())
+            .setElapsedMillis(Math.min(elapsedMillis, MAX_ELAPSED_TIME.toMillis()));
+    if (tokenKeyRequired) {
+      byte[] key = new byte[BlockTokens.KEY_BYTES];
+      dependencies.keyRandom().nextBytes(key);
+      entry.setTokenKey(ByteString.copyFrom(key));
+      tokenKeyRequired = false;
+    }
+    proposals.forEach(proposal -> entry.addCommands(proposal.command()));
+    batchesInFlight.add(new Batch(entry.getProposalId(), nowNanos, proposals));
+    dependencies.log().append(entry.build().toByteString());
+  }
+}

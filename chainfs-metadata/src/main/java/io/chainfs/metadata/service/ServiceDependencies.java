@@ -1,0 +1,40 @@
+package io.chainfs.metadata.service;
+
+import static io.chainfs.protocol.message.ErrorCode.NOT_LEADER;
+
+import io.chainfs.metadata.log.ReplicatedLog;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorResponse;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.config.Settings;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** What every leadership of one service shares. */
+record ServiceDependencies(
+    Network network,
+    ReplicatedLog log,
+    Settings settings,
+    String clusterId,
+    MeterRegistry registry,
+    ServiceMetrics metrics,
+    RandomGenerator keyRandom) {
+  <T> CompletableFuture<T> createNotLeaderFuture() {
+    return CompletableFuture.failedFuture(createNotLeaderError());
+  }
+
+  ChainFsException createNotLeaderError() {
+    String leaderAddress = log.getLeaderAddress();
+    return new ChainFsException(
+        ErrorResponse.newBuilder()
+            .setCode(NOT_LEADER)
+            .setMessage(
+                leaderAddress.isEmpty()
+                    ? "this metadata member knows no leader"
+                    : "the metadata leader is " + leaderAddress)
+            .setLeaderAddress(leaderAddress)
+            .addAllMemberAddresses(log.getMemberAddresses())
+            .build());
+  }
+}

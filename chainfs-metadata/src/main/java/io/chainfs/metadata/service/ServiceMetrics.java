@@ -1,0 +1,53 @@
+package io.chainfs.metadata.service;
+
+import static io.chainfs.protocol.message.ErrorCode.OVERLOADED;
+
+import io.chainfs.protocol.ChainFsException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The meters of the front end. They outlive a leadership. */
+final class ServiceMetrics {
+  private final Timer applyTimer;
+  private final Timer commitTimer;
+  private final Counter commandCounter;
+  private final MeterRegistry registry;
+
+  ServiceMetrics(MeterRegistry registry) {
+    this.registry = registry;
+    applyTimer =
+        Timer.builder("chainfs.metadata.entry.apply")
+            .description("Time to apply a log entry")
+            .register(registry);
+    commitTimer =
+        Timer.builder("chainfs.metadata.entry.commit")
+            .description("Time from appending a log entry until it is applied")
+            .register(registry);
+    commandCounter =
+        Counter.builder("chainfs.metadata.commands")
+            .description("Applied commands")
+            .register(registry);
+  }
+
+  void recordApply(int commandCount, long durationNanos) {
+    commandCounter.increment(commandCount);
+    applyTimer.record(durationNanos, TimeUnit.NANOSECONDS);
+  }
+
+  void recordCommit(long durationNanos) {
+    commitTimer.record(durationNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** Counts a request that a full queue refuses, and returns its failed future. */
+  <T> CompletableFuture<T> rejectRequest(RequestClass requestClass) {
+    registry
+        .counter("chainfs.metadata.requests.rejected", "class", requestClass.name())
+        .increment();
+    return CompletableFuture.failedFuture(
+        new ChainFsException(
+            OVERLOADED, "the metadata queue of requestClass=" + requestClass + " is full"));
+  }
+}

@@ -1,0 +1,22 @@
+package io.chainfs.metadata.service;
+
+import io.chainfs.protocol.Limits;
+import io.chainfs.transport.config.Setting;
+import java.util.List;
+
+/** The configuration keys of the metadata service's front end and state. */
+public final class ServiceSettings {
+  public static final Setting<Long> BLOCK_SIZE =
+      Setting.ofSize("block.size", "128MiB", "Block size of files that do not request one.")
+          .withRange(Long.toString(Limits.MIN_BLOCK_BYTES), Long.toString(Limits.MAX_BLOCK_BYTES));
+  public static final Setting<Integer> CACHE_RECORDS =
+      Setting.ofInt(
+              "metadata.cache.records",
+              "250000",
+              "Decoded metadata records that are cached on the heap.")
+          .withRange("0", "50000000");
+
+  public static final List<Setting<?>> ALL = List.of(BLOCK_SIZE, CACHE_RECORDS);
+
+  private ServiceSettings() {}
+}

@@ -1,0 +1,47 @@
+package io.chainfs.metadata.state;
+
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.chainfs.protocol.ChainFsException;
+
+/** Validation of command arguments. */
+final class Arguments {
+  /** The limit for user, group, client, host and rack names and for addresses. */
+  static final int MAX_LABEL_BYTES = 512;
+
+  private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+
+  private Arguments() {}
+
+  static void checkLimit(String name, long value, long limit) throws ChainFsException {
+    if (value > limit) {
+      throw new ChainFsException(
+          LIMIT_EXCEEDED, "%s is %d, above the limit of %d".formatted(name, value, limit));
+    }
+  }
+
+  static void checkTextLength(String name, String text, int maxBytes) throws ChainFsException {
+    if (text.length() > maxBytes / MAX_UTF8_BYTES_PER_CHAR) {
+      checkLimit(name + " length in bytes", text.getBytes(UTF_8).length, maxBytes);
+    }
+  }
+
+  static String checkLabel(String name, String text) throws ChainFsException {
+    if (text.isEmpty()) {
+      throw new ChainFsException(INVALID_ARGUMENT, name + " is empty");
+    }
+    checkTextLength(name, text, MAX_LABEL_BYTES);
+    return text;
+  }
+
+  static void checkRange(String name, long value, long minimum, long maximum)
+      throws ChainFsException {
+    if (value < minimum || value > maximum) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT,
+          "%s=%d is outside the range %d to %d".formatted(name, value, minimum, maximum));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.chainfs.metadata.state;
+
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_INVALID;
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static io.chainfs.protocol.message.ErrorCode.STALE_REPLICA;
+
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Pure functions on block records. */
+final class Blocks {
+  private Blocks() {}
+
+  static @Nullable ReplicaRecord findReplica(List<ReplicaRecord> replicas, long replicaId) {
+    for (ReplicaRecord replica : replicas) {
+      if (replica.getReplicaId() == replicaId) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the node's replica that is not invalid. A node has at most one. */
+  static @Nullable ReplicaRecord findUsableReplica(List<ReplicaRecord> replicas, long storageId) {
+    for (ReplicaRecord replica : replicas) {
+      if (replica.getStorageId() == storageId && replica.getState() != REPLICA_INVALID) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  static List<ReplicaRecord> getValidReplicas(BlockRecord block) {
+    return block.getReplicasList().stream()
+        .filter(replica -> replica.getState() == REPLICA_VALID)
+        .toList();
+  }
+
+  /** Returns an open block without its pending pipeline and copy targets. */
+  static BlockRecord dropUncommittedReplicas(BlockRecord block) {
+    int committedCount = block.getStamp() == 0 ? 0 : Limits.REPLICA_COUNT;
+    return replaceReplicas(block, block.getReplicasList().subList(0, committedCount)).build();
+  }
+
+  /** Returns an open block whose committed pipeline consists of the named replicas. */
+  static BlockRecord commitReplicas(BlockRecord block, List<Long> replicaIds, long stamp)
+      throws ChainFsException {
+    List<ReplicaRecord> members = new ArrayList<>(Limits.REPLICA_COUNT);
+    for (long replicaId : replicaIds) {
+      ReplicaRecord replica = findReplica(block.getReplicasList(), replicaId);
+      if (replica == null || replica.getState() == REPLICA_INVALID) {
+        throw new ChainFsException(
+            STALE_REPLICA,
+            "replicaId=%d of blockId=%d was invalidated".formatted(replicaId, block.getBlockId()));
+      }
+      if (findUsableReplica(members, replica.getStorageId()) == null) {
+        members.add(replica.toBuilder().setState(REPLICA_VALID).build());
+      }
+    }
+    if (members.size() != Limits.REPLICA_COUNT) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT,
+          "blockId=%d needs replicas on %d nodes, but replicaIds=%s"
+              .formatted(block.getBlockId(), Limits.REPLICA_COUNT, replicaIds));
+    }
+    return replaceReplicas(block, members).setStamp(stamp).build();
+  }
+
+  /** Returns an open block with a new committed length, which never decreases. */
+  static BlockRecord commitLength(BlockRecord block, long length) throws ChainFsException {
+    Arguments.checkRange("blockLength", length, block.getLength(), block.getCapacity());
+    return block.toBuilder().setLength(length).build();
+  }
+
+  private static BlockRecord.Builder replaceReplicas(
+      BlockRecord block, List<ReplicaRecord> replicas) {
+    return block.toBuilder()
+        .clearPendingStamp()
+        .clearPendingReplicaIds()
+        .clearReplicas()
+        .addAllReplicas(replicas);
+  }
+}

@@ -1,0 +1,112 @@
+package io.chainfs.metadata.state;
+
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.protocol.ChainFsException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Routes each command through the retry cache to its implementation. */
+final class CommandDispatcher {
+  private final Tables tables;
+  private final Reclaimer reclaimer;
+  private final RetryCache retryCache;
+  private final ReplicaCommands replicas;
+  private final WriterCommands writers;
+  private final NamespaceCommands namespace;
+  private final RecoveryCommands recovery;
+  private final NodeCommands nodes;
+
+  CommandDispatcher(Tables tables, Reclaimer reclaimer) {
+    this.tables = tables;
+    this.reclaimer = reclaimer;
+    retryCache = new RetryCache(tables.records, tables.counters);
+    replicas = new ReplicaCommands(tables);
+    writers = new WriterCommands(tables, replicas);
+    namespace = new NamespaceCommands(tables, writers, reclaimer);
+    recovery = new RecoveryCommands(tables, writers);
+    nodes = new NodeCommands(tables, replicas);
+  }
+
+  List<CommandResult> applyCommands(LogEntry entry) {
+    List<CommandResult> results = new ArrayList<>(entry.getCommandsCount());
+    for (Command command : entry.getCommandsList()) {
+      results.add(applyCommand(command, entry.getTimeMillis()));
+    }
+    // Each command adds at most one client, so expiry keeps up with any load.
+    retryCache.expireClients(entry.getCommandsCount() + 16);
+    return results;
+  }
+
+  private CommandResult applyCommand(Command command, long timeMillis) {
+    if (!command.hasCall()) {
+      return runOperation(command, timeMillis);
+    }
+    try {
+      return retryCache.applyOnce(
+          command.getCaller(), command.getCall(), () -> runOperation(command, timeMillis));
+    } catch (ChainFsException e) {
+      return createErrorResult(e);
+    }
+  }
+
+  private CommandResult runOperation(Command command, long timeMillis) {
+    long writeCount = tables.records.getWriteCount();
+    try {
+      return dispatchOperation(command, timeMillis);
+    } catch (ChainFsException e) {
+      if (tables.records.getWriteCount() != writeCount) {
+        throw new IllegalStateException(
+            "operation=" + command.getOperationCase() + " failed after its first write", e);
+      }
+      return createErrorResult(e);
+    }
+  }
+
+  private CommandResult dispatchOperation(Command command, long timeMillis)
+      throws ChainFsException {
+    Caller caller = command.getCaller();
+    Arguments.checkTextLength("user", caller.getUser(), Arguments.MAX_LABEL_BYTES);
+    CommandResult.Builder result = CommandResult.newBuilder();
+    switch (command.getOperationCase()) {
+      case CREATE -> result.setWriter(namespace.createFile(command, timeMillis));
+      case APPEND -> result.setWriter(namespace.appendFile(command));
+      case ALLOCATE_PIPELINE ->
+          result.setPipeline(writers.allocatePipeline(caller, command.getAllocatePipeline()));
+      case COMMIT -> writers.commitWrite(caller, command.getCommit(), timeMillis);
+      case CREATE_DIRECTORIES ->
+          namespace.createDirectories(caller, command.getCreateDirectories(), timeMillis);
+      case RENAME -> namespace.renamePath(caller, command.getRename(), timeMillis);
+      case DELETE ->
+          result.mergeFrom(namespace.deletePath(caller, command.getDelete(), timeMillis));
+      case SET_ATTRIBUTES -> namespace.setAttributes(caller, command.getSetAttributes());
+      case RECLAIM -> result.mergeFrom(reclaimer.runStep());
+      case START_RECOVERY ->
+          result.mergeFrom(recovery.startRecovery(caller, command.getStartRecovery(), timeMillis));
+      case ADD_RECOVERY_TARGETS ->
+          result.addBlocks(recovery.addTargets(command.getAddRecoveryTargets()));
+      case FINISH_RECOVERY -> recovery.finishRecovery(command.getFinishRecovery(), timeMillis);
+      case REGISTER_NODE -> result.setRegistration(nodes.registerNode(command.getRegisterNode()));
+      case RECORD_SEQUENCES ->
+          command.getRecordSequences().getSequencesList().forEach(tables.nodes::recordSequence);
+      case SET_DECOMMISSIONING -> nodes.setDecommissioning(command.getSetDecommissioning());
+      case FINISH_VERIFICATION -> nodes.finishVerification(command.getFinishVerification());
+      case REMOVE_NODE -> nodes.removeNode(command.getRemoveNode().getStorageId());
+      case INVALIDATE_REPLICAS -> replicas.invalidateReplicas(command.getInvalidateReplicas());
+      case UPDATE_BLOCKS -> replicas.updateBlocks(command.getUpdateBlocks());
+      case ACKNOWLEDGE_DELETIONS ->
+          tables.replicas.acknowledgeDeletions(command.getAcknowledgeDeletions());
+      // Skipping an operation that other members apply would make the states diverge.
+      case OPERATION_NOT_SET ->
+          throw new IllegalStateException(
+              "the log contains an operation that this version does not know");
+    }
+    return result.build();
+  }
+
+  private static CommandResult createErrorResult(ChainFsException error) {
+    return CommandResult.newBuilder().setError(error.toResponse()).build();
+  }
+}

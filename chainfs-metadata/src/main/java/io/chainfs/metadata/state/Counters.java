@@ -1,0 +1,81 @@
+package io.chainfs.metadata.state;
+
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.message.StateSummary;
+
+/** The summary record: identifier counters, object counts, the token key and the state's clock. */
+final class Counters {
+  private final RecordStore records;
+  private final StateSummary.Builder summary;
+
+  Counters(RecordStore records) {
+    this.records = records;
+    StateSummary stored = records.get(Table.SUMMARY, Table.SUMMARY.prefix());
+    if (stored != null) {
+      MetadataState.checkFormatVersion("the metadata store", stored.getFormatVersion());
+    }
+    summary =
+        stored == null
+            ? StateSummary.newBuilder().setFormatVersion(MetadataState.FORMAT_VERSION)
+            : stored.toBuilder();
+  }
+
+  long issueFileId() {
+    return summary
+        .setLastFileId(Math.max(Namespace.ROOT_ID, summary.getLastFileId()) + 1)
+        .getLastFileId();
+  }
+
+  long issueBlockId() {
+    return summary.setLastBlockId(summary.getLastBlockId() + 1).getLastBlockId();
+  }
+
+  long issueReplicaId() {
+    return summary.setLastReplicaId(summary.getLastReplicaId() + 1).getLastReplicaId();
+  }
+
+  /** Issues a generation stamp or a lease epoch. */
+  long issueStamp() {
+    return summary.setLastStamp(summary.getLastStamp() + 1).getLastStamp();
+  }
+
+  void raiseIdentifiers(long floor) {
+    summary
+        .setLastFileId(Math.max(floor, summary.getLastFileId()))
+        .setLastBlockId(Math.max(floor, summary.getLastBlockId()))
+        .setLastReplicaId(Math.max(floor, summary.getLastReplicaId()))
+        .setLastStamp(Math.max(floor, summary.getLastStamp()));
+  }
+
+  void addInodeCount(Inode inode, int delta) {
+    if (inode.getDirectory()) {
+      summary.setDirectoryCount(summary.getDirectoryCount() + delta);
+    } else {
+      summary.setFileCount(summary.getFileCount() + delta);
+    }
+  }
+
+  void addBlockCount(int delta) {
+    summary.setBlockCount(summary.getBlockCount() + delta);
+  }
+
+  void beginEntry(LogEntry entry) {
+    summary.setElapsedMillis(summary.getElapsedMillis() + entry.getElapsedMillis());
+    if (summary.getTokenKey().isEmpty()) {
+      summary.setTokenKey(entry.getTokenKey());
+    }
+  }
+
+  long getElapsedMillis() {
+    return summary.getElapsedMillis();
+  }
+
+  StateSummary getSummary() {
+    return summary.build();
+  }
+
+  void storeSummary() {
+    records.put(Table.SUMMARY, Table.SUMMARY.prefix(), summary.build());
+  }
+}

@@ -1,0 +1,113 @@
+package io.chainfs.metadata.state;
+
+import static io.chainfs.protocol.message.ErrorCode.LEASE_HELD;
+import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
+
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.WriterHandle;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The open files, mirrored in memory. */
+final class LeaseTable {
+  static final int MAX_OPEN_FILES = 1_000_000;
+
+  private final RecordStore records;
+  private final Notifications notifications;
+  private final OpenFileTree tree;
+  private final NavigableMap<Long, OpenFile> files = new TreeMap<>();
+
+  LeaseTable(RecordStore records, Namespace namespace, Notifications notifications) {
+    this.records = records;
+    this.notifications = notifications;
+    this.tree = new OpenFileTree(namespace);
+    for (OpenFile file : records.loadTable(Table.OPEN_FILES)) {
+      files.put(file.getFileId(), file);
+      tree.attachInode(file.getFileId());
+    }
+  }
+
+  NavigableMap<Long, OpenFile> getFiles() {
+    return Collections.unmodifiableNavigableMap(files);
+  }
+
+  OpenFileTree getTree() {
+    return tree;
+  }
+
+  boolean isOpen(long fileId) {
+    return files.containsKey(fileId);
+  }
+
+  OpenFile requireOpenFile(long fileId) throws ChainFsException {
+    OpenFile file = files.get(fileId);
+    if (file == null || tree.isDeleted(fileId)) {
+      throw new ChainFsException(
+          LEASE_LOST, "lease lost: fileId=%d was closed, recovered or deleted".formatted(fileId));
+    }
+    return file;
+  }
+
+  /** Returns the file that is open, or under recovery, with the handle's epoch. */
+  OpenFile requireEpoch(WriterHandle handle) throws ChainFsException {
+    OpenFile file = requireOpenFile(handle.getFileId());
+    if (file.getLeaseEpoch() != handle.getLeaseEpoch()) {
+      throw new ChainFsException(
+          LEASE_LOST,
+          "lease lost: leaseEpoch=%d of fileId=%d was revoked"
+              .formatted(handle.getLeaseEpoch(), handle.getFileId()));
+    }
+    return file;
+  }
+
+  /** Returns the file whose live lease the caller holds. */
+  OpenFile requireLease(Caller caller, WriterHandle handle) throws ChainFsException {
+    OpenFile file = requireEpoch(handle);
+    if (file.getRecoveryStamp() != 0) {
+      throw new ChainFsException(
+          LEASE_LOST, "lease lost: fileId=%d is under lease recovery".formatted(file.getFileId()));
+    }
+    if (!Permissions.mayUseLease(caller, file)) {
+      throw Permissions.createDenial(
+          caller, "fileId=" + file.getFileId(), "does not hold the lease");
+    }
+    return file;
+  }
+
+  void checkClosed(ResolvedPath resolved) throws ChainFsException {
+    OpenFile file = files.get(resolved.requireFile().getFileId());
+    if (file != null) {
+      throw new ChainFsException(
+          LEASE_HELD,
+          file.getRecoveryStamp() == 0
+              ? "another writer (user=%s) holds the lease: %s"
+                  .formatted(file.getUser(), resolved.path())
+              : "lease recovery has not finished: " + resolved.path());
+    }
+  }
+
+  void checkCapacity() throws ChainFsException {
+    Arguments.checkLimit("open file count", files.size() + 1L, MAX_OPEN_FILES);
+  }
+
+  void addFile(OpenFile file) {
+    updateFile(file);
+    tree.attachInode(file.getFileId());
+    notifications.add(listener -> listener.onFileOpened(file));
+  }
+
+  void updateFile(OpenFile file) {
+    files.put(file.getFileId(), file);
+    records.put(Table.OPEN_FILES, Table.OPEN_FILES.createKey(file.getFileId()), file);
+  }
+
+  void removeFile(long fileId) {
+    files.remove(fileId);
+    records.delete(Table.OPEN_FILES.createKey(fileId));
+    tree.detachInode(fileId);
+    notifications.add(listener -> listener.onFileClosed(fileId));
+  }
+}

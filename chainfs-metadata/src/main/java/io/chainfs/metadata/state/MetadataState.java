@@ -1,0 +1,183 @@
+package io.chainfs.metadata.state;
+
+import io.chainfs.metadata.kv.KeyValueStore;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.WriterHandle;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic metadata state machine: the store's content depends only on the applied log
+ * entries. Confined to one thread. After the store is replaced, a new instance must be created.
+ */
+public final class MetadataState implements StateView {
+  /** The version of the stored records and of the log entries. */
+  public static final int FORMAT_VERSION = 1;
+
+  private final Tables tables;
+  private final Reclaimer reclaimer;
+  private final CommandDispatcher dispatcher;
+  private final NamespaceReader reader;
+  private long appliedIndex;
+
+  /** Loads the node records and open files. {@code cacheCapacity} is a number of records. */
+  public MetadataState(KeyValueStore store, int cacheCapacity) {
+    tables = new Tables(store, cacheCapacity);
+    reclaimer = new Reclaimer(tables);
+    dispatcher = new CommandDispatcher(tables, reclaimer);
+    reader = new NamespaceReader(tables);
+    appliedIndex = store.getAppliedIndex();
+  }
+
+  /** Raises an offline store's applied index and identifier counters to {@code floor}. */
+  public static void prepareRestore(KeyValueStore store, long floor) {
+    RecordStore records = new RecordStore(store, 0);
+    Counters counters = new Counters(records);
+    counters.raiseIdentifiers(floor);
+    counters.storeSummary();
+    records.flush(floor);
+  }
+
+  static void checkFormatVersion(String subject, int formatVersion) {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "%s has formatVersion=%d, but this release supports formatVersion=%d"
+              .formatted(subject, formatVersion, FORMAT_VERSION));
+    }
+  }
+
+  /** Writes the entry's effects as one batch, notifies the listener, and returns the results. */
+  public List<CommandResult> applyEntry(long index, LogEntry entry, StateListener listener) {
+    checkFormatVersion("a log entry", entry.getFormatVersion());
+    tables.counters.beginEntry(entry);
+    List<CommandResult> results = dispatcher.applyCommands(entry);
+    tables.counters.storeSummary();
+    tables.records.flush(index);
+    appliedIndex = index;
+    tables.notifications.deliverEvents(listener);
+    return results;
+  }
+
+  public NamespaceReader getReader() {
+    return reader;
+  }
+
+  /** Returns whether a reclaim command would make progress. */
+  public boolean hasReclaimWork() {
+    return hasDeletedOpenFiles() || reclaimer.hasWork();
+  }
+
+  public boolean hasDeletedOpenFiles() {
+    return tables.leases.getTree().hasDeletedFiles();
+  }
+
+  public @Nullable BlockRecord findOpenBlock(OpenFile file, int blockIndex) {
+    return tables.blocks.getOpenBlocks(file).stream()
+        .filter(block -> block.getBlockIndex() == blockIndex)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the file whose live lease the caller holds. */
+  public OpenFile requireLease(Caller caller, WriterHandle handle) throws ChainFsException {
+    return tables.leases.requireLease(caller, handle);
+  }
+
+  public long getBlockSize(OpenFile file) {
+    return tables.getEntry(file).inode().getBlockSize();
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public StateSummary getSummary() {
+    return tables.counters.getSummary();
+  }
+
+  @Override
+  public @Nullable NodeRecord getNode(long storageId) {
+    return tables.nodes.findNode(storageId);
+  }
+
+  @Override
+  public Collection<NodeRecord> getNodes() {
+    return tables.nodes.getNodes();
+  }
+
+  @Override
+  public NavigableMap<Long, OpenFile> getOpenFiles() {
+    return tables.leases.getFiles();
+  }
+
+  @Override
+  public @Nullable String getPath(long fileId) {
+    ResolvedPath resolved = tables.namespace.findPath(fileId);
+    return resolved == null ? null : resolved.path().toString();
+  }
+
+  @Override
+  public @Nullable BlockRecord getBlock(long blockId) {
+    return tables.blocks.findBlock(blockId);
+  }
+
+  @Override
+  public List<BlockRecord> listFileBlocks(
+      Caller caller, String path, int startBlockIndex, int limit) throws ChainFsException {
+    return reader.listFileBlocks(caller, path, startBlockIndex, limit);
+  }
+
+  @Override
+  public ReplicaLocation getLocation(ReplicaRecord replica) {
+    return tables.nodes.getLocation(replica);
+  }
+
+  @Override
+  public long getReplicaCount(long storageId) {
+    return tables.replicas.getReplicaCount(storageId);
+  }
+
+  @Override
+  public @Nullable BlockRecord findBlockOfReplica(long storageId, long replicaId) {
+    return tables.blocks.findBlockOfReplica(storageId, replicaId);
+  }
+
+  @Override
+  public List<StateView.IndexedReplica> listReplicas(
+      long storageId, long startAfterReplicaId, int limit) {
+    return tables.replicas.listReplicas(storageId, startAfterReplicaId, limit);
+  }
+
+  @Override
+  public long getRepairBacklog() {
+    return tables.repairs.getBacklog();
+  }
+
+  @Override
+  public List<Long> listRepairs(int priority, long startAfterBlockId, int limit) {
+    return tables.repairs.listBlockIds(priority, startAfterBlockId, limit);
+  }
+
+  @Override
+  public long getDeletionBacklog(long storageId) {
+    return tables.replicas.getDeletionBacklog(storageId);
+  }
+
+  @Override
+  public StateView.DeletionBatch listDeletions(long storageId, int limit) {
+    return tables.replicas.listDeletions(storageId, limit);
+  }
+}

@@ -1,0 +1,224 @@
+package io.chainfs.metadata.state;
+
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.CreateDirectoriesRequest;
+import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.RenameRequest;
+import io.chainfs.protocol.message.SetAttributesRequest;
+import java.util.List;
+
+/** Commands that change the directory tree. Each validates completely before its first write. */
+final class NamespaceCommands {
+  private static final int DEFAULT_FILE_MODE = 0644;
+  private static final int MAX_MODE = 07777;
+
+  /** The owner can always create entries in an implicitly created ancestor. */
+  private static final int ANCESTOR_MODE_BITS = 0300;
+
+  private final Tables tables;
+  private final Namespace namespace;
+  private final WriterCommands writers;
+  private final Reclaimer reclaimer;
+
+  NamespaceCommands(Tables tables, WriterCommands writers, Reclaimer reclaimer) {
+    this.tables = tables;
+    this.namespace = tables.namespace;
+    this.writers = writers;
+    this.reclaimer = reclaimer;
+  }
+
+  OpenWriterResponse createFile(Command command, long timeMillis) throws ChainFsException {
+    Caller caller = command.getCaller();
+    CreateRequest request = command.getCreate().getRequest();
+    int mode = request.hasMode() ? checkMode(request.getMode()) : DEFAULT_FILE_MODE;
+    Arguments.checkRange(
+        "blockSize", request.getBlockSize(), Limits.MIN_BLOCK_BYTES, Limits.MAX_BLOCK_BYTES);
+    ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
+    if (!request.getOverwrite()) {
+      resolved.checkAbsent();
+    } else if (resolved.exists()) {
+      checkWritable(caller, resolved);
+      checkUnlink(caller, resolved);
+    }
+    DirectoryEntry ancestor =
+        request.getCreateParents() ? resolved.requireAncestor() : resolved.requireParent();
+    Permissions.checkAccess(caller, ancestor.inode(), Permissions.WRITE, resolved.path());
+    tables.leases.checkCapacity();
+
+    if (resolved.exists()) {
+      deleteEntry(ancestor, resolved.getLastEntry(), timeMillis);
+    }
+    DirectoryEntry parent =
+        createAncestors(caller, resolved, ancestor, Namespace.DEFAULT_DIRECTORY_MODE, timeMillis);
+    Inode file =
+        createInode(caller, parent, mode, timeMillis).setBlockSize(request.getBlockSize()).build();
+    tables.counters.addInodeCount(file, 1);
+    namespace.linkChild(parent, resolved.path().getLastName(), file, timeMillis);
+    return writers.grantLease(
+        command, resolved.path(), file, command.getCreate().getStorageIdsList());
+  }
+
+  OpenWriterResponse appendFile(Command command) throws ChainFsException {
+    ResolvedPath resolved =
+        namespace.resolvePath(command.getCaller(), command.getAppend().getPath());
+    checkWritable(command.getCaller(), resolved);
+    tables.leases.checkCapacity();
+    return writers.grantLease(
+        command,
+        resolved.path(),
+        resolved.getLastEntry().inode(),
+        command.getAppend().getStorageIdsList());
+  }
+
+  void createDirectories(Caller caller, CreateDirectoriesRequest request, long timeMillis)
+      throws ChainFsException {
+    int mode = request.hasMode() ? checkMode(request.getMode()) : Namespace.DEFAULT_DIRECTORY_MODE;
+    ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
+    if (resolved.exists() && resolved.getLastEntry().isDirectory()) {
+      return;
+    }
+    resolved.checkAbsent();
+    DirectoryEntry ancestor = resolved.requireAncestor();
+    Permissions.checkAccess(caller, ancestor.inode(), Permissions.WRITE, resolved.path());
+
+    DirectoryEntry parent =
+        createAncestors(caller, resolved, ancestor, mode | ANCESTOR_MODE_BITS, timeMillis);
+    createDirectory(caller, parent, resolved.path().getLastName(), mode, timeMillis);
+  }
+
+  void renamePath(Caller caller, RenameRequest request, long timeMillis) throws ChainFsException {
+    ResolvedPath source = namespace.resolvePath(caller, request.getSource());
+    ResolvedPath destination = namespace.resolvePath(caller, request.getDestination());
+    DirectoryEntry entry = source.requireEntry();
+    DirectoryEntry sourceParent = checkUnlink(caller, source);
+    if (destination.path().equals(source.path())) {
+      return;
+    }
+    if (entry.isDirectory() && destination.path().startsWith(source.path())) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT,
+          "cannot move %s into its own subtree: %s".formatted(source.path(), destination.path()));
+    }
+    if (!request.getOverwrite()) {
+      destination.checkAbsent();
+    }
+    DirectoryEntry destinationParent = destination.requireParent();
+    Permissions.checkAccess(
+        caller, destinationParent.inode(), Permissions.WRITE, destination.path());
+    if (destination.exists()) {
+      checkUnlink(caller, destination);
+      if (entry.isDirectory()) {
+        destination.requireDirectory();
+        destination.checkNoChildren();
+      } else {
+        tables.leases.checkClosed(destination);
+      }
+      deleteEntry(destinationParent, destination.getLastEntry(), timeMillis);
+    }
+    namespace.unlinkChild(sourceParent, entry, timeMillis);
+    namespace.linkChild(
+        destinationParent, destination.path().getLastName(), entry.inode(), timeMillis);
+    tables.leases.getTree().updateParent(entry.getFileId());
+  }
+
+  CommandResult deletePath(Caller caller, DeleteRequest request, long timeMillis)
+      throws ChainFsException {
+    ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
+    DirectoryEntry entry = resolved.requireEntry();
+    DirectoryEntry parent = checkUnlink(caller, resolved);
+    if (!request.getRecursive()) {
+      resolved.checkNoChildren();
+    } else if (entry.inode().getChildCount() > 0) {
+      Permissions.checkRecursiveDelete(caller, entry.inode(), resolved.path());
+    }
+    deleteEntry(parent, entry, timeMillis);
+    boolean hasWriters = tables.leases.getTree().updateParent(entry.getFileId());
+    return hasWriters ? reclaimer.revokeLeases() : CommandResult.getDefaultInstance();
+  }
+
+  void setAttributes(Caller caller, SetAttributesRequest request) throws ChainFsException {
+    ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
+    DirectoryEntry entry = resolved.requireEntry();
+    Inode.Builder inode = entry.inode().toBuilder();
+    if (request.hasMode()) {
+      inode.setMode(checkMode(request.getMode()));
+    }
+    if (request.hasOwner()) {
+      inode.setOwner(Arguments.checkLabel("owner", request.getOwner()));
+    }
+    if (request.hasGroup()) {
+      inode.setGroup(Arguments.checkLabel("group", request.getGroup()));
+    }
+    if (request.hasModificationTimeMillis()) {
+      inode.setModificationTimeMillis(request.getModificationTimeMillis());
+    }
+    if (request.hasAccessTimeMillis()) {
+      inode.setAccessTimeMillis(request.getAccessTimeMillis());
+    }
+    Permissions.checkSetAttributes(caller, entry.inode(), request, resolved.path());
+    namespace.updateInode(entry, inode.build());
+  }
+
+  private void checkWritable(Caller caller, ResolvedPath resolved) throws ChainFsException {
+    Permissions.checkAccess(
+        caller, resolved.requireFile().inode(), Permissions.WRITE, resolved.path());
+    tables.leases.checkClosed(resolved);
+  }
+
+  /** Checks that the caller may unlink an existing path, and returns its parent. */
+  private static DirectoryEntry checkUnlink(Caller caller, ResolvedPath resolved)
+      throws ChainFsException {
+    DirectoryEntry parent = resolved.requireParent();
+    Permissions.checkUnlink(
+        caller, parent.inode(), resolved.getLastEntry().inode(), resolved.path());
+    return parent;
+  }
+
+  private static int checkMode(int mode) throws ChainFsException {
+    Arguments.checkRange("mode", mode, 0, MAX_MODE);
+    return mode;
+  }
+
+  private void deleteEntry(DirectoryEntry parent, DirectoryEntry entry, long timeMillis) {
+    namespace.unlinkChild(parent, entry, timeMillis);
+    reclaimer.releaseInode(entry.inode());
+  }
+
+  /** Creates the missing directories below {@code ancestor} and returns the path's parent. */
+  private DirectoryEntry createAncestors(
+      Caller caller, ResolvedPath resolved, DirectoryEntry ancestor, int mode, long timeMillis) {
+    DirectoryEntry parent = ancestor;
+    List<String> names = resolved.path().names();
+    for (int index = resolved.getExistingDepth(); index < names.size() - 1; index++) {
+      parent = createDirectory(caller, parent, names.get(index), mode, timeMillis);
+    }
+    return parent;
+  }
+
+  private DirectoryEntry createDirectory(
+      Caller caller, DirectoryEntry parent, String name, int mode, long timeMillis) {
+    Inode directory = createInode(caller, parent, mode, timeMillis).setDirectory(true).build();
+    tables.counters.addInodeCount(directory, 1);
+    return namespace.linkChild(parent, name, directory, timeMillis);
+  }
+
+  private Inode.Builder createInode(
+      Caller caller, DirectoryEntry parent, int mode, long timeMillis) {
+    return Inode.newBuilder()
+        .setFileId(tables.counters.issueFileId())
+        .setMode(mode)
+        .setOwner(caller.getUser())
+        .setGroup(parent.inode().getGroup())
+        .setModificationTimeMillis(timeMillis)
+        .setAccessTimeMillis(timeMillis);
+  }
+}

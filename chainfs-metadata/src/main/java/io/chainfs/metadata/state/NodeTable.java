@@ -1,0 +1,106 @@
+package io.chainfs.metadata.state;
+
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
+import static io.chainfs.protocol.message.ErrorCode.NOT_REGISTERED;
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.message.NodeSequence;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ReplicaLocation;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The storage node records, mirrored in memory. */
+final class NodeTable {
+  private final RecordStore records;
+  private final Notifications notifications;
+  private final NavigableMap<Long, NodeRecord> nodes = new TreeMap<>();
+
+  NodeTable(RecordStore records, Notifications notifications) {
+    this.records = records;
+    this.notifications = notifications;
+    records.loadTable(Table.NODES).forEach(node -> nodes.put(node.getStorageId(), node));
+  }
+
+  @Nullable NodeRecord findNode(long storageId) {
+    return nodes.get(storageId);
+  }
+
+  NodeRecord requireNode(long storageId) throws ChainFsException {
+    NodeRecord node = nodes.get(storageId);
+    if (node == null) {
+      throw new ChainFsException(NOT_REGISTERED, "no node has storageId=" + storageId);
+    }
+    return node;
+  }
+
+  Collection<NodeRecord> getNodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
+  /** The address is empty if the node has been removed since the replica was deleted. */
+  ReplicaLocation getLocation(ReplicaRecord replica) {
+    NodeRecord node = nodes.getOrDefault(replica.getStorageId(), NodeRecord.getDefaultInstance());
+    return ReplicaLocation.newBuilder()
+        .setReplicaId(replica.getReplicaId())
+        .setStorageId(replica.getStorageId())
+        .setAddress(node.getAddress())
+        .setRack(node.getRack())
+        .build();
+  }
+
+  /** Returns whether the replica counts toward its block's replication. */
+  boolean isCounted(ReplicaRecord replica) {
+    NodeRecord node = requireNonNull(nodes.get(replica.getStorageId()));
+    return replica.getState() == REPLICA_VALID
+        && !node.getDecommissioning()
+        && !node.getReplaced()
+        && !node.getUnverified();
+  }
+
+  /** Returns whether the IDs name three registered nodes on three hosts. */
+  boolean isValidChain(List<Long> storageIds) {
+    Set<String> hosts = new HashSet<>();
+    for (long storageId : storageIds) {
+      NodeRecord node = nodes.get(storageId);
+      if (node == null || !hosts.add(node.getHost())) {
+        return false;
+      }
+    }
+    return hosts.size() == Limits.REPLICA_COUNT;
+  }
+
+  void updateNode(NodeRecord node) {
+    storeNode(node);
+    notifications.add(listener -> listener.onNodeChanged(node.getStorageId()));
+  }
+
+  void removeNode(long storageId) {
+    nodes.remove(storageId);
+    records.delete(Table.NODES.createKey(storageId));
+    notifications.add(listener -> listener.onNodeChanged(storageId));
+  }
+
+  void recordSequence(NodeSequence sequence) {
+    NodeRecord node = nodes.get(sequence.getStorageId());
+    if (node != null
+        && node.getBootId() == sequence.getBootId()
+        && node.getDurableSequence() < sequence.getDurableSequence()) {
+      storeNode(node.toBuilder().setDurableSequence(sequence.getDurableSequence()).build());
+    }
+  }
+
+  private void storeNode(NodeRecord node) {
+    nodes.put(node.getStorageId(), node);
+    records.put(Table.NODES, Table.NODES.createKey(node.getStorageId()), node);
+  }
+}

@@ -1,0 +1,160 @@
+package io.chainfs.metadata.state;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.kv.KeyValueStore;
+import io.chainfs.metadata.message.Int64Record;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Typed access to the store, with a cache of decoded records. Writes are buffered until {@link
+ * #flush} and are visible to reads, so a record that one entry changes often is encoded once.
+ */
+final class RecordStore {
+  record Row<M>(Key key, M value) {}
+
+  private final KeyValueStore store;
+  private final int cacheCapacity;
+  private final Map<Key, MessageLite> cache = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** An empty value is a delete. */
+  private final NavigableMap<Key, Optional<MessageLite>> writeBuffer = new TreeMap<>();
+
+  private long writeCount;
+
+  RecordStore(KeyValueStore store, int cacheCapacity) {
+    this.store = store;
+    this.cacheCapacity = cacheCapacity;
+  }
+
+  static Int64Record wrapLong(long value) {
+    return Int64Record.newBuilder().setValue(value).build();
+  }
+
+  <M extends MessageLite> @Nullable M get(Table<M> table, Key key) {
+    MessageLite cached = table.cached() ? cache.get(key) : null;
+    if (cached != null) {
+      return table.type().cast(cached);
+    }
+    Optional<MessageLite> buffered = writeBuffer.get(key);
+    if (buffered != null) {
+      return buffered.map(table.type()::cast).orElse(null);
+    }
+    byte[] bytes = store.get(key.getBytes());
+    if (bytes == null) {
+      return null;
+    }
+    M value = decodeValue(table, key, bytes);
+    cacheValue(table, key, value);
+    return value;
+  }
+
+  /** Returns a record that another record references. */
+  <M extends MessageLite> M getExisting(Table<M> table, Key key) {
+    M value = get(table, key);
+    if (value == null) {
+      throw new IllegalStateException("referenced metadata record is missing: key=" + key);
+    }
+    return value;
+  }
+
+  <M extends MessageLite> void put(Table<M> table, Key key, M value) {
+    writeCount++;
+    writeBuffer.put(key, Optional.of(value));
+    cacheValue(table, key, value);
+  }
+
+  void delete(Key key) {
+    writeCount++;
+    writeBuffer.put(key, Optional.empty());
+    cache.remove(key);
+  }
+
+  /** Returns the first {@code limit} rows in {@code [start, end)}. */
+  <M extends MessageLite> List<Row<M>> scan(Table<M> table, Key start, Key end, int limit) {
+    List<Row<M>> rows = new ArrayList<>();
+    if (limit <= 0 || start.compareTo(end) >= 0) {
+      return rows;
+    }
+    Map<Key, Optional<MessageLite>> buffered = writeBuffer.subMap(start, end);
+    store.scan(
+        start.getBytes(),
+        end.getBytes(),
+        (keyBytes, valueBytes) -> {
+          Key key = new Key(keyBytes);
+          if (!buffered.containsKey(key)) {
+            rows.add(new Row<>(key, decodeValue(table, key, valueBytes)));
+          }
+          return rows.size() < limit;
+        });
+    if (buffered.isEmpty()) {
+      return rows;
+    }
+    buffered.forEach(
+        (key, value) ->
+            value.ifPresent(message -> rows.add(new Row<>(key, table.type().cast(message)))));
+    rows.sort(Comparator.comparing(Row::key));
+    return rows.subList(0, Math.min(limit, rows.size()));
+  }
+
+  /** Reads a whole table that is mirrored in memory. */
+  <M extends MessageLite> List<M> loadTable(Table<M> table) {
+    return scan(table, table.prefix(), table.prefix().getPrefixEnd(), Integer.MAX_VALUE).stream()
+        .map(Row::value)
+        .toList();
+  }
+
+  long getRowCount(Table<?> table, long partition) {
+    Int64Record count =
+        get(Table.ROW_COUNTS, Table.ROW_COUNTS.createPartitionKey(table, partition));
+    return count == null ? 0 : count.getValue();
+  }
+
+  void addRowCount(Table<?> table, long partition, int delta) {
+    long count = getRowCount(table, partition) + delta;
+    Key key = Table.ROW_COUNTS.createPartitionKey(table, partition);
+    if (count == 0) {
+      delete(key);
+    } else {
+      put(Table.ROW_COUNTS, key, wrapLong(count));
+    }
+  }
+
+  long getWriteCount() {
+    return writeCount;
+  }
+
+  /** Writes the buffer and {@code appliedIndex} as one batch. */
+  void flush(long appliedIndex) {
+    List<KeyValueStore.Mutation> mutations = new ArrayList<>(writeBuffer.size());
+    writeBuffer.forEach(
+        (key, value) ->
+            mutations.add(
+                new KeyValueStore.Mutation(
+                    key.getBytes(), value.map(MessageLite::toByteArray).orElse(null))));
+    store.write(mutations, appliedIndex);
+    writeBuffer.clear();
+  }
+
+  private void cacheValue(Table<?> table, Key key, MessageLite value) {
+    if (table.cached() && cache.put(key, value) == null && cache.size() > cacheCapacity) {
+      cache.remove(cache.keySet().iterator().next());
+    }
+  }
+
+  private static <M extends MessageLite> M decodeValue(Table<M> table, Key key, byte[] bytes) {
+    try {
+      return table.parser().parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("metadata record is corrupt: key=" + key, e);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.chainfs.metadata.state;
+
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_COPY_TARGET;
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_INVALID;
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
+
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.BlockUpdate;
+import io.chainfs.metadata.message.InvalidateReplicasCommand;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.UpdateBlocksCommand;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Commands that invalidate, add and remove replicas, and keep blocks' repair priorities. */
+final class ReplicaCommands {
+  private final Tables tables;
+
+  ReplicaCommands(Tables tables) {
+    this.tables = tables;
+  }
+
+  void invalidateReplicas(InvalidateReplicasCommand command) throws ChainFsException {
+    Arguments.checkLimit("replica count", command.getReplicaIdsCount(), StateView.MAX_BATCH_SIZE);
+    command
+        .getReplicaIdsList()
+        .forEach(replicaId -> invalidateReplica(command.getStorageId(), replicaId));
+  }
+
+  /** An invalid replica stays referenced until its block has three valid ones. */
+  void invalidateReplica(long storageId, long replicaId) {
+    BlockRecord block = tables.blocks.findBlockOfReplica(storageId, replicaId);
+    if (block == null) {
+      return;
+    }
+    BlockRecord.Builder updated = block.toBuilder().clearReplicas();
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      if (replica.getReplicaId() != replicaId) {
+        updated.addReplicas(replica);
+      } else if (replica.getState() != REPLICA_COPY_TARGET) {
+        updated.addReplicas(replica.toBuilder().setState(REPLICA_INVALID));
+      }
+    }
+    tables.blocks.updateBlock(block.getSealed() ? escalateRepair(updated) : updated.build());
+  }
+
+  /**
+   * Queues an under-replicated sealed block. It never lowers the urgency, because the current
+   * priority may reflect unreachable nodes, which only the leader knows.
+   */
+  BlockRecord escalateRepair(BlockRecord.Builder block) {
+    int replicaCount =
+        (int) block.getReplicasList().stream().filter(tables.nodes::isCounted).count();
+    if (replicaCount
+        < (block.hasRepairPriority() ? block.getRepairPriority() : Limits.REPLICA_COUNT)) {
+      block.setRepairPriority(replicaCount);
+    }
+    return block.build();
+  }
+
+  void updateBlocks(UpdateBlocksCommand command) throws ChainFsException {
+    Arguments.checkLimit("block update count", command.getUpdatesCount(), StateView.MAX_BATCH_SIZE);
+    Set<Long> unavailableStorageIds = new HashSet<>(command.getUnavailableStorageIdsList());
+    for (BlockUpdate update : command.getUpdatesList()) {
+      BlockRecord block = tables.blocks.findBlock(update.getBlockId());
+      if (block != null && block.getSealed()) {
+        tables.blocks.updateBlock(evaluateBlock(applyUpdate(block, update), unavailableStorageIds));
+      }
+    }
+  }
+
+  private BlockRecord.Builder applyUpdate(BlockRecord block, BlockUpdate update) {
+    BlockRecord.Builder updated = block.toBuilder().clearReplicas();
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      if (replica.getState() == REPLICA_COPY_TARGET
+          && update.getCompletedReplicaIdsList().contains(replica.getReplicaId())) {
+        updated.addReplicas(replica.toBuilder().setState(REPLICA_VALID));
+      } else if (replica.getState() == REPLICA_VALID
+          || !update.getAbandonedReplicaIdsList().contains(replica.getReplicaId())) {
+        updated.addReplicas(replica);
+      }
+    }
+    tables.blocks.addCopyTargets(
+        updated,
+        update.getTargetStorageIdsList().stream()
+            .filter(storageId -> tables.nodes.findNode(storageId) != null)
+            .toList());
+    return updated;
+  }
+
+  private BlockRecord evaluateBlock(BlockRecord.Builder block, Set<Long> unavailableStorageIds) {
+    List<ReplicaRecord> counted =
+        block.getReplicasList().stream()
+            .filter(
+                replica ->
+                    tables.nodes.isCounted(replica)
+                        && !unavailableStorageIds.contains(replica.getStorageId()))
+            .limit(Limits.REPLICA_COUNT)
+            .toList();
+    if (counted.size() < Limits.REPLICA_COUNT) {
+      return block.setRepairPriority(counted.size()).build();
+    }
+    return block.clearRepairPriority().clearReplicas().addAllReplicas(counted).build();
+  }
+}

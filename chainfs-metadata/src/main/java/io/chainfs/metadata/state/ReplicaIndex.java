@@ -1,0 +1,87 @@
+package io.chainfs.metadata.state;
+
+import io.chainfs.metadata.message.AcknowledgeDeletionsCommand;
+import io.chainfs.metadata.message.Int64Record;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.protocol.ChainFsException;
+import java.util.List;
+
+/** Each node's referenced replicas, and its queue of replicas to delete. */
+final class ReplicaIndex {
+  private final RecordStore records;
+  private final Notifications notifications;
+
+  ReplicaIndex(RecordStore records, Notifications notifications) {
+    this.records = records;
+    this.notifications = notifications;
+  }
+
+  void addReplica(ReplicaRecord replica, long blockId) {
+    records.put(
+        Table.REPLICAS,
+        createKey(replica.getStorageId(), replica.getReplicaId()),
+        RecordStore.wrapLong(blockId));
+    records.addRowCount(Table.REPLICAS, replica.getStorageId(), 1);
+  }
+
+  /** Removes the reference and queues the deletion in the same batch. */
+  void removeReplica(ReplicaRecord replica) {
+    records.delete(createKey(replica.getStorageId(), replica.getReplicaId()));
+    records.addRowCount(Table.REPLICAS, replica.getStorageId(), -1);
+    getDeletionQueue(replica.getStorageId()).add(RecordStore.wrapLong(replica.getReplicaId()));
+    notifications.addDeletionQueued(replica.getStorageId());
+  }
+
+  /** Returns 0 if no block references the replica. */
+  long findBlockId(long storageId, long replicaId) {
+    Int64Record blockId = records.get(Table.REPLICAS, createKey(storageId, replicaId));
+    return blockId == null ? 0 : blockId.getValue();
+  }
+
+  long getReplicaCount(long storageId) {
+    return records.getRowCount(Table.REPLICAS, storageId);
+  }
+
+  List<StateView.IndexedReplica> listReplicas(long storageId, long startAfterReplicaId, int limit) {
+    Key prefix = Table.REPLICAS.createKey(storageId);
+    return records
+        .scan(
+            Table.REPLICAS,
+            prefix.append(startAfterReplicaId).getSuccessor(),
+            prefix.getPrefixEnd(),
+            limit)
+        .stream()
+        .map(
+            row ->
+                new StateView.IndexedReplica(
+                    row.key().getLongAfter(prefix), row.value().getValue()))
+        .toList();
+  }
+
+  long getDeletionBacklog(long storageId) {
+    return getDeletionQueue(storageId).getSize();
+  }
+
+  StateView.DeletionBatch listDeletions(long storageId, int limit) {
+    DurableQueue<Int64Record> queue = getDeletionQueue(storageId);
+    List<Long> replicaIds = queue.listFirst(limit).stream().map(Int64Record::getValue).toList();
+    return new StateView.DeletionBatch(replicaIds, queue.getBounds().getHead() + replicaIds.size());
+  }
+
+  void acknowledgeDeletions(AcknowledgeDeletionsCommand command) throws ChainFsException {
+    DurableQueue<Int64Record> queue = getDeletionQueue(command.getStorageId());
+    Arguments.checkLimit(
+        "acknowledged deletion count",
+        command.getEndPosition() - queue.getBounds().getHead(),
+        StateView.MAX_BATCH_SIZE);
+    queue.removeBefore(command.getEndPosition());
+  }
+
+  private DurableQueue<Int64Record> getDeletionQueue(long storageId) {
+    return new DurableQueue<>(records, Table.DELETIONS, storageId);
+  }
+
+  private static Key createKey(long storageId, long replicaId) {
+    return Table.REPLICAS.createKey(storageId).append(replicaId);
+  }
+}

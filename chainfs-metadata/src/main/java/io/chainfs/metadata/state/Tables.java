@@ -1,0 +1,37 @@
+package io.chainfs.metadata.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.kv.KeyValueStore;
+import io.chainfs.metadata.message.OpenFile;
+
+/** The components of one loaded state, shared by the command and query classes. */
+final class Tables {
+  final Notifications notifications = new Notifications();
+  final RecordStore records;
+  final Counters counters;
+  final Namespace namespace;
+  final LeaseTable leases;
+  final NodeTable nodes;
+  final ReplicaIndex replicas;
+  final RepairIndex repairs;
+  final BlockTable blocks;
+  final FileBlockIndex fileBlocks;
+
+  Tables(KeyValueStore store, int cacheCapacity) {
+    records = new RecordStore(store, cacheCapacity);
+    counters = new Counters(records);
+    namespace = new Namespace(records);
+    leases = new LeaseTable(records, namespace, notifications);
+    nodes = new NodeTable(records, notifications);
+    replicas = new ReplicaIndex(records, notifications);
+    repairs = new RepairIndex(records);
+    blocks = new BlockTable(records, counters, replicas, repairs, leases, notifications);
+    fileBlocks = new FileBlockIndex(records, blocks);
+  }
+
+  /** Returns the entry of an open file that is not deleted. */
+  DirectoryEntry getEntry(OpenFile file) {
+    return requireNonNull(namespace.findEntry(file.getFileId()));
+  }
+}
