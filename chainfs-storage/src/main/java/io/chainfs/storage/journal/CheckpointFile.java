@@ -21,6 +21,9 @@ public final class CheckpointFile {
   private static final int BATCH_BYTES = 16 << 10;
   private static final int HEADER_FIELD_BYTES = 6 * Long.BYTES;
 
+  /** Bounds the bytes that one sync puts into the device queue ahead of journal writes. */
+  private static final int SYNC_STEP_BYTES = 256 << 10;
+
   private final DiskFile file;
   private final ByteBuf batch = Unpooled.wrappedBuffer(new byte[BATCH_BYTES]);
   private long position;
@@ -78,12 +81,16 @@ public final class CheckpointFile {
 
   private void writeBatch() {
     BatchHeader.write(batch, 0, position, 0);
+    long end = position + batch.writerIndex();
     try {
       file.write(position, batch.nioBuffer());
+      if (end / SYNC_STEP_BYTES > position / SYNC_STEP_BYTES) {
+        file.sync();
+      }
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
-    position += batch.writerIndex();
+    position = end;
     batch.writerIndex(BatchHeader.BYTES);
   }
 

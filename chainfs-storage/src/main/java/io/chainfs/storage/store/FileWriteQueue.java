@@ -21,9 +21,6 @@ import org.slf4j.LoggerFactory;
 final class FileWriteQueue {
   private static final Logger LOG = LoggerFactory.getLogger(FileWriteQueue.class);
 
-  /** Bounds the bytes that one sync puts into the device queue ahead of journal writes. */
-  private static final int MAX_WRITE_BYTES = 2 << 20;
-
   private static final int MAX_BACKGROUND_FILE_COUNT = 16;
 
   private final Volume volume;
@@ -72,14 +69,15 @@ final class FileWriteQueue {
   }
 
   private void dispatchTasks(Lane lane) {
+    int stepBytes = volume.getStore().getWriteBack().getSyncStepBytes();
     while (lane.taskCount < lane.maxTaskCount && !lane.writers.isEmpty()) {
       List<ReplicaWrite> writes = new ArrayList<>();
       int byteCount = 0;
       while (!lane.writers.isEmpty()
           && writes.size() < lane.maxFilesPerTask
-          && byteCount < MAX_WRITE_BYTES) {
+          && byteCount < stepBytes) {
         // Starting a write removes the writer from both lanes.
-        ReplicaWrite write = lane.writers.iterator().next().startWrite(MAX_WRITE_BYTES);
+        ReplicaWrite write = lane.writers.iterator().next().startWrite(stepBytes);
         writes.add(write);
         byteCount += write.getLength();
       }

@@ -122,6 +122,7 @@ final class ReplicaWriter implements Journal.Observer {
     } else {
       buffer.appendCopy(data, index, byteCount);
       requestedLength = end;
+      store.getWriteBack().onJournaledAppend();
       if (recordedLength == offset && byteCount > 0) {
         journal.getEncoder().appendBytes(instanceId, offset, data, index, byteCount);
         recordedLength = end;

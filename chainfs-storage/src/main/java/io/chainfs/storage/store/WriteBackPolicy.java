@@ -17,6 +17,11 @@ final class WriteBackPolicy {
   /** Lets small files share a directory sync, and short-lived ones skip the disk. */
   private static final Duration FINALIZATION_DELAY = Duration.ofMillis(50);
 
+  /** How long after a journaled append the short sync step applies. */
+  private static final Duration SHORT_SYNC_STEP_PERIOD = Duration.ofMillis(20);
+
+  private static final int SHORT_SYNC_STEP_BYTES = 512 << 10;
+  private static final int LONG_SYNC_STEP_BYTES = 4 << 20;
   private static final int LARGE_WRITE_BYTES = 1 << 20;
   private static final int SMALL_WRITE_BYTES = 16 << 10;
 
@@ -30,6 +35,8 @@ final class WriteBackPolicy {
   private long directBytes;
   private long journalPosition;
   private double dueWriteCount;
+  private long shortSyncStepEndNanos;
+  private boolean journaledAppendSeen;
   private boolean finalizationScheduled;
   private boolean journaledSaturationReported;
   private boolean directSaturationReported;
@@ -39,6 +46,21 @@ final class WriteBackPolicy {
     this.journal = journal;
     this.bufferBytes = bufferBytes;
     this.saturationListener = saturationListener;
+    shortSyncStepEndNanos = loop.nanoTime();
+  }
+
+  void onJournaledAppend() {
+    journaledAppendSeen = true;
+  }
+
+  /**
+   * Returns the most bytes that one file sync may cover. They enter the device queue together, so
+   * the step is short while flushes wait for journal writes.
+   */
+  int getSyncStepBytes() {
+    return loop.nanoTime() - shortSyncStepEndNanos < 0
+        ? SHORT_SYNC_STEP_BYTES
+        : LONG_SYNC_STEP_BYTES;
   }
 
   long getBufferedBytes() {
@@ -85,6 +107,10 @@ final class WriteBackPolicy {
   }
 
   void onJournalProgress() {
+    if (journaledAppendSeen) {
+      journaledAppendSeen = false;
+      shortSyncStepEndNanos = loop.nanoTime() + SHORT_SYNC_STEP_PERIOD.toNanos();
+    }
     long cycleBytes = Math.min(bufferBytes, journal.getCapacityBytes() / 2);
     long addedBytes = journal.getEndPosition() - journalPosition;
     journalPosition += addedBytes;
