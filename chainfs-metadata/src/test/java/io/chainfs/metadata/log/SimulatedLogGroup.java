@@ -1,0 +1,96 @@
+package io.chainfs.metadata.log;
+
+import com.google.protobuf.ByteString;
+import io.chainfs.metadata.kv.InMemoryKeyValueStore;
+import io.chainfs.transport.simulation.SimulatedProcess;
+import io.chainfs.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The disks of a simulated metadata group. Its members run a minimal Raft that obeys the crashes,
+ * pauses and partitions of the simulation.
+ */
+public final class SimulatedLogGroup {
+  /** {@code data} is null in the first entry of a term. */
+  record Entry(long term, ByteString data) {}
+
+  /** What survives a member's crash. */
+  static final class Disk {
+    final InMemoryKeyValueStore store = new InMemoryKeyValueStore();
+    final List<Entry> entries = new ArrayList<>(List.of(new Entry(0, null)));
+    long term;
+    String vote;
+  }
+
+  private final Simulation simulation;
+  private final Map<String, Disk> disks = new LinkedHashMap<>();
+  private final Map<String, SimulatedLog> members = new LinkedHashMap<>();
+  private Duration maxMessageDelay = Duration.ofMillis(1);
+
+  public SimulatedLogGroup(Simulation simulation, List<String> addresses) {
+    this.simulation = simulation;
+    addresses.forEach(address -> disks.put(address, new Disk()));
+  }
+
+  /** Starts or restarts a member. A restart loses a random suffix of the store's batches. */
+  public ReplicatedLog startMember(String address, SimulatedProcess process) {
+    Disk disk = disks.get(address);
+    disk.store.crash(simulation.getRandom());
+    SimulatedLog member = new SimulatedLog(this, address, process, disk);
+    members.put(address, member);
+    return member;
+  }
+
+  public InMemoryKeyValueStore getStore(String address) {
+    return disks.get(address).store;
+  }
+
+  public List<String> getAddresses() {
+    return List.copyOf(disks.keySet());
+  }
+
+  /** Returns the running member that leads the highest term, or an empty string. */
+  public String getLeaderAddress() {
+    return members.keySet().stream()
+        .filter(address -> members.get(address).isServing())
+        .max(Comparator.comparingLong(address -> disks.get(address).term))
+        .orElse("");
+  }
+
+  /** Sets the maximum delay of a message or a sync. A commit takes two of them. */
+  public void setMaxMessageDelay(Duration maxMessageDelay) {
+    this.maxMessageDelay = maxMessageDelay;
+  }
+
+  /** Makes a member stand for election at once, which deposes the current leader. */
+  public void forceElection(String address) {
+    SimulatedLog member = members.get(address);
+    member.getProcess().getEventLoop().execute(() -> member.requestVotes(false));
+  }
+
+  Duration drawDelay() {
+    long maxNanos = maxMessageDelay.toNanos();
+    return Duration.ofNanos(simulation.getRandom().nextLong(maxNanos / 5, maxNanos + 1));
+  }
+
+  /** Runs {@code message} on the recipient's loop. Messages may be reordered or lost. */
+  void send(SimulatedLog sender, String address, Consumer<SimulatedLog> message) {
+    simulation.schedule(
+        drawDelay(),
+        () -> {
+          SimulatedLog recipient = members.get(address);
+          if (recipient != null
+              && simulation
+                  .getNetwork()
+                  .isReachable(sender.getProcess().getName(), recipient.getProcess().getName())) {
+            recipient.getProcess().getEventLoop().execute(() -> message.accept(recipient));
+          }
+        });
+  }
+}
