@@ -1,0 +1,63 @@
+package io.chainfs.metadata.kv;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** File operations whose results survive a power loss. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Syncs a file or a directory. */
+  public static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  /** Creates the directory and its missing ancestors, and syncs their directory entries. */
+  public static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      createDirectories(getParent(directory));
+      Files.createDirectories(directory);
+      sync(getParent(directory));
+    }
+  }
+
+  /** Atomically replaces the content of {@code file}. */
+  public static void replaceFile(Path file, byte[] content) throws IOException {
+    Path temporaryFile = file.resolveSibling("replacement.tmp");
+    Files.write(temporaryFile, content);
+    publish(temporaryFile, file);
+  }
+
+  /** Syncs a file, or a directory and its files, and then renames it atomically. */
+  public static void publish(Path source, Path target) throws IOException {
+    for (Path file : listDirectory(source)) {
+      sync(file);
+    }
+    sync(source);
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    sync(getParent(target));
+  }
+
+  /** Returns the sorted entries, or none if {@code directory} is not a directory. */
+  public static List<Path> listDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.sorted().toList();
+    }
+  }
+
+  private static Path getParent(Path path) {
+    return requireNonNull(path.toAbsolutePath().getParent());
+  }
+}

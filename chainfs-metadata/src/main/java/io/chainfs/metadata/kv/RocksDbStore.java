@@ -1,0 +1,187 @@
+package io.chainfs.metadata.kv;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The metadata state in RocksDB, without a write-ahead log. Only checkpoints are durable: the
+ * working directory is rebuilt from one with hard links, and the Raft log replays the rest.
+ */
+public final class RocksDbStore implements KeyValueStore, AutoCloseable {
+  /** No table uses the empty key. */
+  private static final byte[] APPLIED_INDEX_KEY = {};
+
+  private final Path workingDirectory;
+  private final RocksDbOptions options;
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private RocksDB database;
+  private volatile long appliedIndex;
+  private boolean closed;
+
+  private RocksDbStore(Path workingDirectory, RocksDbOptions options, RocksDB database) {
+    this.workingDirectory = workingDirectory;
+    this.options = options;
+    this.database = database;
+  }
+
+  /** Creates an empty store and deletes the previous content of {@code workingDirectory}. */
+  public static RocksDbStore createEmpty(Path workingDirectory, long cacheBytes)
+      throws IOException {
+    clearDirectory(workingDirectory);
+    // By default, every killed process would leave a copy of the library in java.io.tmpdir.
+    NativeLibraryLoader.getInstance().loadLibrary(workingDirectory.toString());
+    RocksDB.loadLibrary();
+    RocksDbOptions options = new RocksDbOptions(cacheBytes);
+    try {
+      RocksDB database = RocksDB.open(options.getOptions(), workingDirectory.toString());
+      return new RocksDbStore(workingDirectory, options, database);
+    } catch (RocksDBException e) {
+      options.close();
+      throw toIoException(workingDirectory, e);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    try {
+      return getDatabase().get(key);
+    } catch (RocksDBException e) {
+      throw toUncheckedException(e);
+    }
+  }
+
+  @Override
+  public void scan(byte[] startKey, byte[] endKey, Visitor visitor) {
+    try (Slice upperBound = new Slice(endKey);
+        ReadOptions readOptions = new ReadOptions().setIterateUpperBound(upperBound);
+        RocksIterator iterator = getDatabase().newIterator(readOptions)) {
+      iterator.seek(startKey.length == 0 ? new byte[1] : startKey);
+      while (iterator.isValid() && visitor.visit(iterator.key(), iterator.value())) {
+        iterator.next();
+      }
+      iterator.status();
+    } catch (RocksDBException e) {
+      throw toUncheckedException(e);
+    }
+  }
+
+  @Override
+  public void write(List<Mutation> mutations, long appliedIndex) {
+    try (WriteBatch batch = new WriteBatch()) {
+      for (Mutation mutation : mutations) {
+        byte[] value = mutation.value();
+        if (value == null) {
+          batch.delete(mutation.key());
+        } else {
+          batch.put(mutation.key(), value);
+        }
+      }
+      batch.put(APPLIED_INDEX_KEY, ByteBuffer.allocate(Long.BYTES).putLong(appliedIndex).array());
+      getDatabase().write(writeOptions, batch);
+    } catch (RocksDBException e) {
+      throw toUncheckedException(e);
+    }
+    this.appliedIndex = appliedIndex;
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /**
+   * Writes a checkpoint that includes every batch written before this call. Any thread may call it;
+   * writes continue meanwhile.
+   */
+  public synchronized void createCheckpoint(Path checkpointDirectory) throws IOException {
+    FileUtils.deleteFully(checkpointDirectory);
+    try (Checkpoint checkpoint = Checkpoint.create(getDatabase())) {
+      checkpoint.createCheckpoint(checkpointDirectory.toString());
+    } catch (RocksDBException e) {
+      throw toIoException(checkpointDirectory, e);
+    }
+  }
+
+  /** Replaces the content with that of a checkpoint on the same file system. */
+  public synchronized void loadCheckpoint(Path checkpointDirectory) throws IOException {
+    if (!Files.exists(checkpointDirectory.resolve("CURRENT"))) {
+      throw new CorruptStateException(checkpointDirectory + " is not a RocksDB checkpoint");
+    }
+    closed = true;
+    database.close();
+    clearDirectory(workingDirectory);
+    for (Path file : DurableFiles.listDirectory(checkpointDirectory)) {
+      Path target = workingDirectory.resolve(file.getFileName());
+      if (file.toString().endsWith(".sst")) {
+        Files.createLink(target, file);
+      } else {
+        Files.copy(file, target);
+      }
+    }
+    try {
+      database = RocksDB.open(options.getOptions(), workingDirectory.toString());
+      closed = false;
+      byte[] value = database.get(APPLIED_INDEX_KEY);
+      appliedIndex = value == null ? 0 : ByteBuffer.wrap(value).getLong();
+    } catch (RocksDBException e) {
+      throw toIoException(checkpointDirectory, e);
+    }
+  }
+
+  /** Reads every table file and verifies its block checksums. */
+  public synchronized void verifyChecksums() throws IOException {
+    try {
+      getDatabase().verifyChecksum();
+    } catch (RocksDBException e) {
+      throw toIoException(workingDirectory, e);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    database.close();
+    writeOptions.close();
+    options.close();
+  }
+
+  /** A call on a closed handle would crash the JVM. */
+  private RocksDB getDatabase() {
+    if (closed) {
+      throw new IllegalStateException("the store in " + workingDirectory + " is closed");
+    }
+    return database;
+  }
+
+  private static void clearDirectory(Path directory) throws IOException {
+    FileUtils.deleteFully(directory);
+    Files.createDirectories(directory);
+  }
+
+  private UncheckedIOException toUncheckedException(RocksDBException error) {
+    return new UncheckedIOException(toIoException(workingDirectory, error));
+  }
+
+  private static IOException toIoException(Path directory, RocksDBException error) {
+    String message = "RocksDB failed in " + directory + ": " + error.getMessage();
+    return error.getStatus() != null && error.getStatus().getCode() == Status.Code.Corruption
+        ? new CorruptStateException(message)
+        : new IOException(message, error);
+  }
+}

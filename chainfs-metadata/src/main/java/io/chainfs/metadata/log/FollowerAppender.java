@@ -1,0 +1,211 @@
+package io.chainfs.metadata.log;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Comparator;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replicates the leader's log to one follower, one batch at a time. Unlike the default appender of
+ * Ratis, it loses no wake-up and does not count a follower with a slow sync as unreachable.
+ */
+final class FollowerAppender extends LogAppenderBase {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
+  private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 8;
+  private static final long LOG_RETENTION_TIMEOUT_MILLIS = 30_000;
+
+  private final RaftTransport transport;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final long heartbeatIntervalMillis;
+  private final Semaphore wakeUps = new Semaphore(0);
+  private volatile boolean failing;
+
+  FollowerAppender(
+      RaftServer.Division division,
+      LeaderState leaderState,
+      FollowerInfo follower,
+      RaftTransport transport,
+      Consumer<Throwable> fatalErrorHandler) {
+    super(division, leaderState, follower);
+    this.transport = transport;
+    this.fatalErrorHandler = fatalErrorHandler;
+    heartbeatIntervalMillis =
+        division.properties().minRpcTimeoutMs() / HEARTBEATS_PER_ELECTION_TIMEOUT;
+  }
+
+  /** Returns the first index that the log must retain so that this follower can catch up. */
+  long getRequiredIndex() {
+    boolean unreachable =
+        failing
+            || getFollower().getLastRpcResponseTime().elapsedTimeMs()
+                > LOG_RETENTION_TIMEOUT_MILLIS;
+    return unreachable ? Long.MAX_VALUE : getFollower().getNextIndex() - 1;
+  }
+
+  boolean isResponsive() {
+    return !failing
+        && getFollower().getLastRpcResponseTime().elapsedTimeMs()
+            < getServer().properties().minRpcTimeoutMs();
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    wakeUps.release();
+  }
+
+  @Override
+  public void run() throws InterruptedException, IOException {
+    while (isRunning()) {
+      try {
+        SnapshotInfo snapshot = shouldInstallSnapshot();
+        if (snapshot == null) {
+          sendEntries();
+        } else {
+          sendSnapshot(snapshot);
+        }
+        awaitEntriesOrHeartbeat();
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        handleFailure(e);
+      }
+    }
+  }
+
+  private void awaitEntriesOrHeartbeat() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(heartbeatIntervalMillis);
+    do {
+      wakeUps.drainPermits();
+    } while (isRunning()
+        && !hasAppendEntries()
+        && wakeUps.tryAcquire(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+  }
+
+  private void handleFailure(IOException error) throws InterruptedException {
+    if (error instanceof RaftLogIOException && error.getCause() instanceof ChecksumException) {
+      fatalErrorHandler.accept(error);
+    }
+    if (!failing) {
+      LOGGER.warn(
+          "Replication to {} failed: {}", getFollower().getPeer().getAddress(), error.getMessage());
+      failing = true;
+    }
+    checkStagingProgress();
+    wakeUps.drainPermits();
+    Thread.sleep(heartbeatIntervalMillis);
+  }
+
+  /** Without this event, a busy leader never completes or abandons a membership change. */
+  private void checkStagingProgress() {
+    if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    }
+  }
+
+  private void sendEntries() throws IOException, InterruptedException {
+    AppendEntriesRequestProto request = newAppendEntriesRequest(CallId.getAndIncrement(), failing);
+    if (request == null) {
+      request = newAppendEntriesRequest(CallId.getAndIncrement(), true);
+    }
+    FollowerInfo follower = getFollower();
+    follower.updateLastRpcSendTime(request.getEntriesCount() == 0);
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(awaitReply(transport.sendEntries(request)));
+    switch (reply.getResult()) {
+      case SUCCESS -> {
+        if (request.getEntriesCount() > 0) {
+          follower.updateMatchIndex(reply.getMatchIndex());
+          follower.updateNextIndex(reply.getMatchIndex() + 1);
+          getLeaderState().onFollowerSuccessAppendEntries(follower);
+        } else {
+          checkStagingProgress();
+        }
+        follower.updateCommitIndex(reply.getFollowerCommit());
+      }
+      case INCONSISTENCY -> follower.setNextIndex(reply.getNextIndex());
+      case NOT_LEADER -> throw reportRejection(reply.getTerm());
+      default -> throw new IOException("unexpected append result " + reply.getResult());
+    }
+  }
+
+  private void sendSnapshot(SnapshotInfo snapshot) throws IOException, InterruptedException {
+    // Fails before a file is opened if the follower is down.
+    Tasks.await(transport.queryTerm(getFollowerId()));
+    for (InstallSnapshotRequestProto request :
+        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      // The request carries the current term, which must still be that of this leadership.
+      if (!isRunning()) {
+        return;
+      }
+      getFollower().updateLastRpcSendTime(false);
+      InstallSnapshotReplyProto reply =
+          InstallSnapshotReplyProto.parseFrom(awaitReply(transport.sendSnapshotChunk(request)));
+      if (!reply.getServerReply().getSuccess()) {
+        throw reportRejection(reply.getTerm());
+      }
+      if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+        break;
+      }
+    }
+    getFollower().setSnapshotIndex(snapshot.getIndex());
+    getFollower().setAttemptedToInstallSnapshot();
+  }
+
+  private IOException reportRejection(long followerTerm) {
+    onFollowerTerm(followerTerm);
+    return new IOException("the follower rejected the request in term " + followerTerm);
+  }
+
+  /**
+   * While the follower's disk delays the reply, its answers to probes show that it is reachable.
+   */
+  private byte[] awaitReply(CompletableFuture<byte[]> reply)
+      throws IOException, InterruptedException {
+    CountDownLatch completed = new CountDownLatch(1);
+    reply.whenComplete((result, error) -> completed.countDown());
+    while (!completed.await(heartbeatIntervalMillis, TimeUnit.MILLISECONDS)) {
+      transport
+          .queryTerm(getFollowerId())
+          .thenAccept(
+              answer -> {
+                if (answer.getTerm() <= getServer().getInfo().getCurrentTerm()) {
+                  getFollower().updateLastRpcResponseTime();
+                }
+              });
+    }
+    byte[] payload = Tasks.await(reply);
+    getFollower().updateLastRpcResponseTime();
+    failing = false;
+    return payload;
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+}

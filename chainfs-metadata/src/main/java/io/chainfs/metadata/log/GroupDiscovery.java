@@ -1,0 +1,99 @@
+package io.chainfs.metadata.log;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.GroupPeer;
+import io.chainfs.protocol.message.PeerState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the group of a member whose directory is empty or newly formatted. */
+final class GroupDiscovery {
+  private final MemberContext context;
+  private final List<String> peerAddresses;
+
+  GroupDiscovery(MemberContext context) {
+    this.context = context;
+    peerAddresses = GroupSettings.getPeerAddresses(context.settings());
+  }
+
+  /**
+   * Gives an empty directory a non-voting identity in the peers' cluster. Returns null if no member
+   * of an existing group answers.
+   */
+  @Nullable MemberIdentity discoverCluster() throws IOException {
+    List<PeerState> peers = context.peerClient().queryPeers(peerAddresses);
+    for (PeerState peer : peers) {
+      if (peer.getVotersCount() > 0) {
+        checkCluster(peer, context.settings().get(GroupSettings.CLUSTER_ID));
+        return context
+            .directory()
+            .createEmptyIncarnation(peer.getClusterId(), MemberIdentity.Origin.JOINER);
+      }
+    }
+    if (peers.size() == peerAddresses.size()) {
+      throw createUnformattedError(context.directory());
+    }
+    return null;
+  }
+
+  static IOException createUnformattedError(MemberDirectory directory) {
+    return new IOException(
+        "metadata.directory "
+            + directory.getRoot()
+            + " is not formatted, and metadata.addresses names no existing group to join");
+  }
+
+  /**
+   * Founds a group once every configured member is formatted and answers, or joins the group that
+   * the peers already form. Returns null if neither is possible yet.
+   */
+  @Nullable MemberIdentity foundOrJoinGroup(MemberIdentity identity, long snapshotIndex)
+      throws IOException {
+    List<GroupPeer> founders =
+        new ArrayList<>(List.of(GroupPeers.create(identity.memberId(), context.getOwnAddress())));
+    long foundingIndex = snapshotIndex;
+    for (PeerState peer : context.peerClient().queryPeers(peerAddresses)) {
+      checkCluster(peer, identity.clusterId());
+      if (GroupPeers.containsId(peer.getVotersList(), identity.memberId())) {
+        return recordFounders(identity, peer.getVotersList(), peer.getFoundingIndex());
+      }
+      // A restored state is never discarded in favor of the group that it supersedes.
+      if (peer.getVotersCount() > 0 && peer.getCommittedIndex() >= snapshotIndex) {
+        return context
+            .directory()
+            .createEmptyIncarnation(identity.clusterId(), MemberIdentity.Origin.JOINER);
+      }
+      if (peer.getFounding() && !GroupPeers.containsId(founders, peer.getMemberId())) {
+        founders.add(GroupPeers.create(peer.getMemberId(), peer.getAddress()));
+        foundingIndex = Math.max(foundingIndex, peer.getFoundingIndex());
+      }
+    }
+    return founders.size() > peerAddresses.size()
+        ? recordFounders(identity, founders, foundingIndex)
+        : null;
+  }
+
+  private MemberIdentity recordFounders(
+      MemberIdentity identity, List<GroupPeer> founders, long foundingIndex) throws IOException {
+    MemberIdentity founder = identity.toFounder(founders, foundingIndex);
+    context.directory().writeIdentity(founder);
+    return founder;
+  }
+
+  private static void checkCluster(PeerState peer, String clusterId) throws ChainFsException {
+    if (!clusterId.isEmpty()
+        && !peer.getClusterId().isEmpty()
+        && !peer.getClusterId().equals(clusterId)) {
+      throw new ChainFsException(
+          ErrorCode.WRONG_CLUSTER,
+          peer.getAddress()
+              + " has cluster.id="
+              + peer.getClusterId()
+              + ", but this member has cluster.id="
+              + clusterId);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.chainfs.metadata.log;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.GroupPeer;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.RaftPeer;
+
+/** Conversions and look-ups for member IDs and addresses. */
+final class GroupPeers {
+  private static final Pattern ADDRESS_PATTERN = Pattern.compile("(\\S+):(\\d{1,5})");
+  private static final int MAX_PORT = 65534;
+
+  private GroupPeers() {}
+
+  static GroupPeer create(String memberId, String address) {
+    return GroupPeer.newBuilder().setMemberId(memberId).setAddress(address).build();
+  }
+
+  static List<GroupPeer> fromRaftPeers(Collection<RaftPeer> peers) {
+    return peers.stream()
+        .map(peer -> create(peer.getId().toString(), peer.getAddress()))
+        .sorted(Comparator.comparing(GroupPeer::getAddress))
+        .toList();
+  }
+
+  static List<RaftPeer> toRaftPeers(List<GroupPeer> peers, RaftPeerRole role) {
+    return peers.stream()
+        .map(
+            peer ->
+                RaftPeer.newBuilder()
+                    .setId(peer.getMemberId())
+                    .setAddress(peer.getAddress())
+                    .setStartupRole(role)
+                    .build())
+        .toList();
+  }
+
+  static boolean containsId(List<GroupPeer> peers, String memberId) {
+    return peers.stream().anyMatch(peer -> peer.getMemberId().equals(memberId));
+  }
+
+  static List<String> getAddresses(List<GroupPeer> peers) {
+    return peers.stream().map(GroupPeer::getAddress).distinct().toList();
+  }
+
+  /** Raft listens one port above the client RPC address. */
+  static String toRaftAddress(String address) throws ChainFsException {
+    Matcher matcher = ADDRESS_PATTERN.matcher(address);
+    int port = matcher.matches() ? Integer.parseInt(matcher.group(2)) : 0;
+    if (port < 1 || port > MAX_PORT) {
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT,
+          "member address '" + address + "' is not host:port with a port from 1 to " + MAX_PORT);
+    }
+    return matcher.group(1) + ":" + (port + 1);
+  }
+}

@@ -1,0 +1,104 @@
+package io.chainfs.metadata.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The periodic work of a running {@link RaftNode}: snapshots and leadership transfers. */
+final class NodeMaintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeMaintenance.class);
+  private static final long WITNESS_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SYNC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final MemberContext context;
+  private final RatisLog log;
+  private final RaftNode node;
+  private final Supplier<CompletableFuture<List<String>>> storageAddressSource;
+  private final long snapshotThresholdBytes;
+  private volatile List<String> witnessAddresses;
+  private long witnessRefreshNanos = System.nanoTime();
+  private long bytesAtSnapshot;
+  private long syncedIndex;
+  private long syncProgressNanos = System.nanoTime();
+
+  NodeMaintenance(
+      MemberContext context,
+      RaftNode node,
+      Supplier<CompletableFuture<List<String>>> storageAddressSource)
+      throws IOException {
+    this.context = context;
+    this.node = node;
+    this.storageAddressSource = storageAddressSource;
+    log = context.log();
+    snapshotThresholdBytes = context.settings().get(GroupSettings.SNAPSHOT_LOG_SIZE);
+    bytesAtSnapshot = log.getAppliedBytes();
+    witnessAddresses = sampleWitnesses();
+  }
+
+  List<String> getWitnessAddresses() {
+    return witnessAddresses;
+  }
+
+  void runOnce() throws IOException {
+    if (isSyncStalled() && log.isLeader() && node.getVoters().size() > 1) {
+      LOG.warn("Resigning, because the log has not been synced beyond index {}", syncedIndex);
+      log.resign(node.getInfo().getCurrentTerm());
+    }
+    if (node.isLeaderOfTerm(log.getResignedTerm())) {
+      node.transferLeadership();
+    }
+    // A restarted member knows only the witnesses that its latest snapshot names.
+    if (refreshWitnesses() || log.getAppliedBytes() - bytesAtSnapshot >= snapshotThresholdBytes) {
+      createSnapshot();
+      node.purgeLog();
+    }
+  }
+
+  void createSnapshot() throws IOException {
+    bytesAtSnapshot = log.getAppliedBytes();
+    TermIndex position = log.getAppliedPosition();
+    if (position.getIndex() > node.getSnapshots().getLatest().getIndex()) {
+      node.getSnapshots().createSnapshot(context.directory().getStore(), position);
+    }
+  }
+
+  /** Ratis commits nothing that the leader has not synced, yet its heartbeats continue. */
+  private boolean isSyncStalled() {
+    long currentIndex = node.getSyncedIndex();
+    if (currentIndex != syncedIndex || currentIndex >= node.getLastIndex()) {
+      syncedIndex = currentIndex;
+      syncProgressNanos = System.nanoTime();
+    }
+    return System.nanoTime() - syncProgressNanos > SYNC_TIMEOUT_NANOS;
+  }
+
+  /** Returns whether the sample has changed. */
+  private boolean refreshWitnesses() throws IOException {
+    if (System.nanoTime() - witnessRefreshNanos < WITNESS_REFRESH_NANOS) {
+      return false;
+    }
+    witnessRefreshNanos = System.nanoTime();
+    List<String> previousAddresses = witnessAddresses;
+    witnessAddresses = sampleWitnesses();
+    return !witnessAddresses.equals(previousAddresses);
+  }
+
+  /** Ordering by a hash gives a stable sample that is spread over hosts and racks. */
+  private List<String> sampleWitnesses() throws IOException {
+    Map<UUID, String> addressesByHash = new TreeMap<>();
+    for (String address : Tasks.await(storageAddressSource.get())) {
+      addressesByHash.put(UUID.nameUUIDFromBytes(address.getBytes(UTF_8)), address);
+    }
+    return addressesByHash.values().stream().limit(WitnessCheck.MAX_WITNESS_COUNT).toList();
+  }
+}

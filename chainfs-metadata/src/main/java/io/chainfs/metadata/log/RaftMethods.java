@@ -1,0 +1,35 @@
+package io.chainfs.metadata.log;
+
+import io.chainfs.protocol.Role;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.GroupPeer;
+import io.chainfs.protocol.message.PeerState;
+import io.chainfs.protocol.message.RaftMessage;
+import io.chainfs.protocol.message.RaftTerm;
+
+/** Calls between members, on the Raft port. All of them require a node certificate. */
+final class RaftMethods {
+  static final RpcMethod<RaftMessage, RaftMessage> REQUEST_VOTE =
+      createRatisMethod(450, "RequestVote");
+  static final RpcMethod<RaftMessage, RaftMessage> APPEND_ENTRIES =
+      createRatisMethod(451, "AppendEntries");
+  static final RpcMethod<RaftMessage, RaftMessage> INSTALL_SNAPSHOT =
+      createRatisMethod(452, "InstallSnapshot");
+  static final RpcMethod<RaftMessage, RaftMessage> START_ELECTION =
+      createRatisMethod(453, "StartElection");
+  static final RpcMethod<GroupPeer, RaftTerm> GET_TERM =
+      new RpcMethod<>(454, "GetTerm", Role.NODE, GroupPeer.parser(), RaftTerm.parser());
+  static final RpcMethod<Empty, PeerState> GET_PEER_STATE =
+      new RpcMethod<>(455, "GetPeerState", Role.NODE, Empty.parser(), PeerState.parser());
+
+  /** Asks the leader to substitute the caller for the voter that has the same address. */
+  static final RpcMethod<GroupPeer, Empty> REJOIN_GROUP =
+      new RpcMethod<>(456, "RejoinGroup", Role.NODE, GroupPeer.parser(), Empty.parser());
+
+  private RaftMethods() {}
+
+  private static RpcMethod<RaftMessage, RaftMessage> createRatisMethod(int id, String name) {
+    return new RpcMethod<>(id, name, Role.NODE, RaftMessage.parser(), RaftMessage.parser());
+  }
+}

@@ -1,0 +1,250 @@
+package io.chainfs.metadata.log;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.chainfs.metadata.kv.RocksDbStore;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ErrorResponse;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.rpc.RpcClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Presents the current {@link RaftNode} to the service's event loop. The methods of {@link
+ * ReplicatedLog} run on that loop; the others are thread-safe.
+ */
+final class RatisLog implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final int MAX_QUEUED_ENTRIES = 32;
+
+  /** Counts toward the snapshot threshold, so that many small entries reach it too. */
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  private final EventLoop loop;
+  private final RpcClient rpcClient;
+  private final RocksDbStore store;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_ENTRIES);
+  private final AtomicLong appliedBytes = new AtomicLong();
+  private volatile @Nullable RaftNode node;
+  private volatile TermIndex appliedPosition = TermIndex.valueOf(0, 0);
+  private volatile long resignedTerm;
+  private volatile boolean halted;
+
+  /** Present while the listener has been told that it leads. */
+  private volatile @Nullable LeadershipConfirmer leadership;
+
+  private @Nullable Listener listener;
+
+  RatisLog(Network serviceNetwork, RocksDbStore store, Consumer<Throwable> fatalErrorHandler) {
+    loop = serviceNetwork.getEventLoop();
+    rpcClient = new RpcClient(serviceNetwork);
+    this.store = store;
+    this.fatalErrorHandler = fatalErrorHandler;
+  }
+
+  @Override
+  public void start(Listener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public void append(ByteString entry) {
+    if (entry.size() > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(
+          "entry of " + entry.size() + " bytes exceeds the limit of " + MAX_ENTRY_BYTES);
+    }
+    LeadershipConfirmer current = leadership;
+    RaftNode currentNode = getNode();
+    if (current == null || currentNode == null || current.getTerm() <= resignedTerm) {
+      return;
+    }
+    if (!currentNode.tryAppend(Proposal.create(current.getTerm(), entry.asReadOnlyByteBuffer()))) {
+      // Later entries may depend on this one, so none may follow it in this term.
+      resign(current.getTerm());
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    LeadershipConfirmer current = leadership;
+    return current == null || halted
+        ? CompletableFuture.failedFuture(createNotLeaderError())
+        : current.confirm();
+  }
+
+  @Override
+  public void reportWitnessedIndex(long logIndex, String witness) {
+    RaftNode currentNode = getNode();
+    if (currentNode == null || logIndex <= appliedPosition.getIndex()) {
+      return;
+    }
+    confirmLeadership()
+        .thenRun(
+            () -> {
+              if (logIndex > currentNode.getLastIndex()) {
+                fatalErrorHandler.accept(
+                    WitnessCheck.createLostHistoryError(
+                        witness, logIndex, currentNode.getLastIndex()));
+              }
+            });
+  }
+
+  @Override
+  public String getLeaderAddress() {
+    RaftNode currentNode = getNode();
+    if (currentNode == null) {
+      return "";
+    }
+    RaftPeer leader = currentNode.getConfiguration().getPeer(currentNode.getInfo().getLeaderId());
+    return leader == null || (currentNode.getInfo().isLeader() && !isLeader())
+        ? ""
+        : leader.getAddress();
+  }
+
+  @Override
+  public List<String> getMemberAddresses() {
+    RaftNode currentNode = getNode();
+    return currentNode == null ? List.of() : GroupPeers.getAddresses(currentNode.getVoters());
+  }
+
+  ChainFsException createNotLeaderError() {
+    return new ChainFsException(
+        ErrorResponse.newBuilder()
+            .setCode(ErrorCode.NOT_LEADER)
+            .setMessage("this member is not the confirmed metadata leader")
+            .setLeaderAddress(isLeader() ? "" : getLeaderAddress())
+            .addAllMemberAddresses(getMemberAddresses())
+            .build());
+  }
+
+  /** Returns null while no Ratis server runs, and after {@link #halt}. */
+  @Nullable RaftNode getNode() {
+    return halted ? null : node;
+  }
+
+  void setNode(@Nullable RaftNode node) {
+    this.node = node;
+    resignedTerm = 0;
+    scheduleLeadershipUpdate();
+  }
+
+  boolean isLeader() {
+    return leadership != null && !halted;
+  }
+
+  TermIndex getAppliedPosition() {
+    return appliedPosition;
+  }
+
+  long getAppliedBytes() {
+    return appliedBytes.get();
+  }
+
+  /** Ends the service's leadership in {@code term}. The Raft leadership is transferred later. */
+  synchronized void resign(long term) {
+    resignedTerm = Math.max(resignedTerm, term);
+    scheduleLeadershipUpdate();
+  }
+
+  long getResignedTerm() {
+    return resignedTerm;
+  }
+
+  /** Permanently stops applying entries, leading and answering peers. */
+  void halt() {
+    halted = true;
+    scheduleLeadershipUpdate();
+  }
+
+  /** Blocks while the loop is behind. {@code entry} is null for an entry of Ratis itself. */
+  void enqueueEntry(TermIndex position, @Nullable ByteString entry) {
+    queuePermits.acquireUninterruptibly();
+    executeOnLoop(
+        () -> {
+          queuePermits.release();
+          if (!halted) {
+            applyEntry(position, entry);
+          }
+        });
+  }
+
+  /** Blocks until the queued entries are applied and the snapshot has replaced the store. */
+  void loadSnapshot(Path directory, TermIndex position) throws IOException {
+    Tasks.runAndWait(
+        loop,
+        () -> {
+          updateLeadership();
+          store.loadCheckpoint(directory);
+          appliedPosition = position;
+          requireNonNull(listener).onSnapshotInstalled();
+        });
+  }
+
+  void scheduleLeadershipUpdate() {
+    executeOnLoop(this::updateLeadership);
+  }
+
+  /** A failure halts the log before the loop runs its next task. */
+  private void executeOnLoop(Runnable task) {
+    loop.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException | Error e) {
+            fatalErrorHandler.accept(e);
+          }
+        });
+  }
+
+  private void applyEntry(TermIndex position, @Nullable ByteString entry) {
+    // A checkpoint may include entries beyond its position.
+    if (entry != null && position.getIndex() > store.getAppliedIndex()) {
+      requireNonNull(listener).applyEntry(position.getIndex(), entry);
+    }
+    appliedBytes.addAndGet(ENTRY_OVERHEAD_BYTES + (entry == null ? 0L : entry.size()));
+    appliedPosition = position;
+    // Every term starts with a configuration entry.
+    if (entry == null) {
+      updateLeadership();
+    }
+  }
+
+  private void updateLeadership() {
+    long term = appliedPosition.getTerm();
+    RaftNode currentNode = getNode();
+    boolean leading =
+        currentNode != null
+            && term > resignedTerm
+            && currentNode.getGate().isOpen()
+            && currentNode.isLeaderOfTerm(term);
+    LeadershipConfirmer current = leadership;
+    if (current != null && (!leading || current.getTerm() != term)) {
+      LOG.info("Lost the leadership of term {}", current.getTerm());
+      leadership = null;
+      requireNonNull(listener).onLeadershipLost();
+      current.close();
+    }
+    if (leading && leadership == null) {
+      LOG.info("Leading in term {} from index {}", term, appliedPosition.getIndex());
+      leadership =
+          new LeadershipConfirmer(
+              loop, rpcClient, requireNonNull(currentNode), term, this::createNotLeaderError);
+      requireNonNull(listener).onLeadershipAcquired();
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.chainfs.metadata.kv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainfs.metadata.kv.KeyValueStore.Mutation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksDbStoreTest {
+  private static final byte[] LAST_KEY = {-1, -1, -1};
+
+  @TempDir Path directory;
+  private final Random random = new Random(1);
+  private final InMemoryKeyValueStore expected = new InMemoryKeyValueStore();
+  private RocksDbStore store;
+
+  @BeforeEach
+  void createStore() throws IOException {
+    store = RocksDbStore.createEmpty(directory.resolve("working"), 8 << 20);
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @Test
+  void readsMatchASortedMap() {
+    for (int index = 1; index <= 300; index++) {
+      writeBatch(index, store, expected);
+      byte[] startKey = drawKey();
+      byte[] endKey = drawKey();
+      assertThat(store.get(startKey)).isEqualTo(expected.get(startKey));
+      assertThat(scanRange(store, startKey, endKey, 20))
+          .isEqualTo(scanRange(expected, startKey, endKey, 20));
+    }
+    assertSameContent();
+  }
+
+  @Test
+  void checkpointIsUnaffectedByLaterWritesAndCanBeLoadedRepeatedly() throws IOException {
+    writeBatch(7, store, expected);
+    store.createCheckpoint(directory.resolve("first"));
+
+    for (int loadCount = 0; loadCount < 2; loadCount++) {
+      writeBatch(8, store);
+      store.createCheckpoint(directory.resolve("second"));
+      store.loadCheckpoint(directory.resolve("first"));
+      assertSameContent();
+    }
+  }
+
+  @Test
+  void closedStoreRefusesAccess() {
+    store.close();
+
+    assertThatThrownBy(() -> store.get(LAST_KEY)).isInstanceOf(IllegalStateException.class);
+  }
+
+  private void assertSameContent() {
+    assertThat(store.getAppliedIndex()).isEqualTo(expected.getAppliedIndex());
+    assertThat(scanRange(store, new byte[0], LAST_KEY, Integer.MAX_VALUE))
+        .isEqualTo(scanRange(expected, new byte[0], LAST_KEY, Integer.MAX_VALUE));
+  }
+
+  private void writeBatch(long index, KeyValueStore... targets) {
+    List<Mutation> mutations =
+        Stream.generate(
+                () ->
+                    new Mutation(
+                        drawKey(), random.nextInt(3) == 0 ? null : new byte[random.nextInt(4)]))
+            .limit(20)
+            .toList();
+    for (KeyValueStore target : targets) {
+      target.write(mutations, index);
+    }
+  }
+
+  private byte[] drawKey() {
+    return new byte[] {(byte) random.nextInt(256), (byte) random.nextInt(4)};
+  }
+
+  private static List<String> scanRange(
+      KeyValueStore source, byte[] startKey, byte[] endKey, int limit) {
+    List<String> entries = new ArrayList<>();
+    source.scan(
+        startKey,
+        endKey,
+        (key, value) ->
+            entries.add(HexFormat.of().formatHex(key) + "=" + value.length)
+                && entries.size() < limit);
+    return entries;
+  }
+}
