@@ -14,6 +14,7 @@ import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.NamespaceReader;
 import io.chainfs.metadata.state.Permissions;
+import io.chainfs.metadata.state.SubtreeCheck;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -214,12 +215,36 @@ final class NamespaceHandlers {
   }
 
   private CompletableFuture<Empty> deletePath(PeerIdentity peer, DeleteRequest request) {
-    Command command =
-        createCommand(peer, request.getCall()).setDelete(request.toBuilder().clearCall()).build();
-    return context
-        .propose(command, request.getRecursive() ? RequestClass.BULK : RequestClass.NAMESPACE)
+    Command.Builder command =
+        createCommand(peer, request.getCall()).setDelete(request.toBuilder().clearCall());
+    RequestClass requestClass = request.getRecursive() ? RequestClass.BULK : RequestClass.NAMESPACE;
+    CompletableFuture<Command> checked =
+        request.getRecursive() && command.getCaller().getRestricted()
+            ? checkSubtree(
+                command,
+                state.getReader().createSubtreeCheck(command.getCaller(), request.getPath()))
+            : CompletableFuture.completedFuture(command.build());
+    return checked
+        .thenCompose(delete -> context.propose(delete, requestClass))
         .thenCompose(reclaimDriver::awaitFencing)
         .thenApply(unused -> Empty.getDefaultInstance());
+  }
+
+  /** Runs before the proposal, because one log entry cannot visit a whole subtree. */
+  private CompletableFuture<Command> checkSubtree(Command.Builder command, SubtreeCheck check) {
+    return context
+        .awaitReadBarrier(RequestClass.BULK)
+        .thenCompose(
+            unused -> {
+              try {
+                if (!check.checkNextPage()) {
+                  return checkSubtree(command, check);
+                }
+              } catch (ChainFsException e) {
+                command.setRejection(e.toResponse());
+              }
+              return CompletableFuture.completedFuture(command.build());
+            });
   }
 
   private CompletableFuture<Empty> proposeCommand(

@@ -67,6 +67,9 @@ final class CommandDispatcher {
 
   private CommandResult dispatchOperation(Command command, long timeMillis)
       throws ChainFsException {
+    if (command.hasRejection()) {
+      throw new ChainFsException(command.getRejection());
+    }
     Caller caller = command.getCaller();
     Arguments.checkTextLength("user", caller.getUser(), Arguments.MAX_LABEL_BYTES);
     CommandResult.Builder result = CommandResult.newBuilder();

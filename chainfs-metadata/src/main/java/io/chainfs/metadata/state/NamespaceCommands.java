@@ -137,8 +137,6 @@ final class NamespaceCommands {
     DirectoryEntry parent = checkUnlink(caller, resolved);
     if (!request.getRecursive()) {
       resolved.checkNoChildren();
-    } else if (entry.inode().getChildCount() > 0) {
-      Permissions.checkRecursiveDelete(caller, entry.inode(), resolved.path());
     }
     deleteEntry(parent, entry, timeMillis);
     boolean hasWriters = tables.leases.getTree().updateParent(entry.getFileId());

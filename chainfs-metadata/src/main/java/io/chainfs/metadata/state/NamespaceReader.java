@@ -99,6 +99,10 @@ public final class NamespaceReader {
     return response.build();
   }
 
+  public SubtreeCheck createSubtreeCheck(Caller caller, String path) {
+    return new SubtreeCheck(tables.namespace, caller, path);
+  }
+
   List<BlockRecord> listFileBlocks(Caller caller, String path, int startBlockIndex, int limit)
       throws ChainFsException {
     Arguments.checkRange("startBlockIndex", startBlockIndex, 0, Integer.MAX_VALUE);

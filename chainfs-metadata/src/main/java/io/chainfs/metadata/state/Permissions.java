@@ -60,16 +60,12 @@ public final class Permissions {
   static void checkUnlink(Caller caller, Inode parent, Inode child, FilePath path)
       throws ChainFsException {
     checkAccess(caller, parent, WRITE, path);
-    if (!actsAsOwner(caller, child)) {
-      checkStickyBit(caller, parent, path);
+    if ((parent.getMode() & STICKY_BIT) != 0
+        && !actsAsOwner(caller, parent)
+        && !actsAsOwner(caller, child)) {
+      throw createDenial(
+          caller, path, "cannot remove other users' entries from a sticky directory");
     }
-  }
-
-  /** Checks the directory itself; visiting its descendants would be unbounded work. */
-  static void checkRecursiveDelete(Caller caller, Inode directory, FilePath path)
-      throws ChainFsException {
-    checkAccess(caller, directory, READ | WRITE | EXECUTE, path);
-    checkStickyBit(caller, directory, path);
   }
 
   static void checkSetAttributes(
@@ -98,14 +94,6 @@ public final class Permissions {
     return new ChainFsException(
         PERMISSION_DENIED,
         "permission denied for %s: user=%s %s".formatted(path, caller.getUser(), reason));
-  }
-
-  private static void checkStickyBit(Caller caller, Inode directory, FilePath path)
-      throws ChainFsException {
-    if ((directory.getMode() & STICKY_BIT) != 0 && !actsAsOwner(caller, directory)) {
-      throw createDenial(
-          caller, path, "cannot remove other users' entries from a sticky directory");
-    }
   }
 
   private static boolean actsAsOwner(Caller caller, Inode inode) {

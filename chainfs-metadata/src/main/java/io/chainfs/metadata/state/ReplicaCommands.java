@@ -67,12 +67,13 @@ final class ReplicaCommands {
     for (BlockUpdate update : command.getUpdatesList()) {
       BlockRecord block = tables.blocks.findBlock(update.getBlockId());
       if (block != null && block.getSealed()) {
-        tables.blocks.updateBlock(evaluateBlock(applyUpdate(block, update), unavailableStorageIds));
+        tables.blocks.updateBlock(
+            evaluateBlock(finishCopies(block, update), update, unavailableStorageIds));
       }
     }
   }
 
-  private BlockRecord.Builder applyUpdate(BlockRecord block, BlockUpdate update) {
+  private BlockRecord.Builder finishCopies(BlockRecord block, BlockUpdate update) {
     BlockRecord.Builder updated = block.toBuilder().clearReplicas();
     for (ReplicaRecord replica : block.getReplicasList()) {
       if (replica.getState() == REPLICA_COPY_TARGET
@@ -83,15 +84,11 @@ final class ReplicaCommands {
         updated.addReplicas(replica);
       }
     }
-    tables.blocks.addCopyTargets(
-        updated,
-        update.getTargetStorageIdsList().stream()
-            .filter(storageId -> tables.nodes.findNode(storageId) != null)
-            .toList());
     return updated;
   }
 
-  private BlockRecord evaluateBlock(BlockRecord.Builder block, Set<Long> unavailableStorageIds) {
+  private BlockRecord evaluateBlock(
+      BlockRecord.Builder block, BlockUpdate update, Set<Long> unavailableStorageIds) {
     List<ReplicaRecord> counted =
         block.getReplicasList().stream()
             .filter(
@@ -101,6 +98,11 @@ final class ReplicaCommands {
             .limit(Limits.REPLICA_COUNT)
             .toList();
     if (counted.size() < Limits.REPLICA_COUNT) {
+      tables.blocks.addCopyTargets(
+          block,
+          update.getTargetStorageIdsList().stream()
+              .filter(storageId -> tables.nodes.findNode(storageId) != null)
+              .toList());
       return block.setRepairPriority(counted.size()).build();
     }
     return block.clearRepairPriority().clearReplicas().addAllReplicas(counted).build();

@@ -1,0 +1,62 @@
+package io.chainfs.metadata.service;
+
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.RegisterNodeRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A leader that registers three nodes, always places on them, and lets a test finish fencing. */
+final class FixedPlacementLeader implements Leader {
+  private static final List<Long> STORAGE_IDS = List.of(1L, 2L, 3L);
+
+  final LeaderContext context;
+  final List<CompletableFuture<Void>> fences = new ArrayList<>();
+
+  FixedPlacementLeader(LeaderContext context) {
+    this.context = context;
+    for (long storageId : STORAGE_IDS) {
+      RegisterNodeRequest.Builder request =
+          RegisterNodeRequest.newBuilder()
+              .setStorageId(storageId)
+              .setAddress("storage-" + storageId + ":1")
+              .setHost("storage-" + storageId);
+      context.propose(
+          Command.newBuilder().setRegisterNode(request).build(), RequestClass.MEMBERSHIP);
+    }
+  }
+
+  @Override
+  public List<Long> choosePipeline(
+      BlockRecord block, long blockSize, AllocatePipelineRequest request) {
+    return STORAGE_IDS;
+  }
+
+  @Override
+  public boolean isDegraded(long storageId) {
+    return storageId == 1;
+  }
+
+  @Override
+  public CompletableFuture<Void> fenceDeletedBlocks(List<BlockRecord> blocks) {
+    CompletableFuture<Void> fence = new CompletableFuture<>();
+    fences.add(fence);
+    return fence;
+  }
+
+  @Override
+  public Duration getLeaseTimeout() {
+    return Duration.ofMinutes(1);
+  }
+
+  @Override
+  public String renderStatusPage() {
+    return "";
+  }
+
+  @Override
+  public void close() {}
+}

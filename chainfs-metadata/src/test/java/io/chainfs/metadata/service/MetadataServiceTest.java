@@ -1,0 +1,415 @@
+package io.chainfs.metadata.service;
+
+import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
+import static io.chainfs.protocol.message.ErrorCode.NOT_LEADER;
+import static io.chainfs.protocol.message.ErrorCode.OVERLOADED;
+import static io.chainfs.protocol.message.ErrorCode.PERMISSION_DENIED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.log.SimulatedLogGroup;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.StartRecoveryCommand;
+import io.chainfs.protocol.BlockTokens;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.Role;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.AppendRequest;
+import io.chainfs.protocol.message.BlockCommit;
+import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.CommitRequest;
+import io.chainfs.protocol.message.CreateDirectoriesRequest;
+import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorResponse;
+import io.chainfs.protocol.message.ListDirectoryRequest;
+import io.chainfs.protocol.message.LocateBlocksRequest;
+import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.PathRequest;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.RenameRequest;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.protocol.message.WriterHandle;
+import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.RpcClient;
+import io.chainfs.transport.rpc.RpcServer;
+import io.chainfs.transport.simulation.SimulatedProcess;
+import io.chainfs.transport.simulation.Simulation;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MetadataServiceTest {
+  private static final List<String> ADDRESSES =
+      List.of("metadata-0:1", "metadata-1:1", "metadata-2:1");
+  private static final Duration TIMEOUT = Duration.ofSeconds(50);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedLogGroup group = new SimulatedLogGroup(simulation, ADDRESSES);
+  private final Map<String, SimulatedProcess> processes = new TreeMap<>();
+  private final SimulatedProcess client = simulation.startProcess("client");
+  private final RpcClient rpcClient = new RpcClient(client);
+  private final MetadataChannel channel =
+      new MetadataChannel(client.getEventLoop(), rpcClient, ADDRESSES);
+  private FixedPlacementLeader leader;
+  private long lastSequence;
+
+  @BeforeEach
+  void startMembers() throws Exception {
+    for (String address : ADDRESSES) {
+      startMember(address);
+    }
+    simulation.runUntil(() -> !group.getLeaderAddress().isEmpty());
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void retryAfterFailoverReturnsTheOriginalResult() throws Exception {
+    OpenWriterResponse writer =
+        callAcrossFailover(
+            NamespaceMethods.CREATE,
+            CreateRequest.newBuilder().setCall(createCall()).setPath("/file").build(),
+            OpenWriterResponse::getHandle);
+    Pipeline pipeline =
+        callAcrossFailover(
+            NamespaceMethods.ALLOCATE_PIPELINE,
+            AllocatePipelineRequest.newBuilder()
+                .setCall(createCall())
+                .setHandle(writer.getHandle())
+                .build(),
+            Pipeline::getStamp);
+    callAcrossFailover(
+        NamespaceMethods.COMMIT,
+        createCommit(writer.getHandle(), pipeline, true).setCall(createCall()).build(),
+        Function.identity());
+    callAcrossFailover(
+        NamespaceMethods.RENAME,
+        RenameRequest.newBuilder()
+            .setCall(createCall())
+            .setSource("/file")
+            .setDestination("/renamed")
+            .build(),
+        Function.identity());
+    callAcrossFailover(
+        NamespaceMethods.APPEND,
+        AppendRequest.newBuilder().setCall(createCall()).setPath("/renamed").build(),
+        OpenWriterResponse::getHandle);
+    callAcrossFailover(
+        NamespaceMethods.DELETE,
+        DeleteRequest.newBuilder().setCall(createCall()).setPath("/renamed").build(),
+        Function.identity());
+    assertThat(leader.context.getView().getSummary().getLastBlockId()).isEqualTo(2);
+  }
+
+  @Test
+  void identifiersAreNotReusedAfterPowerLoss() throws Exception {
+    List<Pipeline> pipelines = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      pipelines.add(simulation.await(createFile("/" + index)).getPipeline());
+      processes.values().forEach(SimulatedProcess::losePower);
+      startMembers();
+    }
+    assertThat(pipelines).extracting(Pipeline::getBlockId).isSorted().doesNotHaveDuplicates();
+    assertThat(pipelines).extracting(Pipeline::getStamp).isSorted().doesNotHaveDuplicates();
+    assertThat(pipelines)
+        .flatExtracting(Pipeline::getMembersList)
+        .extracting(ReplicaLocation::getReplicaId)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void memberThatAppliesLateWithAnotherClockReachesTheSameState() {
+    String follower = findFollower();
+    processes.get(follower).pause();
+    simulation.await(createFile("/directory/file"));
+    simulation.await(
+        leader.context.propose(
+            Command.newBuilder()
+                .setStartRecovery(StartRecoveryCommand.newBuilder().setPath("/directory/file"))
+                .build(),
+            RequestClass.RECOVERY));
+    simulation.runFor(Duration.ofMinutes(2));
+    processes.get(follower).jumpClock(Duration.ofDays(30));
+    processes.get(follower).resume();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(ADDRESSES)
+        .allMatch(address -> group.getStore(address).hasSameEntries(group.getStore(follower)));
+  }
+
+  @Test
+  void wallClockJumpDoesNotExpireTheRetryCache() {
+    CreateRequest request =
+        CreateRequest.newBuilder().setCall(createCall()).setPath("/file").build();
+    WriterHandle handle = callLeader(NamespaceMethods.CREATE, request).getHandle();
+    processes.values().forEach(process -> process.jumpClock(Duration.ofDays(30)));
+    simulation.await(createFile("/other"));
+    assertThat(callLeader(NamespaceMethods.CREATE, request).getHandle()).isEqualTo(handle);
+  }
+
+  @Test
+  void followerNamesTheLeaderAndTheMembers() {
+    ErrorResponse error =
+        simulation
+            .awaitFailure(
+                rpcClient.call(
+                    findFollower(),
+                    NamespaceMethods.GET_STATUS,
+                    PathRequest.newBuilder().setPath("/").build(),
+                    TIMEOUT))
+            .toResponse();
+    assertThat(error.getCode()).isEqualTo(NOT_LEADER);
+    assertThat(error.getLeaderAddress()).isEqualTo(group.getLeaderAddress());
+    assertThat(error.getMemberAddressesList()).isEqualTo(ADDRESSES);
+  }
+
+  @Test
+  void leaderWithoutQuorumAnswersNoReadOrMutation() {
+    String address = group.getLeaderAddress();
+    ADDRESSES.stream()
+        .filter(other -> !other.equals(address))
+        .forEach(other -> processes.get(other).pause());
+    CompletableFuture<?> read =
+        rpcClient.call(
+            address,
+            NamespaceMethods.GET_STATUS,
+            PathRequest.newBuilder().setPath("/").build(),
+            TIMEOUT);
+    CompletableFuture<?> mutation =
+        rpcClient.call(
+            address,
+            NamespaceMethods.DELETE,
+            DeleteRequest.newBuilder().setCall(createCall()).setPath("/absent").build(),
+            TIMEOUT);
+    assertThat(simulation.awaitFailure(read).getCode()).isEqualTo(NOT_LEADER);
+    assertThat(simulation.awaitFailure(mutation).getCode()).isEqualTo(NOT_LEADER);
+  }
+
+  @Test
+  void fullQueueRefusesOnlyItsClassAndDoesNotDelayRecovery() {
+    long startIndex = leader.context.getView().getAppliedIndex();
+    Command command = Command.newBuilder().setReclaim(Empty.getDefaultInstance()).build();
+    List<CompletableFuture<CommandResult>> bulk =
+        IntStream.range(0, RequestClass.BULK.queueCapacity)
+            .mapToObj(index -> leader.context.propose(command, RequestClass.BULK))
+            .toList();
+    assertThat(
+            simulation.awaitFailure(leader.context.propose(command, RequestClass.BULK)).getCode())
+        .isEqualTo(OVERLOADED);
+
+    simulation.await(leader.context.propose(command, RequestClass.RECOVERY));
+    assertThat(bulk.get(bulk.size() / 10)).isNotDone();
+    simulation.await(bulk.get(bulk.size() - 1));
+    assertThat(leader.context.getView().getAppliedIndex() - startIndex)
+        .isEqualTo(bulk.size() / RequestClass.BULK.commandQuota);
+  }
+
+  @Test
+  void recursiveDeleteIsAnsweredOnlyAfterEveryWriterIsFenced() {
+    for (int index = 0; index < 300; index++) {
+      commitBlock(simulation.await(createFile("/logs/" + index)), false);
+    }
+    CompletableFuture<Empty> delete =
+        channel.mutate(
+            NamespaceMethods.DELETE,
+            call ->
+                DeleteRequest.newBuilder()
+                    .setCall(call)
+                    .setPath("/logs")
+                    .setRecursive(true)
+                    .build(),
+            TIMEOUT);
+    simulation.runUntil(() -> leader.context.getView().getSummary().getFileCount() == 0);
+    assertThat(leader.fences).hasSize(2);
+    for (CompletableFuture<Void> fence : leader.fences) {
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(delete).isNotDone();
+      fence.complete(null);
+    }
+    simulation.await(delete);
+  }
+
+  @Test
+  void recursiveDeleteNeedsAccessToEveryDescendantDirectory() {
+    callLeader(
+        NamespaceMethods.CREATE_DIRECTORIES,
+        CreateDirectoriesRequest.newBuilder()
+            .setCall(createCall())
+            .setPath("/shared/project")
+            .setMode(0777)
+            .build());
+    IntStream.range(0, Limits.MAX_PAGE_ENTRIES + 1)
+        .forEach(index -> simulation.await(createFile("/shared/project/" + index)));
+    simulation.await(createFile("/shared/project/protected/file"));
+    SimulatedProcess user = simulation.startProcess("user");
+    user.setIdentity(new PeerIdentity("user", List.of(), Role.USER, true));
+    MetadataChannel userChannel =
+        new MetadataChannel(user.getEventLoop(), new RpcClient(user), ADDRESSES);
+    Function<CallId, DeleteRequest> delete =
+        call ->
+            DeleteRequest.newBuilder()
+                .setCall(call)
+                .setPath("/shared/project")
+                .setRecursive(true)
+                .build();
+    assertThat(
+            simulation
+                .awaitFailure(userChannel.mutate(NamespaceMethods.DELETE, delete, TIMEOUT))
+                .getCode())
+        .isEqualTo(PERMISSION_DENIED);
+
+    callLeader(
+        NamespaceMethods.SET_ATTRIBUTES,
+        SetAttributesRequest.newBuilder()
+            .setCall(createCall())
+            .setPath("/shared/project/protected")
+            .setMode(0777)
+            .build());
+    simulation.await(userChannel.mutate(NamespaceMethods.DELETE, delete, TIMEOUT));
+    assertThat(leader.context.getView().getOpenFiles()).isEmpty();
+  }
+
+  @Test
+  void responsesCarryValidTokensAndListDegradedReplicasLast() throws Exception {
+    BlockTokens tokens = new BlockTokens(leader.context.getView().getSummary().getTokenKey());
+    restartLeader();
+    OpenWriterResponse writer = simulation.await(createFile("/file"));
+    tokens.verifyPipeline(writer.getPipeline(), client.getEventLoop().currentTimeMillis());
+    commitBlock(writer, true);
+    LocatedBlock block =
+        callLeader(
+                NamespaceMethods.LOCATE_BLOCKS,
+                LocateBlocksRequest.newBuilder().setPath("/file").build())
+            .getBlocks(0);
+    tokens.verifyReadToken(
+        block.getToken(), block.getBlockId(), client.getEventLoop().currentTimeMillis());
+    assertThat(block.getReplicasList())
+        .extracting(ReplicaLocation::getStorageId)
+        .containsExactly(2L, 3L, 1L);
+    assertThat(block.getDegradedReplicaIdsList())
+        .containsExactly(block.getReplicas(2).getReplicaId());
+  }
+
+  @Test
+  void oversizedRequestDoesNotEnterTheLog() {
+    long appliedIndex = leader.context.getView().getAppliedIndex();
+    assertThat(simulation.awaitFailure(createFile("/a".repeat(100_000))).getCode())
+        .isEqualTo(LIMIT_EXCEEDED);
+    assertThat(
+            callLeader(
+                    NamespaceMethods.LIST_DIRECTORY,
+                    ListDirectoryRequest.newBuilder().setPath("/").build())
+                .getEntriesList())
+        .isEmpty();
+    assertThat(leader.context.getView().getAppliedIndex()).isEqualTo(appliedIndex);
+  }
+
+  /** Sends a request before and after a leader crash, and compares a part of the responses. */
+  private <Q extends MessageLite, R extends MessageLite> R callAcrossFailover(
+      RpcMethod<Q, R> method, Q request, Function<R, ?> extractor) throws Exception {
+    R response = callLeader(method, request);
+    restartLeader();
+    Object retried = extractor.apply(callLeader(method, request));
+    assertThat(retried).isEqualTo(extractor.apply(response));
+    return response;
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> R callLeader(
+      RpcMethod<Q, R> method, Q request) {
+    return simulation.await(channel.call(method, request, TIMEOUT));
+  }
+
+  private CompletableFuture<OpenWriterResponse> createFile(String path) {
+    return channel.mutate(
+        NamespaceMethods.CREATE,
+        call ->
+            CreateRequest.newBuilder().setCall(call).setPath(path).setCreateParents(true).build(),
+        TIMEOUT);
+  }
+
+  private void commitBlock(OpenWriterResponse writer, boolean close) {
+    callLeader(
+        NamespaceMethods.COMMIT,
+        createCommit(writer.getHandle(), writer.getPipeline(), close)
+            .setCall(createCall())
+            .build());
+  }
+
+  private static CommitRequest.Builder createCommit(
+      WriterHandle handle, Pipeline pipeline, boolean close) {
+    return CommitRequest.newBuilder()
+        .setHandle(handle)
+        .setCloseFile(close)
+        .setFileLength(10)
+        .setBlock(
+            BlockCommit.newBuilder().setStamp(pipeline.getStamp()).setLength(10).setSeal(close));
+  }
+
+  private CallId createCall() {
+    lastSequence++;
+    return CallId.newBuilder()
+        .setClientId("test")
+        .setSequence(lastSequence)
+        .setLowestPendingSequence(lastSequence)
+        .build();
+  }
+
+  private String findFollower() {
+    return ADDRESSES.stream()
+        .filter(address -> !address.equals(group.getLeaderAddress()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void restartLeader() throws Exception {
+    String address = group.getLeaderAddress();
+    processes.get(address).crash();
+    startMember(address);
+  }
+
+  private void startMember(String address) throws Exception {
+    SimulatedProcess process = simulation.startProcess(address.substring(0, address.indexOf(':')));
+    processes.put(address, process);
+    RpcServer server = new RpcServer(process.getEventLoop());
+    Leader.Factory factory =
+        new Leader.Factory() {
+          @Override
+          public List<RpcMethod<?, ?>> getMethods() {
+            return List.of();
+          }
+
+          @Override
+          public Leader startLeader(LeaderContext context) {
+            leader = new FixedPlacementLeader(context);
+            return leader;
+          }
+        };
+    new MetadataService(
+            process,
+            group.startMember(address, process),
+            group.getStore(address),
+            server,
+            Settings.empty(),
+            "cluster",
+            new SimpleMeterRegistry(),
+            factory,
+            simulation.getRandom())
+        .start();
+    process.getNetwork().listen(address, server::accept);
+  }
+}

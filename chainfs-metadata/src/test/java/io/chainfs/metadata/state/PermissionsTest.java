@@ -1,0 +1,109 @@
+package io.chainfs.metadata.state;
+
+import static io.chainfs.protocol.message.ErrorCode.PERMISSION_DENIED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Role;
+import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.LocateBlocksRequest;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.transport.PeerIdentity;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PermissionsTest {
+  private static final Caller OWNER = createUser("owner", "staff");
+  private static final Caller MEMBER = createUser("member", "staff");
+  private static final Caller OTHER = createUser("other", "guests");
+
+  private final StateFixture fixture = new StateFixture();
+  private OpenWriterResponse writer;
+
+  @BeforeEach
+  void createHomeDirectory() {
+    fixture.applyCommand(Commands.createDirectories("/home"));
+    fixture.applyCommand(Commands.setAttributes("/home", "owner", "staff", 0750));
+    writer = fixture.applyCommand(Commands.createFile("/home/file").setCaller(OWNER)).getWriter();
+  }
+
+  @Test
+  void onlyAuthenticatedUsersAreRestricted() {
+    fixture.assertRefused(Commands.createFile("/a").setCaller(OWNER), PERMISSION_DENIED);
+    fixture.applyCommand(
+        Commands.createFile("/a")
+            .setCaller(
+                Permissions.createCaller(
+                    new PeerIdentity("operator", List.of(), Role.ADMIN, true))));
+    fixture.applyCommand(
+        Commands.createFile("/b")
+            .setCaller(Permissions.createCaller(PeerIdentity.createUnauthenticated("other"))));
+  }
+
+  @Test
+  void mutationsNeedWriteAccessOrTheLease() {
+    for (Command.Builder command :
+        List.of(
+            Commands.createFile("/home/a"),
+            Commands.createDirectories("/home/a"),
+            Commands.appendFile("/home/file"),
+            Commands.deletePath("/home/file", false),
+            Commands.renamePath("/home/file", "/home/a", false),
+            Commands.startRecovery("/home/file", 0),
+            Commands.setAttributes("/home/file", "owner", "staff", 0777),
+            Commands.sealAndClose(writer, 1),
+            Commands.allocatePipeline(writer.getHandle(), 0, 0, Commands.FIRST_CHAIN))) {
+      fixture.assertRefused(command.setCaller(MEMBER), PERMISSION_DENIED);
+    }
+    fixture.applyCommand(Commands.sealAndClose(writer, 1).setCaller(OWNER));
+  }
+
+  @Test
+  void readByFileIdChecksAncestorsAndFileMode() throws ChainFsException {
+    LocateBlocksRequest.Builder request =
+        LocateBlocksRequest.newBuilder().setFileId(writer.getHandle().getFileId());
+    assertThat(fixture.locateBlocks(MEMBER, request).getFile().getGroup()).isEqualTo("staff");
+    assertThatThrownBy(() -> fixture.locateBlocks(OTHER, request))
+        .hasMessageContaining("needs execute access")
+        .hasMessageNotContaining("/home");
+    fixture.applyCommand(
+        Commands.setAttributes("/home/file", "owner", "staff", 0600).setCaller(OWNER));
+    assertThatThrownBy(() -> fixture.locateBlocks(MEMBER, request))
+        .hasMessageContaining("needs read access");
+  }
+
+  @Test
+  void ownerCannotAssignAnotherOwnerOrAForeignGroup() {
+    fixture.assertRefused(
+        Commands.setAttributes("/home/file", "other", "staff", 0644).setCaller(OWNER),
+        PERMISSION_DENIED);
+    fixture.assertRefused(
+        Commands.setAttributes("/home/file", "owner", "guests", 0644).setCaller(OWNER),
+        PERMISSION_DENIED);
+  }
+
+  @Test
+  void stickyDirectoryProtectsOtherUsersEntries() {
+    fixture.applyCommand(Commands.setAttributes("/home", "operator", "staff", 01777));
+    fixture.assertRefused(
+        Commands.deletePath("/home/file", false).setCaller(OTHER), PERMISSION_DENIED);
+    fixture.applyCommand(Commands.deletePath("/home/file", false).setCaller(OWNER));
+  }
+
+  @Test
+  void cachedResultIsNotReturnedToAnotherUser() {
+    Command.Builder command =
+        Commands.createFile("/home/a")
+            .setCall(CallId.newBuilder().setClientId("client").setSequence(1));
+    fixture.applyCommand(command.setCaller(OWNER));
+    fixture.assertRefused(command.setCaller(OTHER), PERMISSION_DENIED);
+  }
+
+  private static Caller createUser(String name, String group) {
+    return Permissions.createCaller(new PeerIdentity(name, List.of(group), Role.USER, true));
+  }
+}

@@ -1,0 +1,85 @@
+package io.chainfs.metadata.state;
+
+import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.metadata.message.Command;
+import io.chainfs.protocol.message.CallId;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RetryCacheTest {
+  private final StateFixture fixture = new StateFixture();
+
+  @Test
+  void retryReturnsTheOriginalErrorAfterItsCauseIsGone() {
+    Command.Builder delete = Commands.deletePath("/file", false).setCall(createCall(1, 1));
+    fixture.assertRefused(delete, FILE_NOT_FOUND);
+    fixture.createFile("/file");
+    fixture.reloadState();
+    fixture.assertRefused(delete, FILE_NOT_FOUND);
+  }
+
+  @Test
+  void reorderedCallsAreEachAppliedOnce() {
+    for (int sequence : List.of(3, 1, 2, 3, 2, 1)) {
+      createFile(sequence, 1);
+    }
+    assertThat(fixture.state.getSummary().getBlockCount()).isEqualTo(3);
+  }
+
+  @Test
+  void duplicateBelowTheWatermarkIsRefused() {
+    createFile(1, 1);
+    fixture.applyCommand(Commands.deletePath("/1", false).setCall(createCall(2, 2)));
+    fixture.assertRefused(Commands.createFile("/1").setCall(createCall(1, 1)), INVALID_ARGUMENT);
+    assertThat(fixture.loadTable(Table.CALL_RESULTS)).hasSize(1);
+  }
+
+  @Test
+  void largeWatermarkJumpIsPrunedInBoundedSteps() {
+    for (int sequence = 1; sequence <= 300; sequence++) {
+      createFile(sequence, 1);
+    }
+    createFile(1L << 60, 1L << 60);
+    assertThat(fixture.loadTable(Table.CALL_RESULTS)).hasSizeBetween(2, 299);
+    createFile(1L << 60, 1L << 60);
+    assertThat(fixture.loadTable(Table.CALL_RESULTS)).hasSize(1);
+  }
+
+  @Test
+  void onlyInactiveClientsExpire() {
+    for (int sequence = 1; sequence <= 300; sequence++) {
+      createFile(sequence, 1);
+      fixture.advanceClock(RetryCache.RETENTION.minusMillis(1));
+    }
+    assertThat(fixture.loadTable(Table.CALL_RESULTS)).hasSize(300);
+    fixture.advanceClock(RetryCache.RETENTION);
+    fixture.advanceClock(Duration.ZERO);
+    assertThat(fixture.loadTable(Table.CALL_RESULTS)).isEmpty();
+    assertThat(fixture.loadTable(Table.CLIENTS)).isEmpty();
+    assertThat(fixture.loadTable(Table.CLIENT_EXPIRY_CHECKS)).isEmpty();
+  }
+
+  @Test
+  void malformedCallIdIsRefused() {
+    for (CallId call : List.of(CallId.getDefaultInstance(), createCall(0, 0), createCall(1, 2))) {
+      fixture.assertRefused(Commands.createFile("/file").setCall(call), INVALID_ARGUMENT);
+    }
+  }
+
+  private void createFile(long sequence, long lowestPendingSequence) {
+    fixture.applyCommand(
+        Commands.createFile("/" + sequence).setCall(createCall(sequence, lowestPendingSequence)));
+  }
+
+  private static CallId createCall(long sequence, long lowestPendingSequence) {
+    return CallId.newBuilder()
+        .setClientId("client")
+        .setSequence(sequence)
+        .setLowestPendingSequence(lowestPendingSequence)
+        .build();
+  }
+}
