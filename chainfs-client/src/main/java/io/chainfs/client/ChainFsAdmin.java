@@ -1,0 +1,104 @@
+package io.chainfs.client;
+
+import com.google.protobuf.MessageLite;
+import io.chainfs.client.async.AsyncClient;
+import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.CheckFileRequest;
+import io.chainfs.protocol.message.CheckFileResponse;
+import io.chainfs.protocol.message.ClusterSummary;
+import io.chainfs.protocol.message.DecommissionNodeRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ListOpenFilesRequest;
+import io.chainfs.protocol.message.ListOpenFilesResponse;
+import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.protocol.message.NodeInfo;
+import io.chainfs.protocol.message.OpenFileInfo;
+import io.chainfs.transport.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Operators' calls, which return protocol messages. Thread-safe, and valid while its client is. */
+public final class ChainFsAdmin {
+  private final EventLoop loop;
+  private final AsyncClient client;
+
+  ChainFsAdmin(EventLoop loop, AsyncClient client) {
+    this.loop = loop;
+    this.client = client;
+  }
+
+  /** Needs no admin identity. */
+  public ClusterSummary getClusterSummary() throws IOException {
+    return callLeader(AdminMethods.GET_CLUSTER_SUMMARY, Empty.getDefaultInstance());
+  }
+
+  public List<NodeInfo> listNodes() throws IOException {
+    return callLeader(AdminMethods.LIST_NODES, Empty.getDefaultInstance()).getNodesList();
+  }
+
+  public List<OpenFileInfo> listOpenFiles(boolean onlyRecovering) throws IOException {
+    ListOpenFilesRequest.Builder request =
+        ListOpenFilesRequest.newBuilder().setOnlyRecovering(onlyRecovering);
+    List<OpenFileInfo> files = new ArrayList<>();
+    while (true) {
+      ListOpenFilesResponse page = callLeader(AdminMethods.LIST_OPEN_FILES, request.build());
+      files.addAll(page.getFilesList());
+      if (!page.getHasMore()) {
+        return files;
+      }
+      request.setStartAfterFileId(page.getFiles(page.getFilesCount() - 1).getFileId());
+    }
+  }
+
+  /**
+   * Starts to move all replicas off a node, or with {@code cancel} returns it to service.
+   *
+   * @param node an address or a decimal storage ID
+   */
+  public NodeInfo decommissionNode(String node, boolean cancel) throws IOException {
+    return callLeader(
+        AdminMethods.DECOMMISSION_NODE,
+        DecommissionNodeRequest.newBuilder().setNode(node).setCancel(cancel).build());
+  }
+
+  /** Returns the missing, corrupt and under-replicated blocks of a whole file. */
+  public CheckFileResponse checkFile(String path) throws IOException {
+    CheckFileRequest.Builder request = CheckFileRequest.newBuilder().setPath(path);
+    CheckFileResponse.Builder total = CheckFileResponse.newBuilder();
+    CheckFileResponse page;
+    do {
+      page =
+          callLeader(
+              AdminMethods.CHECK_FILE,
+              request.setStartBlockIndex(total.getCheckedBlockCount()).build());
+      total
+          .setCheckedBlockCount(total.getCheckedBlockCount() + page.getCheckedBlockCount())
+          .addAllProblems(page.getProblemsList());
+    } while (page.getHasMore());
+    return total.build();
+  }
+
+  /** Asks one metadata member, which answers with or without a quorum. */
+  public MemberStatus getMemberStatus(String address, Duration timeout) throws IOException {
+    return callServer(address, GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), timeout);
+  }
+
+  /** Sends any idempotent request to the metadata leader, with retries across elections. */
+  public <Q extends MessageLite, R extends MessageLite> R callLeader(
+      RpcMethod<Q, R> method, Q request) throws IOException {
+    return LoopCalls.call(loop, () -> client.call(method, request));
+  }
+
+  /** Sends any request to one server, once. */
+  public <Q extends MessageLite, R extends MessageLite> R callServer(
+      String address, RpcMethod<Q, R> method, Q request, Duration timeout) throws IOException {
+    return LoopCalls.call(
+        loop,
+        () ->
+            client.getRpcClient().call(address, method, request, LoopCalls.clampTimeout(timeout)));
+  }
+}

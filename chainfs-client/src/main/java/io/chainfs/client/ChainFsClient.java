@@ -1,0 +1,241 @@
+package io.chainfs.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.client.async.AsyncClient;
+import io.chainfs.client.error.Errors;
+import io.chainfs.client.write.FileWriter;
+import io.chainfs.client.write.PipelineRecovery;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.config.ConfigurationException;
+import io.chainfs.transport.config.Settings;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of one cluster, with its own identity, leases and connections. It is thread-safe and
+ * cheap, because all clients of a JVM share their threads.
+ *
+ * <p>Paths are absolute. Namespace operations are linearizable, durable and applied once. Errors
+ * are {@link ChainFsException}s, with subclasses in {@code io.chainfs.client.error}. An interrupt
+ * ends a call with {@link java.io.InterruptedIOException}.
+ */
+public final class ChainFsClient implements Closeable {
+  private static final int DEFAULT_DIRECTORY_MODE = 0755;
+
+  private final EventLoop loop;
+  private final AsyncClient client;
+  private final Duration metadataTimeout;
+
+  private ChainFsClient(Settings settings) {
+    ClientRuntime runtime = ClientRuntime.getInstance();
+    Network network = runtime.createNetwork(settings);
+    loop = network.getEventLoop();
+    client = runtime.createClient(network, settings);
+    metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
+  }
+
+  public static ChainFsClient connect(String uri) throws IOException {
+    return connect(uri, Map.of());
+  }
+
+  public static ChainFsClient connect(URI uri) throws IOException {
+    return connect(uri, Map.of());
+  }
+
+  public static ChainFsClient connect(URI uri, Map<String, String> settings) throws IOException {
+    return connect(uri.toString(), settings);
+  }
+
+  /**
+   * Creates a client. Connections open on first use.
+   *
+   * @param uri {@code chainfs://host:port} of any metadata member; a path is ignored
+   * @param settings values for the keys of {@link ClientSettings}
+   */
+  public static ChainFsClient connect(String uri, Map<String, String> settings) throws IOException {
+    try {
+      return new ChainFsClient(ClientSettings.parseSettings(uri, settings));
+    } catch (ConfigurationException e) {
+      throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, requireNonNull(e.getMessage()), e);
+    }
+  }
+
+  /** Creates a file and its missing ancestors. Refuses an existing path. */
+  public ChainFsOutputStream create(String path) throws IOException {
+    return create(path, CreateOptions.DEFAULT);
+  }
+
+  public ChainFsOutputStream create(String path, CreateOptions options) throws IOException {
+    return new ChainFsOutputStream(
+        LoopCalls.call(loop, () -> client.create(path, options), FileWriter::close));
+  }
+
+  /** Takes the lease of a closed file and continues it in a new block. */
+  public ChainFsOutputStream append(String path) throws IOException {
+    return new ChainFsOutputStream(
+        LoopCalls.call(loop, () -> client.append(path), FileWriter::close));
+  }
+
+  /** Opens a file with a length that covers every flush that returned before this call. */
+  public ChainFsInputStream open(String path) throws IOException {
+    return new ChainFsInputStream(loop, LoopCalls.call(loop, () -> client.open(path)));
+  }
+
+  /** Returns a status, in which an open file has at least its flushed length. */
+  public FileStatus getStatus(String path) throws IOException {
+    return getStatus(path, LengthMode.FLUSHED);
+  }
+
+  public FileStatus getStatus(String path, LengthMode lengthMode) throws IOException {
+    return LoopCalls.call(loop, () -> client.getStatus(path, lengthMode));
+  }
+
+  /** Returns the entries of all pages of a directory. */
+  public List<FileStatus> listDirectory(String path) throws IOException {
+    DirectoryPage page = listDirectory(path, "", 0);
+    List<FileStatus> entries = new ArrayList<>(page.entries());
+    while (page.hasMore()) {
+      page = listDirectory(path, page.nextStartAfter(), 0);
+      entries.addAll(page.entries());
+    }
+    return entries;
+  }
+
+  public DirectoryPage listDirectory(String path, String startAfter, int limit) throws IOException {
+    return listDirectory(path, startAfter, limit, LengthMode.FLUSHED);
+  }
+
+  /**
+   * Returns one page of a directory.
+   *
+   * @param startAfter a name, or an empty string for the first page
+   * @param limit the most entries to return; 0 selects the maximum of 1,000
+   */
+  public DirectoryPage listDirectory(
+      String path, String startAfter, int limit, LengthMode lengthMode) throws IOException {
+    return LoopCalls.call(loop, () -> client.listDirectory(path, startAfter, limit, lengthMode));
+  }
+
+  /** Creates a directory and its missing ancestors. An existing directory is not an error. */
+  public void createDirectories(String path) throws IOException {
+    createDirectories(path, DEFAULT_DIRECTORY_MODE);
+  }
+
+  public void createDirectories(String path, int mode) throws IOException {
+    LoopCalls.call(loop, () -> client.createDirectories(path, mode));
+  }
+
+  /** Renames atomically. {@code destination} is the new path itself, and must not exist. */
+  public void rename(String source, String destination) throws IOException {
+    rename(source, destination, false);
+  }
+
+  /** With {@code overwrite}, a file replaces a closed file, and a directory an empty directory. */
+  public void rename(String source, String destination, boolean overwrite) throws IOException {
+    LoopCalls.call(loop, () -> client.rename(source, destination, overwrite));
+  }
+
+  /** Deletes a file or an empty directory. */
+  public void delete(String path) throws IOException {
+    delete(path, false);
+  }
+
+  /** Deletes atomically, and fences the writers of open files. */
+  public void delete(String path, boolean recursive) throws IOException {
+    LoopCalls.call(loop, () -> client.delete(path, recursive));
+  }
+
+  public void setMode(String path, int mode) throws IOException {
+    setAttributes(SetAttributesRequest.newBuilder().setPath(path).setMode(mode));
+  }
+
+  /** A null argument leaves its attribute unchanged. */
+  public void setOwner(String path, @Nullable String owner, @Nullable String group)
+      throws IOException {
+    SetAttributesRequest.Builder request = SetAttributesRequest.newBuilder().setPath(path);
+    Optional.ofNullable(owner).ifPresent(request::setOwner);
+    Optional.ofNullable(group).ifPresent(request::setGroup);
+    setAttributes(request);
+  }
+
+  /** A null argument leaves its attribute unchanged. */
+  public void setTimes(
+      String path, @Nullable Instant modificationTime, @Nullable Instant accessTime)
+      throws IOException {
+    SetAttributesRequest.Builder request = SetAttributesRequest.newBuilder().setPath(path);
+    if (modificationTime != null) {
+      request.setModificationTimeMillis(modificationTime.toEpochMilli());
+    }
+    if (accessTime != null) {
+      request.setAccessTimeMillis(accessTime.toEpochMilli());
+    }
+    setAttributes(request);
+  }
+
+  public List<BlockLocation> getBlockLocations(String path) throws IOException {
+    return getBlockLocations(path, 0, Long.MAX_VALUE);
+  }
+
+  /** Returns the sealed and open blocks that have bytes in a range of the file. */
+  public List<BlockLocation> getBlockLocations(String path, long offset, long length)
+      throws IOException {
+    if (offset < 0 || length < 0) {
+      throw new IllegalArgumentException(
+          "offset=%d and length=%d must not be negative".formatted(offset, length));
+    }
+    return LoopCalls.call(loop, () -> client.getBlockLocations(path, offset, length));
+  }
+
+  /**
+   * Fences the file's writer, even a live one, and returns once the file is closed with every
+   * flushed byte. Fails if the recovery is still pending after {@code client.metadata.timeout}.
+   */
+  public void recoverLease(String path) throws IOException {
+    LeaseRecoveryStatus status = recoverLease(path, metadataTimeout);
+    if (!status.closed()) {
+      throw Errors.createTypedException(
+          new ChainFsException(
+              ErrorCode.TIMEOUT,
+              "the lease recovery of %s is still pending after %d ms: %s"
+                  .formatted(path, metadataTimeout.toMillis(), status.pendingReason())));
+    }
+  }
+
+  /** Starts or joins a lease recovery, which continues if it outlasts {@code timeout}. */
+  public LeaseRecoveryStatus recoverLease(String path, Duration timeout) throws IOException {
+    return LoopCalls.call(loop, () -> client.recoverLease(path, LoopCalls.clampTimeout(timeout)));
+  }
+
+  /** Sets a listener for this client's pipeline recoveries. It runs on the event loop. */
+  public void setRecoveryListener(Consumer<PipelineRecovery> listener) {
+    client.getWriteSession().setRecoveryListener(listener);
+  }
+
+  public ChainFsAdmin getAdmin() {
+    return new ChainFsAdmin(loop, client);
+  }
+
+  /** Closes the connections and aborts the output streams that are still open. Never blocks. */
+  @Override
+  public void close() {
+    loop.execute(client::close);
+  }
+
+  private void setAttributes(SetAttributesRequest.Builder request) throws IOException {
+    LoopCalls.call(loop, () -> client.setAttributes(request.build()));
+  }
+}

@@ -1,0 +1,315 @@
+package io.chainfs.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.chainfs.client.read.FileReader;
+import io.chainfs.client.read.ReadCursor;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Reads a file, verifies its checksums and fails over between replicas. Thread-safe: sequential
+ * reads share one position, and positioned reads run concurrently.
+ *
+ * <p>Reads report EOF at {@link #getLength}. Use {@link #awaitData} to follow a growing file.
+ */
+public final class ChainFsInputStream extends InputStream {
+  private static final Cleaner cleaner = Cleaner.create();
+
+  /** The bytes from the stream's position. The cleaner releases them if the stream is leaked. */
+  private static final class BufferHolder {
+    volatile ByteBuf data = Unpooled.EMPTY_BUFFER;
+
+    void release() {
+      data.release();
+      data = Unpooled.EMPTY_BUFFER;
+    }
+  }
+
+  private final EventLoop loop;
+  private final FileReader reader;
+  private final ReadCursor cursor;
+  private final ReentrantLock positionLock = new ReentrantLock();
+  private final BufferHolder buffer = new BufferHolder();
+  private final Cleaner.Cleanable bufferCleanup;
+  private final AtomicLong position = new AtomicLong();
+  private volatile boolean closed;
+
+  ChainFsInputStream(EventLoop loop, FileReader reader) {
+    this.loop = loop;
+    this.reader = reader;
+    cursor = reader.createCursor(Long.MAX_VALUE);
+    bufferCleanup = cleaner.register(this, buffer::release);
+  }
+
+  @Override
+  public int read() throws IOException {
+    byte[] value = new byte[1];
+    return read(value, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(value[0]);
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) throws IOException {
+    return read(ByteBuffer.wrap(target, offset, length));
+  }
+
+  /** Reads at least one byte if {@code target} has room. Returns their count, or -1 at EOF. */
+  public int read(ByteBuffer target) throws IOException {
+    lockPosition();
+    try {
+      checkOpen();
+      int expectedBytes = target.remaining();
+      if (expectedBytes == 0) {
+        return 0;
+      }
+      long offset = position.get();
+      if (!buffer.data.isReadable() && (offset < getLength() || isFileOpen())) {
+        buffer.data =
+            LoopCalls.call(loop, () -> cursor.read(offset, expectedBytes), ByteBuf::release);
+      }
+      int byteCount = copyBytes(buffer.data, target);
+      position.lazySet(offset + byteCount);
+      if (!buffer.data.isReadable()) {
+        buffer.release();
+      }
+      return byteCount == 0 ? -1 : byteCount;
+    } finally {
+      unlockPosition();
+    }
+  }
+
+  public int read(long fileOffset, byte[] target, int offset, int length) throws IOException {
+    return read(fileOffset, ByteBuffer.wrap(target, offset, length));
+  }
+
+  /**
+   * Reads from {@code fileOffset} until {@code target} is full or the file ends, without changing
+   * the position. Returns the byte count, or -1 if {@code fileOffset} is not below the length.
+   */
+  public int read(long fileOffset, ByteBuffer target) throws IOException {
+    ReadCursor rangeCursor = createRangeCursor(fileOffset, target);
+    int totalBytes = 0;
+    try {
+      while (target.hasRemaining()) {
+        long offset = fileOffset + totalBytes;
+        int expectedBytes = target.remaining();
+        int byteCount =
+            copyAndRelease(
+                LoopCalls.call(
+                    loop, () -> rangeCursor.read(offset, expectedBytes), ByteBuf::release),
+                target);
+        if (byteCount == 0) {
+          return totalBytes == 0 ? -1 : totalBytes;
+        }
+        totalBytes += byteCount;
+      }
+      return totalBytes;
+    } finally {
+      if (target.hasRemaining()) {
+        loop.execute(rangeCursor::reset);
+      }
+    }
+  }
+
+  /**
+   * Like {@link #read(long, ByteBuffer)}, but throws {@link EOFException} if the file ends first.
+   */
+  public void readFully(long fileOffset, ByteBuffer target) throws IOException {
+    int byteCount = read(fileOffset, target);
+    if (target.hasRemaining()) {
+      throw createEofException(fileOffset + Math.max(0, byteCount) + target.remaining());
+    }
+  }
+
+  /**
+   * Like {@link #readFully}, without blocking. The future completes on a shared worker thread, and
+   * {@code target} must not be used until then.
+   */
+  public CompletableFuture<Void> readFullyAsync(long fileOffset, ByteBuffer target)
+      throws IOException {
+    return fillAsync(createRangeCursor(fileOffset, target), fileOffset, target);
+  }
+
+  /** Sets the position. Throws {@link EOFException} unless it is between 0 and the length. */
+  public void seek(long newPosition) throws IOException {
+    lockPosition();
+    try {
+      checkOpen();
+      if (newPosition < 0 || newPosition > getLength()) {
+        throw createEofException(newPosition);
+      }
+      long distance = newPosition - position.getAndSet(newPosition);
+      if (distance >= 0 && distance < buffer.data.readableBytes()) {
+        buffer.data.skipBytes((int) distance);
+      } else {
+        buffer.release();
+      }
+    } finally {
+      unlockPosition();
+    }
+  }
+
+  @Override
+  public long skip(long byteCount) throws IOException {
+    lockPosition();
+    try {
+      long skippedBytes = Math.max(0, Math.min(byteCount, getLength() - getPosition()));
+      seek(getPosition() + skippedBytes);
+      return skippedBytes;
+    } finally {
+      unlockPosition();
+    }
+  }
+
+  /** Returns the number of bytes between the position and the length. */
+  @Override
+  public int available() throws IOException {
+    checkOpen();
+    return (int) Math.max(0, Math.min(Integer.MAX_VALUE, getLength() - getPosition()));
+  }
+
+  public long getPosition() {
+    return position.get();
+  }
+
+  /** Returns the known length, which covers every flush that preceded the opening of the stream. */
+  public long getLength() {
+    return reader.getLength();
+  }
+
+  /** Returns whether the file had a lease when this stream last read its metadata. */
+  public boolean isFileOpen() {
+    return reader.getFile().getOpen();
+  }
+
+  /** Extends the length to every flush that returned before this call, and returns it. */
+  public long refreshLength() throws IOException {
+    return LoopCalls.call(loop, reader::refreshLength);
+  }
+
+  /**
+   * Waits for bytes at the position, across blocks, recoveries and appends.
+   *
+   * @return false if the timeout elapses or a writer closes the file first. A call on a file that
+   *     is already closed waits for an append.
+   * @throws IOException with {@code STALE_STAMP} if lease recovery has discarded unflushed bytes
+   *     that this stream had read
+   */
+  public boolean awaitData(Duration timeout) throws IOException {
+    long offset = getPosition();
+    return available() > 0
+        || LoopCalls.call(loop, () -> reader.awaitGrowth(offset, LoopCalls.clampTimeout(timeout)))
+            > offset;
+  }
+
+  /** Frees the read-ahead memory. The stream remains usable. */
+  public void releaseBuffers() {
+    lockPosition();
+    try {
+      buffer.release();
+      loop.execute(cursor::reset);
+    } finally {
+      unlockPosition();
+    }
+  }
+
+  /** Also fails the sequential reads and {@link #awaitData} calls of other threads. */
+  @Override
+  public void close() {
+    LoopCalls.checkMayBlock();
+    closed = true;
+    loop.execute(
+        () -> {
+          reader.close();
+          cursor.reset();
+        });
+    lockPosition();
+    try {
+      bufferCleanup.clean();
+    } finally {
+      unlockPosition();
+    }
+  }
+
+  private ReadCursor createRangeCursor(long fileOffset, ByteBuffer target) throws IOException {
+    checkOpen();
+    if (fileOffset < 0) {
+      throw createEofException(fileOffset);
+    }
+    return reader.createCursor(
+        fileOffset + Math.min(target.remaining(), Long.MAX_VALUE - fileOffset));
+  }
+
+  private CompletableFuture<Void> fillAsync(
+      ReadCursor rangeCursor, long offset, ByteBuffer target) {
+    int expectedBytes = target.remaining();
+    if (expectedBytes == 0) {
+      return completedFuture(null);
+    }
+    return LoopCalls.translateFailure(
+            LoopCalls.submit(loop, () -> rangeCursor.read(offset, expectedBytes)))
+        .thenComposeAsync(
+            data -> {
+              int byteCount = copyAndRelease(data, target);
+              return byteCount == 0
+                  ? failedFuture(createEofException(offset + expectedBytes))
+                  : fillAsync(rangeCursor, offset + byteCount, target);
+            },
+            ClientRuntime.getInstance().getWorkerExecutor());
+  }
+
+  private static int copyAndRelease(ByteBuf source, ByteBuffer target) {
+    try {
+      return copyBytes(source, target);
+    } finally {
+      source.release();
+    }
+  }
+
+  private static int copyBytes(ByteBuf source, ByteBuffer target) {
+    int byteCount = Math.min(source.readableBytes(), target.remaining());
+    source.readBytes(target.slice(target.position(), byteCount));
+    target.position(target.position() + byteCount);
+    return byteCount;
+  }
+
+  private EOFException createEofException(long offset) {
+    return new EOFException(
+        "offset=%d is outside %s, which has length=%d"
+            .formatted(offset, reader.getFile().getPath(), getLength()));
+  }
+
+  private void lockPosition() {
+    if (!positionLock.tryLock()) {
+      LoopCalls.checkMayBlock();
+      positionLock.lock();
+    }
+  }
+
+  @SuppressWarnings("ReachabilityFenceUsage") // Every caller is a finally block.
+  private void unlockPosition() {
+    positionLock.unlock();
+    // The cleaner must not release the buffer during the stream's last call.
+    Reference.reachabilityFence(this);
+  }
+
+  private void checkOpen() throws ChainFsException {
+    if (closed) {
+      throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, "the input stream is closed");
+    }
+  }
+}

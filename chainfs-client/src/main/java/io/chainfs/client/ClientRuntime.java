@@ -1,0 +1,105 @@
+package io.chainfs.client;
+
+import io.chainfs.client.async.AsyncClient;
+import io.chainfs.client.read.ReadResources;
+import io.chainfs.client.write.WriteBudget;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.Setting;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.netty.NettyTransport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The threads and memory budgets that all clients of a JVM share. The threads are daemons and start
+ * on first use. System properties, named {@code chainfs.} and a key below, override the sizes.
+ */
+final class ClientRuntime {
+  private static final Logger logger = LoggerFactory.getLogger(ClientRuntime.class);
+  private static final String DEFAULT_THREAD_COUNT =
+      Integer.toString(Math.max(2, Math.min(16, Runtime.getRuntime().availableProcessors() / 2)));
+  private static final Setting<Integer> EVENT_LOOP_THREADS =
+      Setting.ofInt("client.event.loop.threads", DEFAULT_THREAD_COUNT, "Threads that run clients.")
+          .withRange("1", "256");
+  private static final Setting<Integer> BULK_THREADS =
+      Setting.ofInt(
+              "client.bulk.threads",
+              DEFAULT_THREAD_COUNT,
+              "Threads for the socket I/O of bulk transfers, and as many for their checksums.")
+          .withRange("1", "256");
+  private static final long MAX_READ_AHEAD_BUDGET_BYTES = 512 << 20;
+  private static final ThreadLocal<Boolean> onEventLoop = ThreadLocal.withInitial(() -> false);
+
+  private static @Nullable ClientRuntime instance;
+
+  private final NettyTransport transport;
+  private final WriteBudget writeBudget = WriteBudget.createDefault();
+  private final ReadResources readResources;
+
+  private ClientRuntime(Settings settings) {
+    int bulkThreadCount = settings.get(BULK_THREADS);
+    transport =
+        NettyTransport.create(
+            "chainfs-client",
+            settings.get(EVENT_LOOP_THREADS),
+            bulkThreadCount,
+            settings,
+            error -> logger.error("Uncaught error on a client event loop", error));
+    // The maximum heap size is also the default limit of direct memory.
+    long budgetBytes = Math.min(MAX_READ_AHEAD_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    readResources =
+        new ReadResources(
+            new Semaphore((int) budgetBytes),
+            new ForkJoinPool(
+                bulkThreadCount, ClientRuntime::createWorkerThread, null, /* asyncMode= */ true));
+  }
+
+  static synchronized ClientRuntime getInstance() {
+    if (instance == null) {
+      Map<String, String> values = new HashMap<>();
+      for (Setting<?> setting :
+          List.of(EVENT_LOOP_THREADS, BULK_THREADS, TransportSettings.IO_BACKEND)) {
+        values.put(
+            setting.key(),
+            System.getProperty(ClientSettings.KEY_PREFIX + setting.key(), setting.defaultText()));
+      }
+      instance = new ClientRuntime(Settings.of(values));
+    }
+    return instance;
+  }
+
+  /** Returns whether the caller runs on the event loop of any client. */
+  static boolean isEventLoopThread() {
+    return onEventLoop.get();
+  }
+
+  Network createNetwork(Settings settings) {
+    Network network = transport.createNetwork(settings);
+    network.getEventLoop().execute(() -> onEventLoop.set(true));
+    return network;
+  }
+
+  AsyncClient createClient(Network network, Settings settings) {
+    return new AsyncClient(network, settings, writeBudget, readResources);
+  }
+
+  /** Returns the threads for checksums and copies. */
+  Executor getWorkerExecutor() {
+    return readResources.checksumExecutor();
+  }
+
+  private static ForkJoinWorkerThread createWorkerThread(ForkJoinPool pool) {
+    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+    thread.setName("chainfs-client-worker");
+    return thread;
+  }
+}

@@ -1,0 +1,30 @@
+package io.chainfs.client;
+
+import java.time.Instant;
+
+/**
+ * The attributes of a file or directory.
+ *
+ * @param path the absolute path
+ * @param fileId unique in the cluster, and unchanged by a rename
+ * @param length for an open file, see {@link LengthMode}
+ * @param open whether a writer or a lease recovery holds the file's lease
+ * @param mode the POSIX permission bits
+ */
+public record FileStatus(
+    String path,
+    long fileId,
+    boolean directory,
+    long length,
+    boolean open,
+    long blockSize,
+    Instant modificationTime,
+    Instant accessTime,
+    String owner,
+    String group,
+    int mode) {
+  /** Returns the last component of the path, which is empty for the root. */
+  public String getName() {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+}

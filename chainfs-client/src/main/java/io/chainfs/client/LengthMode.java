@@ -1,0 +1,9 @@
+package io.chainfs.client;
+
+/** Selects the length that a status reports for an open file. A closed file's length is exact. */
+public enum LengthMode {
+  /** At least every flushed byte. Needs read permission and a member of each open block's chain. */
+  FLUSHED,
+  /** Only the sealed blocks. Needs no storage node. */
+  SEALED
+}
