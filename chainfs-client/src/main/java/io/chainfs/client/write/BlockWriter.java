@@ -270,7 +270,8 @@ final class BlockWriter implements PipelineStream.Listener {
           }
         },
         error -> {
-          if (error.getCode() == ErrorCode.STALE_STAMP) {
+          if (error.getCode() == ErrorCode.STALE_STAMP
+              || error.getCode() == ErrorCode.STALE_REPLICA) {
             endStream(ChainFrames.ABORT);
             recordFailure(error);
           } else {
