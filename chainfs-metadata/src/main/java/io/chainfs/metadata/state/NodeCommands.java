@@ -41,6 +41,11 @@ final class NodeCommands {
     // A duplicate changes nothing: the node may be serving, so its report may be outdated.
     if (node == null || node.getBootId() != request.getBootId()) {
       checkRegistration(node, request);
+      if (node != null
+          && request.hasExpectedBootId()
+          && request.getExpectedBootId() != node.getBootId()) {
+        return RegisterNodeResponse.newBuilder().setRecordedBootId(node.getBootId()).build();
+      }
       node = recordBoot(node, request);
     }
     return createResponse(node, request);

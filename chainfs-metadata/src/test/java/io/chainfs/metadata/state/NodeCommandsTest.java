@@ -87,6 +87,18 @@ class NodeCommandsTest {
   }
 
   @Test
+  void firstDeliveryFromADeadProcessIsNotARollback() {
+    ReplicaReport report = reportHead(fixture.createCommittedFile("/file", 10).getPipeline(), 10);
+    Command.Builder delayed = Commands.registerNode(1, 2, SEQUENCE, report);
+    delayed.getRegisterNodeBuilder().setExpectedBootId(1);
+    recordSequence(3, registerHead(3, SEQUENCE, report).getMinimumSequence());
+
+    assertThat(fixture.applyCommand(delayed).getRegistration().getRecordedBootId()).isEqualTo(3);
+    assertThat(fixture.state.getNode(1).getBootId()).isEqualTo(3);
+    assertThat(fixture.state.getNode(1).getUnverified()).isFalse();
+  }
+
+  @Test
   void delayedRegistrationsChangeNothing() {
     OpenWriterResponse writer = fixture.createCommittedFile("/file", 10);
     ReplicaReport report = reportHead(writer.getPipeline(), 10);

@@ -59,11 +59,21 @@ final class Registration {
                 store.listOpenReplicas().stream().map(ReplicaTable::createReport).toList())
             .setLoad(load)
             .build();
+    return sendRequest(request, 0);
+  }
+
+  private CompletableFuture<ByteString> sendRequest(
+      RegisterNodeRequest request, long expectedBootId) {
     return metadata
-        .call(MembershipMethods.REGISTER_NODE, request, CALL_TIMEOUT)
+        .call(
+            MembershipMethods.REGISTER_NODE,
+            request.toBuilder().setExpectedBootId(expectedBootId).build(),
+            CALL_TIMEOUT)
         .thenCompose(
             response ->
-                reconcileReplicas(response).thenApply(reconciled -> response.getTokenKey()));
+                response.getRecordedBootId() != 0
+                    ? sendRequest(request, response.getRecordedBootId())
+                    : reconcileReplicas(response).thenApply(reconciled -> response.getTokenKey()));
   }
 
   private CompletableFuture<Void> reconcileReplicas(RegisterNodeResponse response) {
