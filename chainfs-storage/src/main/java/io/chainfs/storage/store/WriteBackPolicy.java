@@ -21,7 +21,7 @@ final class WriteBackPolicy {
   private static final Duration SHORT_SYNC_STEP_PERIOD = Duration.ofMillis(20);
 
   private static final int SHORT_SYNC_STEP_BYTES = 512 << 10;
-  private static final int LONG_SYNC_STEP_BYTES = 4 << 20;
+  private static final int LONG_SYNC_STEP_BYTES = 2 << 20;
   private static final int LARGE_WRITE_BYTES = 1 << 20;
   private static final int SMALL_WRITE_BYTES = 16 << 10;
 

@@ -84,6 +84,23 @@ class StoreCrashTest {
         });
   }
 
+  @Test
+  void killDuringFinalizationFollowedByPowerLossKeepsReplica() throws Exception {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      StoreFixture fixture = new StoreFixture(seed, 1).startStore();
+      fixture.getDataDisk().setAddedLatency(Duration.ofMinutes(1));
+      fixture.simulation.await(fixture.createReplica(1, 1000, false).seal(1000));
+      fixture.runBackgroundWork();
+      fixture.crashProcess(SimulatedDisk::killProcess);
+      fixture.getDataDisk().setAddedLatency(Duration.ZERO);
+      fixture.openStore();
+      fixture.restartAfterPowerLoss();
+
+      assertThat(fixture.store.getReplica(1)).as("seed=%d", seed).isNotNull();
+      fixture.assertIntact(1, 1000);
+    }
+  }
+
   /** Crashes the process, and sometimes also its successors during their recovery. */
   private static void crashRepeatedly(StoreFixture fixture) {
     RandomGenerator random = fixture.simulation.getRandom();
