@@ -3,6 +3,7 @@ package io.chainfs.metadata.kv;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** File operations whose results survive a power loss. */
+/** File operations of a metadata member. Completed writes survive a power loss. */
 public final class DurableFiles {
   private DurableFiles() {}
 
@@ -54,6 +55,14 @@ public final class DurableFiles {
     }
     try (Stream<Path> entries = Files.list(directory)) {
       return entries.sorted().toList();
+    }
+  }
+
+  /** Returns fewer than {@code maxBytes} only at the end of the file. */
+  public static byte[] readRange(Path file, long offset, int maxBytes) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      input.skipNBytes(offset);
+      return input.readNBytes(maxBytes);
     }
   }
 

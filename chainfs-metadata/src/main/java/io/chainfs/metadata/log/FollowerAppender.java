@@ -3,12 +3,12 @@ package io.chainfs.metadata.log;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Comparator;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.ratis.client.impl.ClientProtoUtils;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -16,10 +16,12 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.slf4j.Logger;
@@ -36,6 +38,7 @@ final class FollowerAppender extends LogAppenderBase {
 
   private final RaftTransport transport;
   private final Consumer<Throwable> fatalErrorHandler;
+  private final long term;
   private final long heartbeatIntervalMillis;
   private final Semaphore wakeUps = new Semaphore(0);
   private volatile boolean failing;
@@ -48,6 +51,7 @@ final class FollowerAppender extends LogAppenderBase {
       Consumer<Throwable> fatalErrorHandler) {
     super(division, leaderState, follower);
     this.transport = transport;
+    term = division.getInfo().getCurrentTerm();
     this.fatalErrorHandler = fatalErrorHandler;
     heartbeatIntervalMillis =
         division.properties().minRpcTimeoutMs() / HEARTBEATS_PER_ELECTION_TIMEOUT;
@@ -149,14 +153,24 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void sendSnapshot(SnapshotInfo snapshot) throws IOException, InterruptedException {
-    // Fails before a file is opened if the follower is down.
+    // Fails before a file is read if the follower is down.
     Tasks.await(transport.queryTerm(getFollowerId()));
-    for (InstallSnapshotRequestProto request :
-        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
-      // The request carries the current term, which must still be that of this leadership.
+    RaftConfiguration configuration = getServer().getRaftConf();
+    InstallSnapshotRequestProto.Builder builder =
+        InstallSnapshotRequestProto.newBuilder()
+            .setServerRequest(
+                ClientProtoUtils.toRaftRpcRequestProtoBuilder(
+                    getServer().getMemberId(), getFollowerId()))
+            .setLeaderTerm(term)
+            .setLastRaftConfigurationLogEntryProto(
+                LogProtoUtils.toLogEntryProto(
+                    configuration, null, configuration.getLogEntryIndex()));
+    SnapshotReader reader = new SnapshotReader(snapshot);
+    while (reader.hasNext()) {
       if (!isRunning()) {
         return;
       }
+      InstallSnapshotRequestProto request = builder.setSnapshotChunk(reader.readChunk()).build();
       getFollower().updateLastRpcSendTime(false);
       InstallSnapshotReplyProto reply =
           InstallSnapshotReplyProto.parseFrom(awaitReply(transport.sendSnapshotChunk(request)));
@@ -172,7 +186,13 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private IOException reportRejection(long followerTerm) {
-    onFollowerTerm(followerTerm);
+    try {
+      // The inherited method takes the server's lock, and deadlocks for 5 s with the step-down that
+      // another appender has requested.
+      getLeaderState().onFollowerTerm(getFollower(), followerTerm);
+    } catch (IllegalStateException e) {
+      LOGGER.debug("Term {} has already ended", term, e);
+    }
     return new IOException("the follower rejected the request in term " + followerTerm);
   }
 
@@ -188,7 +208,7 @@ final class FollowerAppender extends LogAppenderBase {
           .queryTerm(getFollowerId())
           .thenAccept(
               answer -> {
-                if (answer.getTerm() <= getServer().getInfo().getCurrentTerm()) {
+                if (answer.getTerm() <= term) {
                   getFollower().updateLastRpcResponseTime();
                 }
               });

@@ -44,7 +44,6 @@ final class RatisProperties {
     Log.setAppendEntriesComposeEnabled(properties, false);
     Log.Appender.setBufferByteLimit(properties, MAX_BATCH_SIZE);
     Log.Appender.setBufferElementLimit(properties, 1024);
-    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("16MB"));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
     Log.setSegmentCacheNumMax(properties, 2);

@@ -5,13 +5,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.MessageDigest;
-import java.util.Arrays;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.util.FileUtils;
-import org.apache.ratis.util.MD5FileUtil;
 
 /**
  * Writes the chunks of an incoming snapshot. Ratis would neither sync the files nor replace the
@@ -19,7 +16,6 @@ import org.apache.ratis.util.MD5FileUtil;
  */
 final class SnapshotReceiver {
   private final Path directory;
-  private final MessageDigest digest = MD5FileUtil.newMD5();
   private String requestId = "";
   private int nextRequestIndex;
 
@@ -34,7 +30,6 @@ final class SnapshotReceiver {
       FileUtils.deleteFully(directory);
       Files.createDirectory(directory);
       requestId = chunk.getRequestId();
-      digest.reset();
     } else if (!chunk.getRequestId().equals(requestId)
         || chunk.getRequestIndex() != nextRequestIndex) {
       throw new IOException(
@@ -53,13 +48,12 @@ final class SnapshotReceiver {
 
   private void writeChunk(FileChunkProto chunk) throws IOException {
     Path file = directory.resolve(Path.of(chunk.getFilename()).getFileName());
-    byte[] data = chunk.getData().toByteArray();
-    Files.write(file, data, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-    digest.update(data);
+    if (!SnapshotReader.computeDigest(chunk.getData()).equals(chunk.getFileDigest())) {
+      throw new IOException("checksum mismatch in a chunk of snapshot file " + file);
+    }
+    Files.write(
+        file, chunk.getData().toByteArray(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     if (chunk.getDone()) {
-      if (!Arrays.equals(digest.digest(), chunk.getFileDigest().toByteArray())) {
-        throw new IOException("digest mismatch in snapshot file " + file);
-      }
       DurableFiles.sync(file);
     }
   }

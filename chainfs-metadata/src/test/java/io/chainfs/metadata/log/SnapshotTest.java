@@ -3,11 +3,15 @@ package io.chainfs.metadata.log;
 import static io.chainfs.metadata.log.TestGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.metadata.kv.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTest extends GroupTestBase {
@@ -46,6 +50,35 @@ class SnapshotTest extends GroupTestBase {
     group.commitValues(1);
     group.awaitConvergence();
     assertThat(lagging.getStatus().getMemberId()).isEqualTo(memberId);
+  }
+
+  @Test
+  void filesOfAnyLengthSurviveChunking() throws IOException {
+    Path source = Files.createDirectory(directory.resolve("source"));
+    Random random = new Random(1);
+    for (int length : new int[] {0, 1, 1 << 20, (2 << 20) + 1}) {
+      byte[] content = new byte[length];
+      random.nextBytes(content);
+      Files.write(source.resolve(length + ".sst"), content);
+    }
+    SnapshotStore snapshots = SnapshotStore.create(directory.resolve("snapshots"));
+    TermIndex position = TermIndex.valueOf(1, 1);
+    snapshots.publish(source, position);
+
+    SnapshotReader reader = new SnapshotReader(snapshots.getLatest());
+    SnapshotReceiver receiver = new SnapshotReceiver(snapshots.getIncomingDirectory());
+    while (reader.hasNext()) {
+      receiver.receive(
+          InstallSnapshotRequestProto.newBuilder().setSnapshotChunk(reader.readChunk()).build());
+    }
+
+    assertThat(DurableFiles.listDirectory(snapshots.getIncomingDirectory()))
+        .hasSize(4)
+        .allSatisfy(
+            file ->
+                assertThat(file)
+                    .hasSameBinaryContentAs(
+                        snapshots.getDirectory(position).resolve(file.getFileName())));
   }
 
   @Test
