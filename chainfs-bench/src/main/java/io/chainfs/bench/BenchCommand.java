@@ -1,9 +1,23 @@
 package io.chainfs.bench;
 
+import io.chainfs.bench.compare.CompareCommand;
+import io.chainfs.bench.compare.PeerCommand;
+import io.chainfs.bench.metadata.MetadataCommand;
+import io.chainfs.bench.stream.StreamCommand;
+import io.chainfs.bench.wal.WalCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the load generator commands. */
-@Command(name = "bench", description = "Generate load, measure it and verify every byte.")
+@Command(
+    name = "bench",
+    description = "Generate load, measure it and verify every byte.",
+    subcommands = {
+      WalCommand.class,
+      StreamCommand.class,
+      MetadataCommand.class,
+      CompareCommand.class,
+      PeerCommand.class
+    })
 public final class BenchCommand {
   private final ClusterLauncher launcher;
 

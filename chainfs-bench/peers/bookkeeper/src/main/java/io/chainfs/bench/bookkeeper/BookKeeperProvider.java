@@ -1,0 +1,33 @@
+package io.chainfs.bench.bookkeeper;
+
+import io.chainfs.bench.backend.Backend;
+import io.chainfs.bench.backend.BackendProvider;
+import java.net.URI;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+
+/** BookKeeper, with one ledger per file and one entry per flush. */
+public final class BookKeeperProvider implements BackendProvider {
+  @Override
+  public String getName() {
+    return "bookkeeper";
+  }
+
+  @Override
+  public Backend createBackend(URI uri, Map<String, String> clientSettings) {
+    ClientConfiguration configuration = new ClientConfiguration();
+    configuration.setMetadataServiceUri(uri.toString());
+    configuration.setUseV2WireProtocol(true);
+    configuration.setThrottleValue(0);
+    configuration.setNumIOThreads(12);
+    configuration.setNumWorkerThreads(16);
+    configuration.setZkTimeout(60_000);
+    configuration.setAddEntryTimeout(30);
+    configuration.setReadEntryTimeout(30);
+    clientSettings.forEach(configuration::setProperty);
+    // BookKeeper has no namespace. A file is read only by the process that wrote it.
+    Map<String, Long> ledgerIdsByPath = new ConcurrentHashMap<>();
+    return () -> new BookKeeperClient(configuration, ledgerIdsByPath);
+  }
+}

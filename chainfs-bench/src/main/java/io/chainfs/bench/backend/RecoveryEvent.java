@@ -1,0 +1,22 @@
+package io.chainfs.bench.backend;
+
+import java.io.Serializable;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * One completed pipeline recovery.
+ *
+ * @param planned true if the blamed member still worked: it was evicted or drained
+ * @param phases the durations of the phases in {@link #PHASE_NAMES}
+ */
+public record RecoveryEvent(
+    String blamedAddress, String cause, boolean planned, int attemptCount, List<Duration> phases)
+    implements Serializable {
+  public static final List<String> PHASE_NAMES =
+      List.of("detection", "stamp", "copy", "commit", "resend");
+
+  public Duration getTotalDuration() {
+    return phases.stream().reduce(Duration.ZERO, Duration::plus);
+  }
+}

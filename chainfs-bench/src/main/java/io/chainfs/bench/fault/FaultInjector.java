@@ -1,0 +1,116 @@
+package io.chainfs.bench.fault;
+
+import io.chainfs.bench.ClusterControl;
+import io.chainfs.bench.ClusterControl.Node;
+import io.chainfs.bench.support.ErrorLog;
+import io.chainfs.bench.support.ShutdownAction;
+import io.chainfs.bench.support.Tasks;
+import io.chainfs.bench.support.Window;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Executes faults on a local cluster. No node stays frozen after the window. Thread-safe. */
+final class FaultInjector {
+  private interface NodeOperation {
+    void apply(String nodeName) throws IOException;
+  }
+
+  private final ClusterControl cluster;
+  private final NodeSelector selector;
+  private final Window window;
+  private final ErrorLog errors;
+  private final Consumer<FaultEvent> listener;
+
+  FaultInjector(
+      ClusterControl cluster, Window window, ErrorLog errors, Consumer<FaultEvent> listener) {
+    this.cluster = cluster;
+    this.window = window;
+    this.errors = errors;
+    this.listener = listener;
+    selector = new NodeSelector(cluster);
+  }
+
+  /** Waits for the time of {@code fault} and blocks until the fault has ended. */
+  void injectFault(Fault fault) throws IOException, InterruptedException {
+    long start = window.start() + fault.time().toNanos();
+    long end =
+        fault.duration().isZero()
+            ? window.end()
+            : Math.min(window.end(), start + fault.duration().toNanos());
+    Tasks.sleepUntil(start);
+    List<Node> nodes = selector.selectNodes(fault);
+    if (fault.action() != Fault.Action.ROLLING_RESTART) {
+      publishEvent(fault, nodes);
+    }
+    switch (fault.action()) {
+      case KILL -> stopNodes(fault, nodes, cluster::killNode, end);
+      case TERMINATE -> stopNodes(fault, nodes, cluster::terminateNode, end);
+      case FREEZE -> freezeNodes(nodes, end - System.nanoTime());
+      case PAUSE -> pausePeriodically(fault, nodes, end);
+      case ROLLING_RESTART -> restartSequentially(fault, nodes);
+    }
+  }
+
+  private void stopNodes(Fault fault, List<Node> nodes, NodeOperation stop, long restartTime)
+      throws InterruptedException {
+    applyConcurrently(nodes, stop);
+    if (!fault.duration().isZero()) {
+      Tasks.sleepUntil(restartTime);
+      applyConcurrently(nodes, this::restartNode);
+    }
+  }
+
+  private void freezeNodes(List<Node> nodes, long nanos) throws InterruptedException {
+    Runnable resumeNodes =
+        () ->
+            nodes.forEach(node -> errors.runTask("resume", () -> cluster.resumeNode(node.name())));
+    try (ShutdownAction unused = new ShutdownAction(resumeNodes)) {
+      applyConcurrently(nodes, cluster::pauseNode);
+      Tasks.sleepUntil(System.nanoTime() + nanos);
+    }
+  }
+
+  private void pausePeriodically(Fault fault, List<Node> nodes, long end)
+      throws InterruptedException {
+    for (long now = System.nanoTime(); now < end; now = System.nanoTime()) {
+      freezeNodes(nodes, Math.min(fault.pause().toNanos(), end - now));
+      Tasks.sleepUntil(Math.min(end, now + fault.period().toNanos()));
+    }
+  }
+
+  private void restartSequentially(Fault fault, List<Node> nodes)
+      throws IOException, InterruptedException {
+    for (Node node : nodes) {
+      if (window.hasEnded()) {
+        throw new IOException(
+            "the rolling restart reached %d of %d nodes; increase --duration"
+                .formatted(nodes.indexOf(node), nodes.size()));
+      }
+      publishEvent(fault, List.of(node));
+      cluster.terminateNode(node.name());
+      restartNode(node.name());
+      Tasks.sleepUntil(Math.min(window.end(), System.nanoTime() + fault.period().toNanos()));
+    }
+  }
+
+  private void restartNode(String name) throws IOException {
+    cluster.startNode(name);
+    cluster.awaitNodeReady(name);
+  }
+
+  private void applyConcurrently(List<Node> nodes, NodeOperation operation)
+      throws InterruptedException {
+    Tasks.runParallel(
+        "fault",
+        nodes.size(),
+        nodes.size(),
+        errors,
+        index -> operation.apply(nodes.get(index).name()));
+  }
+
+  private void publishEvent(Fault fault, List<Node> nodes) {
+    listener.accept(
+        new FaultEvent((System.nanoTime() - window.start()) / 1e9, fault.action(), nodes));
+  }
+}

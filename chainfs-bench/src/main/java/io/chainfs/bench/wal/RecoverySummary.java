@@ -1,0 +1,69 @@
+package io.chainfs.bench.wal;
+
+import io.chainfs.bench.Report;
+import io.chainfs.bench.backend.RecoveryEvent;
+import io.chainfs.bench.fault.FaultEvent;
+import io.chainfs.bench.support.Histograms;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.HdrHistogram.Histogram;
+
+/** Summarizes pipeline recoveries and compares the blamed nodes with the injected faults. */
+final class RecoverySummary {
+  private RecoverySummary() {}
+
+  static Report createReport(List<RecoveryEvent> recoveries, List<FaultEvent> faults) {
+    List<RecoveryEvent> planned = recoveries.stream().filter(RecoveryEvent::planned).toList();
+    Set<String> blamedWithoutFault = collectBlamedAddresses(recoveries);
+    faults.forEach(
+        fault -> fault.nodes().forEach(node -> blamedWithoutFault.remove(node.address())));
+    Report report =
+        new Report()
+            .put("count", recoveries.size())
+            .put("planned_count", planned.size())
+            .put("evicted_node_count", collectBlamedAddresses(planned).size())
+            .putStrings("blamed_without_fault", blamedWithoutFault);
+    if (recoveries.isEmpty()) {
+      return report;
+    }
+    RecoveryEvent slowest =
+        Collections.max(recoveries, Comparator.comparing(RecoveryEvent::getTotalDuration));
+    Report breakdown = new Report();
+    report.putPercentiles(
+        "total_ms", collectDurations(recoveries, RecoveryEvent::getTotalDuration));
+    for (int index = 0; index < RecoveryEvent.PHASE_NAMES.size(); index++) {
+      int phaseIndex = index;
+      String key = RecoveryEvent.PHASE_NAMES.get(index) + "_ms";
+      report.putPercentiles(
+          key, collectDurations(recoveries, event -> event.phases().get(phaseIndex)));
+      breakdown.put(key, slowest.phases().get(index).toNanos() / 1e6);
+    }
+    return report.put(
+        "slowest",
+        breakdown
+            .put("attempts", slowest.attemptCount())
+            .put("blamed", slowest.blamedAddress())
+            .put("cause", slowest.cause()));
+  }
+
+  private static Set<String> collectBlamedAddresses(List<RecoveryEvent> recoveries) {
+    return recoveries.stream()
+        .map(RecoveryEvent::blamedAddress)
+        .filter(address -> !address.isEmpty())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static Histogram collectDurations(
+      List<RecoveryEvent> recoveries, Function<RecoveryEvent, Duration> selector) {
+    Histogram histogram = Histograms.createHistogram();
+    recoveries.forEach(
+        event -> histogram.recordValue(Histograms.toMicros(selector.apply(event).toNanos())));
+    return histogram;
+  }
+}
