@@ -43,6 +43,9 @@
     <google-java-format.version>1.28.0</google-java-format.version>
     <!-- JVM options of Surefire and Failsafe. -->
     <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+    <!-- Lets -Dtest and -Dit.test name a class that only one module has. -->
+    <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
+    <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
     <test.logback.file>${maven.multiModuleProjectDirectory}/.mvn/logback-test.xml</test.logback.file>
     <errorprone.options>
       -XepExcludedPaths:.*/target/generated-(test-)?sources/.*
@@ -259,6 +262,13 @@
   </dependencies>
 
   <build>
+    <extensions>
+      <extension>
+        <groupId>kr.motd.maven</groupId>
+        <artifactId>os-maven-plugin</artifactId>
+        <version>1.7.1</version>
+      </extension>
+    </extensions>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -289,18 +299,22 @@
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.14.1</version>
         </plugin>
+        <!-- The ascopes plugin resolves test dependencies, so "mvn compile" would fail on the
+             test-jars of this build. -->
         <plugin>
-          <groupId>io.github.ascopes</groupId>
+          <groupId>org.xolstice.maven.plugins</groupId>
           <artifactId>protobuf-maven-plugin</artifactId>
-          <version>3.10.3</version>
+          <version>0.6.1</version>
           <configuration>
-            <protocVersion>${protobuf.version}</protocVersion>
-            <failOnMissingSources>false</failOnMissingSources>
+            <protocArtifact>com.google.protobuf:protoc:${protobuf.version}:exe:${os.detected.classifier}</protocArtifact>
+            <protoSourceRoot>${project.basedir}/src/main/protobuf</protoSourceRoot>
+            <outputDirectory>${project.build.directory}/generated-sources/protobuf</outputDirectory>
+            <checkStaleness>true</checkStaleness>
           </configuration>
           <executions>
             <execution>
               <goals>
-                <goal>generate</goal>
+                <goal>compile</goal>
               </goals>
             </execution>
           </executions>

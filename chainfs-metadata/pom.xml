@@ -46,14 +46,8 @@
   <build>
     <plugins>
       <plugin>
-        <groupId>io.github.ascopes</groupId>
+        <groupId>org.xolstice.maven.plugins</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
-        <configuration>
-          <importPaths>
-            <importPath>${project.basedir}/../chainfs-protocol/src/main/proto</importPath>
-            <importPath>${project.basedir}/../chainfs-protocol/src/main/protobuf</importPath>
-          </importPaths>
-        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -27,7 +27,7 @@
   <build>
     <plugins>
       <plugin>
-        <groupId>io.github.ascopes</groupId>
+        <groupId>org.xolstice.maven.plugins</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
       </plugin>
     </plugins>
