@@ -31,8 +31,9 @@ The minimum sleep shrinks with the number of writers per thread, so it hardly af
 also spares the client's event loop the wake-up call after a late flush.
 
 With a thread per writer, sleeping and waking alone took 8 to 12 cores. Platform threads reached only
-288,000 and 348,000 flushes/s, at a p99 of 737 and 97 ms; how much of that is due to the busy host is
-not known. Blocking results include this cost for every system.
+288,000 and 348,000 flushes/s, at a p99 of 737 and 97 ms, after warm-ups of 2 and 4 s. The timeline
+of a run without warm-up showed a start-up backlog of 2.3 s. After it, the worst writer was still 4 to
+30 ms late per 100 ms, against 1 to 3 ms in async mode. Blocking results include this cost for every system.
 
 ## Mistakes that would have favored ChainFS
 

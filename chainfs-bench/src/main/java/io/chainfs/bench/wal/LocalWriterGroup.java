@@ -35,6 +35,7 @@ final class LocalWriterGroup implements WriterGroup {
   private final Queue<Follower> followers = new ConcurrentLinkedQueue<>();
   private final List<Thread> followerThreads = new ArrayList<>();
   private final CompletableFuture<Window> startSignal = new CompletableFuture<>();
+  private final CompletableFuture<Void> exitSignal = new CompletableFuture<>();
   private final CompletableFuture<LogRoller> roller;
 
   LocalWriterGroup(WalOptions options, int processIndex, Backend backend, String directory)
@@ -105,6 +106,7 @@ final class LocalWriterGroup implements WriterGroup {
   @Override
   public void close() throws IOException {
     startSignal.cancel(false);
+    exitSignal.complete(null);
     clients.close();
   }
 
@@ -128,7 +130,15 @@ final class LocalWriterGroup implements WriterGroup {
   }
 
   private void startBlockingWriters(ThreadFactory factory) {
-    listWriters().forEach(writer -> startLoadThread(factory, window -> writer.runBlocking()));
+    for (LogWriter writer : listWriters()) {
+      startLoadThread(
+          factory,
+          window -> {
+            writer.runBlocking();
+            // Thousands of exiting threads would delay the flushes that are still outstanding.
+            exitSignal.join();
+          });
+    }
   }
 
   private void startPacers() {
