@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.kv.KeyValueStore;
+import io.chainfs.metadata.leader.LeaderFactory;
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
@@ -16,6 +17,7 @@ import io.chainfs.transport.Network;
 import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -37,6 +39,27 @@ public final class MetadataService {
   private @Nullable MetadataState state;
   private @Nullable Leadership leadership;
   private boolean closed;
+
+  /** Creates a service with the production leader and a secure source for the token key. */
+  public MetadataService(
+      Network network,
+      ReplicatedLog log,
+      KeyValueStore store,
+      RpcServer rpcServer,
+      Settings settings,
+      String clusterId,
+      MeterRegistry registry) {
+    this(
+        network,
+        log,
+        store,
+        rpcServer,
+        settings,
+        clusterId,
+        registry,
+        new LeaderFactory(settings, registry),
+        new SecureRandom());
+  }
 
   /**
    * Creates a service and registers its methods.

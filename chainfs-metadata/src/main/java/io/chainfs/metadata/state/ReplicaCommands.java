@@ -3,6 +3,7 @@ package io.chainfs.metadata.state;
 import static io.chainfs.metadata.message.ReplicaState.REPLICA_COPY_TARGET;
 import static io.chainfs.metadata.message.ReplicaState.REPLICA_INVALID;
 import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
+import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
@@ -11,6 +12,7 @@ import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.UpdateBlocksCommand;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,8 +54,7 @@ final class ReplicaCommands {
    * priority may reflect unreachable nodes, which only the leader knows.
    */
   BlockRecord escalateRepair(BlockRecord.Builder block) {
-    int replicaCount =
-        (int) block.getReplicasList().stream().filter(tables.nodes::isCounted).count();
+    int replicaCount = listCountedReplicas(block, Set.of()).size();
     if (replicaCount
         < (block.hasRepairPriority() ? block.getRepairPriority() : Limits.REPLICA_COUNT)) {
       block.setRepairPriority(replicaCount);
@@ -89,14 +90,7 @@ final class ReplicaCommands {
 
   private BlockRecord evaluateBlock(
       BlockRecord.Builder block, BlockUpdate update, Set<Long> unavailableStorageIds) {
-    List<ReplicaRecord> counted =
-        block.getReplicasList().stream()
-            .filter(
-                replica ->
-                    tables.nodes.isCounted(replica)
-                        && !unavailableStorageIds.contains(replica.getStorageId()))
-            .limit(Limits.REPLICA_COUNT)
-            .toList();
+    List<ReplicaRecord> counted = listCountedReplicas(block, unavailableStorageIds);
     if (counted.size() < Limits.REPLICA_COUNT) {
       tables.blocks.addCopyTargets(
           block,
@@ -106,5 +100,21 @@ final class ReplicaCommands {
       return block.setRepairPriority(counted.size()).build();
     }
     return block.clearRepairPriority().clearReplicas().addAllReplicas(counted).build();
+  }
+
+  /** Returns up to three counted replicas on distinct hosts. */
+  private List<ReplicaRecord> listCountedReplicas(
+      BlockRecord.Builder block, Set<Long> unavailableStorageIds) {
+    List<ReplicaRecord> counted = new ArrayList<>(Limits.REPLICA_COUNT);
+    Set<String> hosts = new HashSet<>();
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      if (counted.size() < Limits.REPLICA_COUNT
+          && tables.nodes.isCounted(replica)
+          && !unavailableStorageIds.contains(replica.getStorageId())
+          && hosts.add(requireNonNull(tables.nodes.findNode(replica.getStorageId())).getHost())) {
+        counted.add(replica);
+      }
+    }
+    return counted;
   }
 }

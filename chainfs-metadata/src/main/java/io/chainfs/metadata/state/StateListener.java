@@ -17,6 +17,9 @@ public interface StateListener {
   /** The file was closed, recovered or deleted. */
   default void onFileClosed(long fileId) {}
 
+  /** A writer has committed a pipeline of the block, which stays open. */
+  default void onPipelineCommitted(BlockRecord block) {}
+
   /** A writer or a lease recovery has sealed the block. */
   default void onBlockSealed(BlockRecord block) {}
 

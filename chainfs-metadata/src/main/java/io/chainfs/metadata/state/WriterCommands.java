@@ -114,6 +114,7 @@ final class WriterCommands {
       sealBlock(file, block);
     } else if (block != null) {
       blocks.updateBlock(block);
+      tables.notifications.add(listener -> listener.onPipelineCommitted(block));
     }
     if (request.getCloseFile()) {
       closeFile(file, remainingBlockIds, timeMillis);

@@ -1,0 +1,164 @@
+package io.chainfs.metadata.leader;
+
+import io.chainfs.metadata.leader.admin.AdminService;
+import io.chainfs.metadata.leader.admin.ClusterReporter;
+import io.chainfs.metadata.leader.admin.PipelineRecoveryLog;
+import io.chainfs.metadata.leader.admin.StatusPage;
+import io.chainfs.metadata.leader.health.LivenessMonitor;
+import io.chainfs.metadata.leader.health.MembershipService;
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.lease.DeletedBlockFencer;
+import io.chainfs.metadata.leader.lease.LeaseMonitor;
+import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
+import io.chainfs.metadata.leader.lease.RecoveryContext;
+import io.chainfs.metadata.leader.placement.ChainPlanner;
+import io.chainfs.metadata.leader.placement.NodeSelector;
+import io.chainfs.metadata.leader.repair.ReplicaUpdateSender;
+import io.chainfs.metadata.leader.repair.ReplicationManager;
+import io.chainfs.metadata.leader.runtime.LeaderMetrics;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.service.Leader;
+import io.chainfs.metadata.service.LeaderContext;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.transport.config.Settings;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the components of one leadership and passes state changes to them. */
+final class ClusterLeader implements Leader {
+  private static final Duration GAUGE_INTERVAL = Duration.ofSeconds(1);
+
+  private final Duration leaseTimeout;
+  private final LeaderRuntime runtime;
+  private final NodeRegistry registry;
+  private final ChainPlanner planner;
+  private final RecoveryContext recoveryContext;
+  private final LeaseMonitor leases;
+  private final LeaseRecoveryService recoveries;
+  private final ReplicaUpdateSender updateSender;
+  private final ReplicationManager replication;
+  private final PipelineRecoveryLog recoveryLog;
+  private final StatusPage statusPage;
+
+  ClusterLeader(LeaderContext context, Settings settings, LeaderMetrics metrics) {
+    leaseTimeout = settings.get(LeaderSettings.LEASE_TIMEOUT);
+    runtime = new LeaderRuntime(context, metrics);
+    registry = new NodeRegistry(runtime);
+    // It is the first listener, so the others see a node's liveness after the change.
+    LivenessMonitor liveness = new LivenessMonitor(runtime, registry, settings);
+    NodeClient nodeClient = new NodeClient(runtime, registry, liveness);
+    NodeSelector selector = new NodeSelector(runtime.getRandom(), registry);
+    planner = new ChainPlanner(runtime, registry, liveness, selector, settings);
+    recoveryContext = new RecoveryContext(runtime, registry, liveness, nodeClient, planner);
+    leases = new LeaseMonitor(runtime, leaseTimeout);
+    recoveries = new LeaseRecoveryService(recoveryContext);
+    updateSender = new ReplicaUpdateSender(runtime, registry, nodeClient);
+    replication =
+        new ReplicationManager(runtime, registry, nodeClient, selector, updateSender, settings);
+    recoveryLog = new PipelineRecoveryLog(runtime);
+    ClusterReporter reporter = new ClusterReporter(runtime, registry, leases, recoveries, settings);
+    statusPage = new StatusPage(reporter, recoveryLog);
+
+    new MembershipService(runtime, registry, liveness, settings).registerHandlers();
+    new AdminService(runtime, registry, reporter).registerHandlers();
+    leases.registerHandlers();
+    recoveries.registerHandlers();
+    updateSender.registerHandlers();
+    runtime.schedulePeriodic(
+        GAUGE_INTERVAL,
+        () -> metrics.publishGauges(reporter.summarizeCluster(), reporter.countNodesByState()));
+  }
+
+  @Override
+  public List<Long> choosePipeline(
+      @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
+      throws ChainFsException {
+    if (block != null) {
+      recoveryLog.recordAllocation(block, request);
+    }
+    return planner.choosePipeline(block, blockSize, request).stream()
+        .map(Node::getStorageId)
+        .toList();
+  }
+
+  @Override
+  public boolean isDegraded(long storageId) {
+    Node node = registry.findNode(storageId);
+    return node == null || node.isDegraded();
+  }
+
+  @Override
+  public CompletableFuture<Void> fenceDeletedBlocks(List<BlockRecord> blocks) {
+    return DeletedBlockFencer.fenceBlocks(recoveryContext, blocks);
+  }
+
+  @Override
+  public Duration getLeaseTimeout() {
+    return leaseTimeout;
+  }
+
+  @Override
+  public String renderStatusPage() {
+    return statusPage.renderPage();
+  }
+
+  @Override
+  public void close() {
+    runtime.close();
+  }
+
+  @Override
+  public void onFileOpened(OpenFile file) {
+    leases.restartTimer(file.getFileId());
+  }
+
+  @Override
+  public void onRecoveryStarted(OpenFile file) {
+    leases.cancelTimer(file.getFileId());
+    recoveries.startAttempt(file);
+  }
+
+  @Override
+  public void onFileClosed(long fileId) {
+    leases.cancelTimer(fileId);
+    recoveries.finishRecovery(fileId);
+  }
+
+  @Override
+  public void onPipelineCommitted(BlockRecord block) {
+    recoveryLog.recordCommit(block);
+  }
+
+  @Override
+  public void onBlockSealed(BlockRecord block) {
+    if (recoveries.isRecovering(block.getFileId())) {
+      recoveryLog.discardRecovery(block);
+      updateSender.sealReplicas(block);
+    } else {
+      recoveryLog.recordCommit(block);
+    }
+    replication.checkSealedBlock(block);
+  }
+
+  @Override
+  public void onNodeChanged(long storageId) {
+    registry.refreshNode(storageId);
+  }
+
+  @Override
+  public void onRepairQueued(long blockId, int priority) {
+    replication.scheduleRepairs();
+  }
+
+  @Override
+  public void onDeletionQueued(long storageId) {
+    updateSender.scheduleDeletions(storageId);
+  }
+}

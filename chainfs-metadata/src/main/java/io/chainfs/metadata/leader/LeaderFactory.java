@@ -1,0 +1,44 @@
+package io.chainfs.metadata.leader;
+
+import io.chainfs.metadata.leader.runtime.LeaderMetrics;
+import io.chainfs.metadata.service.Leader;
+import io.chainfs.metadata.service.LeaderContext;
+import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.transport.config.Settings;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+
+/** Creates the cluster management of each leadership. */
+public final class LeaderFactory implements Leader.Factory {
+  private final Settings settings;
+  private final LeaderMetrics metrics;
+
+  public LeaderFactory(Settings settings, MeterRegistry registry) {
+    this.settings = settings;
+    metrics = new LeaderMetrics(registry);
+  }
+
+  @Override
+  public List<RpcMethod<?, ?>> getMethods() {
+    return List.of(
+        MembershipMethods.REGISTER_NODE,
+        MembershipMethods.HEARTBEAT,
+        NamespaceMethods.RENEW_LEASES,
+        NamespaceMethods.RECOVER_LEASE,
+        NamespaceMethods.AWAIT_RECOVERY,
+        NamespaceMethods.REPORT_CORRUPT_REPLICA,
+        AdminMethods.GET_CLUSTER_SUMMARY,
+        AdminMethods.LIST_NODES,
+        AdminMethods.LIST_OPEN_FILES,
+        AdminMethods.DECOMMISSION_NODE,
+        AdminMethods.CHECK_FILE);
+  }
+
+  @Override
+  public Leader startLeader(LeaderContext context) {
+    return new ClusterLeader(context, settings, metrics);
+  }
+}

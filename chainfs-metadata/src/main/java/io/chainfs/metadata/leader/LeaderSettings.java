@@ -1,0 +1,89 @@
+package io.chainfs.metadata.leader;
+
+import io.chainfs.transport.config.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** Configuration keys of the leader's cluster management. */
+public final class LeaderSettings {
+  public static final Setting<Duration> LEASE_TIMEOUT =
+      Setting.ofDuration(
+              "lease.timeout", "60s", "A lease that is not renewed for this long is recovered.")
+          .withRange("500ms", "24h");
+  public static final Setting<String> PLACEMENT_POLICY =
+      Setting.ofChoice(
+          "placement.policy",
+          "copyset",
+          "copyset limits each node's peers, which batches forwards and acks; random spreads a dead node's repair over all nodes.",
+          List.of("copyset", "random"));
+  public static final Setting<Integer> PLACEMENT_FANOUT =
+      Setting.ofInt(
+              "placement.fanout",
+              "4",
+              "With copysets, the most downstream neighbors of a node. Clusters below 24 nodes use 2 or 3.")
+          .withRange("1", "64");
+  public static final Setting<Duration> SLOW_NODE_FLOOR =
+      Setting.ofDuration(
+              "slow.node.floor",
+              "1ms",
+              "A node is never slow if its latency exceeds that of its peers by less than this.")
+          .withRange("1ms", "60s");
+  public static final Setting<Integer> SLOW_NODE_MAX_PERCENT =
+      Setting.ofInt(
+              "slow.node.max.percent",
+              "20",
+              "The most nodes that are excluded as slow, in percent and at least one. 0 excludes none.")
+          .withRange("0", "49");
+  public static final Setting<Duration> REPAIR_DELAY =
+      Setting.ofDuration(
+              "repair.delay",
+              "600s",
+              "How long a node is unreachable before its blocks with two reachable replicas are repaired.")
+          .withRange("0s", "168h");
+  public static final Setting<Integer> REPAIR_COPIES_PER_NODE =
+      Setting.ofInt(
+              "repair.copies.per.node",
+              "4",
+              "Concurrent copies of large blocks from or to one node. Blocks with one replica may use twice as many.")
+          .withRange("1", "64");
+  public static final Setting<Duration> INVENTORY_INTERVAL =
+      Setting.ofDuration(
+              "inventory.interval",
+              "1h",
+              "The time between periodic inventory comparisons of one node.")
+          .withRange("1s", "720h");
+  public static final Setting<Integer> INVENTORY_RATE =
+      Setting.ofInt(
+              "inventory.rate",
+              "5000",
+              "Replicas per second that are compared after registrations. Periodic comparisons use a quarter of it.")
+          .withRange("100", "1000000");
+  public static final Setting<Integer> REBALANCE_THRESHOLD_PERCENT =
+      Setting.ofInt(
+              "rebalance.threshold.percent",
+              "10",
+              "Blocks move between nodes whose utilization differs by more percentage points. 100 moves none.")
+          .withRange("1", "100");
+  public static final Setting<Long> REBALANCE_RATE =
+      Setting.ofSize(
+              "rebalance.rate",
+              "16MiB",
+              "Bytes per second that rebalancing moves from or to one node.")
+          .withRange("1KiB", "64GiB");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          LEASE_TIMEOUT,
+          PLACEMENT_POLICY,
+          PLACEMENT_FANOUT,
+          SLOW_NODE_FLOOR,
+          SLOW_NODE_MAX_PERCENT,
+          REPAIR_DELAY,
+          REPAIR_COPIES_PER_NODE,
+          INVENTORY_INTERVAL,
+          INVENTORY_RATE,
+          REBALANCE_THRESHOLD_PERCENT,
+          REBALANCE_RATE);
+
+  private LeaderSettings() {}
+}

@@ -1,0 +1,122 @@
+package io.chainfs.metadata.leader.admin;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.lease.LeaseMonitor;
+import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.service.LeaderContext;
+import io.chainfs.metadata.service.ServiceSettings;
+import io.chainfs.metadata.state.StateView;
+import io.chainfs.protocol.message.ClusterSummary;
+import io.chainfs.protocol.message.ListOpenFilesRequest;
+import io.chainfs.protocol.message.ListOpenFilesResponse;
+import io.chainfs.protocol.message.NodeInfo;
+import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.protocol.message.NodeState;
+import io.chainfs.protocol.message.OpenFileInfo;
+import io.chainfs.transport.config.Settings;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the cluster for operators, the status page and the gauges. */
+public final class ClusterReporter {
+  private final LeaderRuntime runtime;
+  private final NodeRegistry registry;
+  private final LeaseMonitor leases;
+  private final LeaseRecoveryService recoveries;
+  private final long defaultBlockSize;
+
+  public ClusterReporter(
+      LeaderRuntime runtime,
+      NodeRegistry registry,
+      LeaseMonitor leases,
+      LeaseRecoveryService recoveries,
+      Settings settings) {
+    this.runtime = runtime;
+    this.registry = registry;
+    this.leases = leases;
+    this.recoveries = recoveries;
+    defaultBlockSize = settings.get(ServiceSettings.BLOCK_SIZE);
+  }
+
+  /** Space is summed over the reachable nodes. */
+  public ClusterSummary summarizeCluster() {
+    LeaderContext context = runtime.getContext();
+    StateView view = runtime.getView();
+    List<Node> nodes = registry.getNodes();
+    List<NodeLoad> loads = nodes.stream().filter(Node::isReachable).map(Node::getLoad).toList();
+    return ClusterSummary.newBuilder()
+        .setClusterId(context.getClusterId())
+        .setLeaderAddress(context.getLeaderAddress())
+        .addAllMemberAddresses(context.getMemberAddresses())
+        .setDefaultBlockSize(defaultBlockSize)
+        .setCapacityBytes(loads.stream().mapToLong(NodeLoad::getCapacityBytes).sum())
+        .setAvailableBytes(loads.stream().mapToLong(NodeLoad::getAvailableBytes).sum())
+        .setUsedBytes(loads.stream().mapToLong(NodeLoad::getUsedBytes).sum())
+        .setNodeCount(nodes.size())
+        .setWritableNodeCount(
+            (int)
+                nodes.stream()
+                    .filter(node -> node.hasSentHeartbeat() && node.isWritable(defaultBlockSize))
+                    .count())
+        .setFileCount(view.getSummary().getFileCount())
+        .setBlockCount(view.getSummary().getBlockCount())
+        .setOpenFileCount(view.getOpenFiles().size())
+        .setRepairBacklog(view.getRepairBacklog())
+        .setPendingRecoveryCount(recoveries.getPendingCount())
+        .setPipelineRecoveryCount(runtime.getEventCount(LeaderEvent.PIPELINE_RECOVERED))
+        .setSlowNodeEvictionCount(runtime.getEventCount(LeaderEvent.SLOW_NODE_EVICTED))
+        .build();
+  }
+
+  public Map<NodeState, Integer> countNodesByState() {
+    Map<NodeState, Integer> counts = new EnumMap<>(NodeState.class);
+    registry
+        .getNodes()
+        .forEach(node -> counts.merge(registry.describeNode(node).getState(), 1, Integer::sum));
+    return counts;
+  }
+
+  /** Returns the nodes ordered by rack and address. */
+  List<NodeInfo> listNodes() {
+    return registry.getNodes().stream()
+        .map(registry::describeNode)
+        .sorted(Comparator.comparing(NodeInfo::getRack).thenComparing(NodeInfo::getAddress))
+        .toList();
+  }
+
+  ListOpenFilesResponse listOpenFiles(ListOpenFilesRequest request, int limit) {
+    ListOpenFilesResponse.Builder response = ListOpenFilesResponse.newBuilder();
+    for (OpenFile file :
+        runtime.getView().getOpenFiles().tailMap(request.getStartAfterFileId(), false).values()) {
+      boolean recovering = file.getRecoveryStamp() != 0;
+      String path = recovering || !request.getOnlyRecovering() ? findPath(file.getFileId()) : null;
+      if (path == null) {
+        continue;
+      }
+      if (response.getFilesCount() == limit) {
+        return response.setHasMore(true).build();
+      }
+      response.addFiles(
+          OpenFileInfo.newBuilder()
+              .setFileId(file.getFileId())
+              .setPath(path)
+              .setClientId(file.getClientId())
+              .setLeaseAgeMillis(leases.getLeaseAgeMillis(file.getFileId()))
+              .setRecovering(recovering)
+              .setPendingReason(recoveries.getPendingReason(file.getFileId())));
+    }
+    return response.build();
+  }
+
+  /** Returns null for a deleted file. */
+  @Nullable String findPath(long fileId) {
+    return runtime.getView().getPath(fileId);
+  }
+}

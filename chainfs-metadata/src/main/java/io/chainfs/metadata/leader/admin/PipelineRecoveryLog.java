@@ -1,0 +1,119 @@
+package io.chainfs.metadata.leader.admin;
+
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs each pipeline recovery, timed from the writer's first allocation to its commit. */
+public final class PipelineRecoveryLog {
+  /** A finished recovery. */
+  record Recovery(
+      Instant time,
+      long fileId,
+      long blockId,
+      long oldStamp,
+      long newStamp,
+      String blamedAddress,
+      String cause,
+      long durationMillis) {}
+
+  private record Start(long timeMillis, long oldStamp, String blamedAddress, String cause) {}
+
+  private static final Logger logger = LoggerFactory.getLogger(PipelineRecoveryLog.class);
+  private static final int RETAINED_RECOVERY_COUNT = 50;
+  private static final int MAX_CAUSE_LENGTH = 300;
+  private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(10);
+
+  private final LeaderRuntime runtime;
+  private final Map<Long, Start> startsByBlockId = new HashMap<>();
+  private final Deque<Recovery> recentRecoveries = new ArrayDeque<>();
+
+  public PipelineRecoveryLog(LeaderRuntime runtime) {
+    this.runtime = runtime;
+    runtime.schedulePeriodic(
+        CLEANUP_INTERVAL,
+        () ->
+            startsByBlockId
+                .keySet()
+                .removeIf(blockId -> runtime.getView().getBlock(blockId) == null));
+  }
+
+  /** An allocation with a cause starts a recovery, unless the block is already in one. */
+  public void recordAllocation(BlockRecord block, AllocatePipelineRequest request) {
+    String cause = request.getCause();
+    if (cause.isEmpty() || startsByBlockId.containsKey(block.getBlockId())) {
+      return;
+    }
+    startsByBlockId.put(
+        block.getBlockId(),
+        new Start(
+            runtime.getTimeMillis(),
+            block.getStamp() == 0 ? block.getPendingStamp() : block.getStamp(),
+            findBlamedAddress(block, request),
+            cause
+                .substring(0, Math.min(cause.length(), MAX_CAUSE_LENGTH))
+                .replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", " ")));
+  }
+
+  /** Takes a block whose pipeline was committed or that was sealed. */
+  public void recordCommit(BlockRecord block) {
+    Start start = startsByBlockId.remove(block.getBlockId());
+    if (start == null || block.getStamp() <= start.oldStamp()) {
+      return;
+    }
+    long durationMillis = runtime.getTimeMillis() - start.timeMillis();
+    logger.info(
+        "Recovered the pipeline of blockId={}: oldStamp={} newStamp={} blamedNode={} durationMillis={} cause={}",
+        block.getBlockId(),
+        start.oldStamp(),
+        block.getStamp(),
+        start.blamedAddress(),
+        durationMillis,
+        start.cause());
+    runtime.countEvent(LeaderEvent.PIPELINE_RECOVERED);
+    recentRecoveries.addFirst(
+        new Recovery(
+            Instant.ofEpochMilli(runtime.getContext().getEventLoop().currentTimeMillis()),
+            block.getFileId(),
+            block.getBlockId(),
+            start.oldStamp(),
+            block.getStamp(),
+            start.blamedAddress(),
+            start.cause(),
+            durationMillis));
+    if (recentRecoveries.size() > RETAINED_RECOVERY_COUNT) {
+      recentRecoveries.removeLast();
+    }
+  }
+
+  /** Takes a block whose writer lost its lease, so that its recovery never finishes. */
+  public void discardRecovery(BlockRecord block) {
+    startsByBlockId.remove(block.getBlockId());
+  }
+
+  /** Returns the latest recoveries, newest first. */
+  List<Recovery> listRecentRecoveries() {
+    return List.copyOf(recentRecoveries);
+  }
+
+  /** Returns the most recently suspected member of the block. */
+  private String findBlamedAddress(BlockRecord block, AllocatePipelineRequest request) {
+    List<Long> suspectIds = request.getSuspectStorageIdsList();
+    return block.getReplicasList().stream()
+        .filter(replica -> suspectIds.contains(replica.getStorageId()))
+        .max(Comparator.comparingInt(replica -> suspectIds.lastIndexOf(replica.getStorageId())))
+        .map(replica -> runtime.getView().getLocation(replica).getAddress())
+        .orElse("none");
+  }
+}

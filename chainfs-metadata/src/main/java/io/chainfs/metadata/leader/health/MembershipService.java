@@ -1,0 +1,179 @@
+package io.chainfs.metadata.leader.health;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.InvalidateReplicasCommand;
+import io.chainfs.metadata.service.LeaderContext;
+import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.service.ServiceSettings;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.HeartbeatRequest;
+import io.chainfs.protocol.message.HeartbeatResponse;
+import io.chainfs.protocol.message.RegisterNodeRequest;
+import io.chainfs.protocol.message.RegisterNodeResponse;
+import io.chainfs.transport.config.Settings;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the registrations and heartbeats of storage nodes. */
+public final class MembershipService {
+  private static final Logger logger = LoggerFactory.getLogger(MembershipService.class);
+
+  private final LeaderRuntime runtime;
+  private final LeaderContext context;
+  private final NodeRegistry registry;
+  private final LivenessMonitor liveness;
+  private final SequenceRecorder sequences;
+  private final ProbeAssignments probes;
+  private final SlowNodeDetector slowNodes;
+  private final long defaultBlockSize;
+
+  public MembershipService(
+      LeaderRuntime runtime, NodeRegistry registry, LivenessMonitor liveness, Settings settings) {
+    this.runtime = runtime;
+    this.registry = registry;
+    this.liveness = liveness;
+    context = runtime.getContext();
+    sequences = new SequenceRecorder(runtime);
+    probes = new ProbeAssignments(runtime, registry);
+    slowNodes = new SlowNodeDetector(runtime, registry, probes, settings);
+    defaultBlockSize = settings.get(ServiceSettings.BLOCK_SIZE);
+  }
+
+  public void registerHandlers() {
+    context.register(MembershipMethods.REGISTER_NODE, (peer, request) -> registerNode(request));
+    context.register(MembershipMethods.HEARTBEAT, (peer, request) -> handleHeartbeat(request));
+  }
+
+  private CompletableFuture<RegisterNodeResponse> registerNode(RegisterNodeRequest request)
+      throws ChainFsException {
+    long storageId = request.getStorageId();
+    if (!request.getClusterId().isEmpty()) {
+      checkCluster(storageId, request.getClusterId());
+    }
+    checkWitness(storageId, request.getWitnessedLogIndex());
+    return runtime
+        .propose(
+            Command.newBuilder().setRegisterNode(request.toBuilder().clearLoad()),
+            RequestClass.MEMBERSHIP)
+        .thenApply(
+            result -> {
+              logRegistration(requireNonNull(registry.findNode(storageId)));
+              return result.getRegistration().toBuilder()
+                  .setAuthority(context.createAuthority(storageId))
+                  .build();
+            });
+  }
+
+  private void logRegistration(Node node) {
+    runtime.countEvent(LeaderEvent.NODE_REGISTERED);
+    if (node.record.getUnverified()) {
+      runtime.countEvent(LeaderEvent.NODE_OLD_DISK);
+      logger.warn("Node {} registered with an old disk; its replicas count once verified", node);
+    } else {
+      logger.info("Node {} registered", node);
+    }
+  }
+
+  private CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request)
+      throws ChainFsException {
+    checkCluster(request.getStorageId(), request.getClusterId());
+    checkWitness(request.getStorageId(), request.getWitnessedLogIndex());
+    Node node = registry.findNode(request.getStorageId());
+    if (node == null || node.record.getBootId() != request.getBootId()) {
+      // The refusal ends the node's streams, so a deposed leader must not send it.
+      return context
+          .awaitReadBarrier(RequestClass.MEMBERSHIP)
+          .thenCompose(confirmed -> requireRegistration(request));
+    }
+    if (node.record.getReplaced()) {
+      // Of two nodes that advertise one address, only the one that listens there may reclaim it.
+      return liveness.checkReady(node).thenCompose(ready -> requireRegistration(request));
+    }
+    HeartbeatResponse.Builder response = applyHeartbeat(node, request);
+    return recordDamage(request)
+        .thenApply(
+            recorded ->
+                response.setAuthority(context.createAuthority(node.getStorageId())).build());
+  }
+
+  private HeartbeatResponse.Builder applyHeartbeat(Node node, HeartbeatRequest request) {
+    boolean diskFailed = request.getLoad().getFailedDiskCount() > node.load.getFailedDiskCount();
+    node.applyHeartbeat(request);
+    sequences.recordSequence(node.record, request.getDurableSequence());
+    slowNodes.recordHeartbeat(node);
+    if (diskFailed) {
+      registry.notifyListeners(listener -> listener.onDiskFailed(node));
+    }
+    HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
+    probes.addInstructions(node, response);
+    int nodeCount = registry.getNodes().size();
+    int intervalMillis =
+        node.hasTraffic() || node.draining || response.getRunProbes()
+            ? HeartbeatIntervals.getActiveMillis(nodeCount)
+            : HeartbeatIntervals.getIdleMillis(nodeCount);
+    liveness.recordHeartbeat(node, intervalMillis);
+    return response
+        .setIntervalMillis(intervalMillis)
+        .setLeavePipelines(
+            (node.isSlow() || node.isLeaving())
+                && registry.canFormChain(spare -> spare.isWritable(defaultBlockSize)));
+  }
+
+  private CompletableFuture<Void> recordDamage(HeartbeatRequest request) {
+    if (request.getDamagedReplicaIdsCount() == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    logger.warn(
+        "storageId={} reports {} damaged replicas, starting with replicaId={}",
+        request.getStorageId(),
+        request.getDamagedReplicaIdsCount(),
+        request.getDamagedReplicaIds(0));
+    InvalidateReplicasCommand.Builder command =
+        InvalidateReplicasCommand.newBuilder()
+            .setStorageId(request.getStorageId())
+            .addAllReplicaIds(request.getDamagedReplicaIdsList());
+    return runtime
+        .propose(Command.newBuilder().setInvalidateReplicas(command), RequestClass.MEMBERSHIP)
+        .thenRun(
+            () -> runtime.countEvents(LeaderEvent.REPLICA_DAMAGED, command.getReplicaIdsCount()));
+  }
+
+  private static CompletableFuture<HeartbeatResponse> requireRegistration(
+      HeartbeatRequest request) {
+    return CompletableFuture.failedFuture(
+        new ChainFsException(
+            ErrorCode.NOT_REGISTERED,
+            "storageId=%d is not registered with bootId=%d"
+                .formatted(request.getStorageId(), request.getBootId())));
+  }
+
+  private void checkCluster(long storageId, String clusterId) throws ChainFsException {
+    if (!clusterId.equals(context.getClusterId())) {
+      runtime.countEvent(LeaderEvent.NODE_WRONG_CLUSTER);
+      throw new ChainFsException(
+          ErrorCode.WRONG_CLUSTER,
+          "storageId=%d belongs to clusterId=%s, the metadata service to clusterId=%s"
+              .formatted(storageId, clusterId, context.getClusterId()));
+    }
+  }
+
+  /** A leader behind a witness is deposed or has lost history. The node tries another member. */
+  private void checkWitness(long storageId, long witnessedLogIndex) throws ChainFsException {
+    long appliedIndex = runtime.getView().getAppliedIndex();
+    if (witnessedLogIndex > appliedIndex) {
+      runtime.countEvent(LeaderEvent.NODE_AHEAD_OF_LEADER);
+      context.reportWitnessedIndex(witnessedLogIndex, "storageId=" + storageId);
+      throw new ChainFsException(
+          ErrorCode.NOT_LEADER,
+          "appliedIndex=%d is below witnessedLogIndex=%d of storageId=%d"
+              .formatted(appliedIndex, witnessedLogIndex, storageId));
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package io.chainfs.metadata.leader.health;
+
+import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.protocol.message.HeartbeatRequest;
+import io.chainfs.protocol.message.NodeLoad;
+import java.util.function.LongSupplier;
+
+/** What the leader knows about one storage node: its durable record and its soft state. */
+public final class Node {
+  /** The outcome of heartbeats and probes. */
+  enum Liveness {
+    /** Known only from the durable record, and treated as reachable. */
+    PRESUMED,
+    /** Registered, but it serves only once it has applied the response. */
+    STARTING,
+    CONFIRMED,
+    UNREACHABLE,
+    /** Unreachable for longer than the repair delay, or replaced. */
+    DEAD
+  }
+
+  private static final long RESPONSE_MILLIS = 250;
+
+  private final LongSupplier clockMillis;
+
+  NodeRecord record;
+  NodeLoad load = NodeLoad.getDefaultInstance();
+  Liveness liveness = Liveness.PRESUMED;
+  String unreachableReason = "";
+  long unreachableSinceMillis;
+  boolean heartbeatReceived;
+  long heartbeatMillis;
+  boolean draining;
+
+  /** The node is probed if no heartbeat arrives by this time. */
+  long deadlineMillis;
+
+  boolean probing;
+  long probeStartMillis = Long.MIN_VALUE / 2;
+
+  /** Empty unless the node is excluded as slow. */
+  String slowReason = "";
+
+  /** Below 1 while a readmitted node returns to its full share of new pipelines. */
+  double admissionProbability = 1;
+
+  // Placements that load.stream_count may not include yet. Each heartbeat halves them.
+  private int recentPlacementCount;
+  private int recentHeadCount;
+
+  Node(NodeRecord record, LongSupplier clockMillis) {
+    this.record = record;
+    this.clockMillis = clockMillis;
+    heartbeatMillis = clockMillis.getAsLong();
+  }
+
+  public long getStorageId() {
+    return record.getStorageId();
+  }
+
+  public String getAddress() {
+    return record.getAddress();
+  }
+
+  public String getHost() {
+    return record.getHost();
+  }
+
+  public NodeRecord getRecord() {
+    return record;
+  }
+
+  public NodeLoad getLoad() {
+    return load;
+  }
+
+  public boolean hasSentHeartbeat() {
+    return heartbeatReceived;
+  }
+
+  public boolean isReachable() {
+    return liveness != Liveness.UNREACHABLE && liveness != Liveness.DEAD;
+  }
+
+  public boolean isDead() {
+    return liveness == Liveness.DEAD;
+  }
+
+  /** Returns whether the node is expected to accept requests. */
+  public boolean isServing() {
+    return liveness == Liveness.PRESUMED || liveness == Liveness.CONFIRMED;
+  }
+
+  /** Returns whether the node serves and is not late with the answer to a probe. */
+  public boolean isResponsive() {
+    return isServing()
+        && !(probing && clockMillis.getAsLong() - probeStartMillis > RESPONSE_MILLIS);
+  }
+
+  public boolean isSlow() {
+    return !slowReason.isEmpty();
+  }
+
+  /** Returns whether the node is draining or decommissioning. */
+  public boolean isLeaving() {
+    return draining || record.getDecommissioning();
+  }
+
+  /** Returns whether readers should try other nodes first. */
+  public boolean isDegraded() {
+    return !isResponsive() || isSlow() || draining;
+  }
+
+  /** Returns whether the node is a first choice for new replicas. */
+  public boolean isHealthy() {
+    return isServing() && !probing && !isSlow() && !isLeaving();
+  }
+
+  /** A node that has not reported its load is presumed to have space. */
+  public boolean hasSpace(long byteCount) {
+    return !heartbeatReceived || load.getAvailableBytes() >= byteCount;
+  }
+
+  public boolean isWritable(long byteCount) {
+    return isHealthy() && hasSpace(byteCount);
+  }
+
+  /** Returns 0 for a reachable node. */
+  public long getUnreachableMillis() {
+    return isReachable() ? 0 : clockMillis.getAsLong() - unreachableSinceMillis;
+  }
+
+  public double getAdmissionProbability() {
+    return admissionProbability;
+  }
+
+  public long estimateStreamCount() {
+    return (long) load.getStreamCount() + recentPlacementCount;
+  }
+
+  public int getRecentHeadCount() {
+    return recentHeadCount;
+  }
+
+  public void recordPlacement(boolean head) {
+    recentPlacementCount++;
+    recentHeadCount += head ? 1 : 0;
+  }
+
+  boolean hasTraffic() {
+    return load.getStreamCount() > 0 || load.getPacketCount() > 0;
+  }
+
+  void applyHeartbeat(HeartbeatRequest heartbeat) {
+    load = heartbeat.getLoad();
+    draining |= heartbeat.getDraining();
+    heartbeatReceived = true;
+    heartbeatMillis = clockMillis.getAsLong();
+    recentPlacementCount /= 2;
+    recentHeadCount /= 2;
+  }
+
+  @Override
+  public String toString() {
+    return "%s (storageId=%d)".formatted(getAddress(), getStorageId());
+  }
+}

@@ -1,0 +1,152 @@
+package io.chainfs.metadata.leader.health;
+
+import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.CopyReplicaRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FenceReplicaRequest;
+import io.chainfs.protocol.message.ListReplicasRequest;
+import io.chainfs.protocol.message.ListReplicasResponse;
+import io.chainfs.protocol.message.ReplicaLength;
+import io.chainfs.protocol.message.UpdateReplicasRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends commands to storage nodes. A call fails as soon as its node is found unreachable, so a long
+ * timeout does not make the caller wait for a frozen node.
+ */
+public final class NodeClient implements NodeRegistry.Listener {
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_HISTORY_RETRY_COUNT = 3;
+
+  /** A copy that stalls fails by itself, so its timeout only has to exceed every working copy. */
+  private static final long MIN_COPY_BYTES_PER_SECOND = 256 << 10;
+
+  private static final Duration MIN_COPY_TIMEOUT = Duration.ofSeconds(20);
+
+  private final LeaderRuntime runtime;
+  private final LivenessMonitor liveness;
+
+  /** By storage ID and call number. */
+  private final Map<Long, Map<Long, CompletableFuture<?>>> pendingCalls = new HashMap<>();
+
+  private long callCount;
+
+  public NodeClient(LeaderRuntime runtime, NodeRegistry registry, LivenessMonitor liveness) {
+    this.runtime = runtime;
+    this.liveness = liveness;
+    registry.addListener(this);
+  }
+
+  public CompletableFuture<ReplicaLength> fenceReplica(
+      Node node, FenceReplicaRequest.Builder request) {
+    return callNode(
+        node,
+        StorageMethods.FENCE_REPLICA,
+        request.setAuthority(createAuthority(node)).build(),
+        COMMAND_TIMEOUT);
+  }
+
+  public CompletableFuture<Empty> copyReplica(Node node, CopyReplicaRequest.Builder request) {
+    Duration timeout =
+        MIN_COPY_TIMEOUT.plusSeconds(request.getLength() / MIN_COPY_BYTES_PER_SECOND);
+    return callNode(
+        node,
+        StorageMethods.COPY_REPLICA,
+        request.setAuthority(createAuthority(node)).build(),
+        timeout);
+  }
+
+  public CompletableFuture<ListReplicasResponse> listReplicas(
+      Node node, ListReplicasRequest.Builder request) {
+    return callNode(
+        node,
+        StorageMethods.LIST_REPLICAS,
+        request.setAuthority(createAuthority(node)).build(),
+        COMMAND_TIMEOUT);
+  }
+
+  public CompletableFuture<Empty> updateReplicas(Node node, UpdateReplicasRequest.Builder request) {
+    return sendUpdate(node, request, MAX_HISTORY_RETRY_COUNT);
+  }
+
+  @Override
+  public void onNodeUpdated(Node node) {
+    if (!node.isReachable()) {
+      failCalls(node, "is unreachable");
+    }
+  }
+
+  @Override
+  public void onNodeRegistered(Node node) {
+    failCalls(node, "has restarted");
+  }
+
+  @Override
+  public void onNodeRemoved(Node node) {
+    failCalls(node, "was removed");
+  }
+
+  /**
+   * A heartbeat response with a later log index may overtake the request, which is then refused.
+   */
+  private CompletableFuture<Empty> sendUpdate(
+      Node node, UpdateReplicasRequest.Builder request, int retryCount) {
+    return callNode(
+            node,
+            StorageMethods.UPDATE_REPLICAS,
+            request.setAuthority(createAuthority(node)).build(),
+            COMMAND_TIMEOUT)
+        .exceptionallyCompose(
+            error ->
+                retryCount > 0 && ChainFsException.from(error).getCode() == ErrorCode.STALE_HISTORY
+                    ? sendUpdate(node, request, retryCount - 1)
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callNode(
+      Node node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    Map<Long, CompletableFuture<?>> calls =
+        pendingCalls.computeIfAbsent(node.getStorageId(), unused -> new LinkedHashMap<>());
+    long callNumber = callCount++;
+    calls.put(callNumber, result);
+    runtime.handleResult(
+        runtime.getContext().getRpcClient().call(node.getAddress(), method, request, timeout),
+        response -> {
+          calls.remove(callNumber);
+          result.complete(response);
+        },
+        error -> {
+          if (calls.remove(callNumber) != null
+              && (error.getCode() == ErrorCode.UNAVAILABLE
+                  || error.getCode() == ErrorCode.TIMEOUT)) {
+            liveness.suspectNode(node);
+          }
+          result.completeExceptionally(error);
+        });
+    return result;
+  }
+
+  private void failCalls(Node node, String reason) {
+    Map<Long, CompletableFuture<?>> calls = pendingCalls.remove(node.getStorageId());
+    if (calls != null) {
+      ChainFsException error = new ChainFsException(ErrorCode.UNAVAILABLE, node + " " + reason);
+      calls.values().forEach(call -> call.completeExceptionally(error));
+      calls.clear();
+    }
+  }
+
+  private Authority createAuthority(Node node) {
+    return runtime.getContext().createAuthority(node.getStorageId());
+  }
+}

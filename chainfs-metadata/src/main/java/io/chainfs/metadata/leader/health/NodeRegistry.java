@@ -1,0 +1,168 @@
+package io.chainfs.metadata.leader.health;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.NodeInfo;
+import io.chainfs.protocol.message.NodeState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The storage nodes, in step with their durable records. */
+public final class NodeRegistry {
+  /** Receives changes of the nodes that exist when it is added, and of later ones. */
+  public interface Listener {
+    default void onNodeAdded(Node node) {}
+
+    default void onNodeRemoved(Node node) {}
+
+    /** A new process of the node has registered with this leader. */
+    default void onNodeRegistered(Node node) {}
+
+    /** The node's record changed, or it became unreachable, dead or reachable. */
+    default void onNodeUpdated(Node node) {}
+
+    default void onDiskFailed(Node node) {}
+  }
+
+  private final LeaderRuntime runtime;
+  private final Map<Long, Node> nodesByStorageId = new HashMap<>();
+  private final List<Node> nodes = new ArrayList<>();
+  private final Map<String, Integer> nodeCountsByRack = new HashMap<>();
+  private final List<Listener> listeners = new ArrayList<>();
+
+  public NodeRegistry(LeaderRuntime runtime) {
+    this.runtime = runtime;
+    runtime.getView().getNodes().forEach(this::addNode);
+  }
+
+  /** Calls {@link Listener#onNodeAdded} for the existing nodes. */
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+    nodes.forEach(listener::onNodeAdded);
+  }
+
+  public @Nullable Node findNode(long storageId) {
+    return nodesByStorageId.get(storageId);
+  }
+
+  /** The replica must come from a current block record, which keeps its node from removal. */
+  public Node getNode(ReplicaRecord replica) {
+    return requireNonNull(findNode(replica.getStorageId()));
+  }
+
+  /** Returns a live view with random access. */
+  public List<Node> getNodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  public boolean hasSeveralRacks() {
+    return nodeCountsByRack.size() > 1;
+  }
+
+  /** Returns whether this leader has heard from or probed every node. */
+  public boolean isLivenessKnown() {
+    return nodes.stream().noneMatch(node -> node.liveness == Node.Liveness.PRESUMED);
+  }
+
+  /** Returns whether the matching nodes are on enough hosts for a chain. */
+  public boolean canFormChain(Predicate<Node> filter) {
+    return nodes.stream()
+            .filter(filter)
+            .map(Node::getHost)
+            .distinct()
+            .limit(Limits.REPLICA_COUNT)
+            .count()
+        == Limits.REPLICA_COUNT;
+  }
+
+  /** Applies a change of the node's durable record. */
+  public void refreshNode(long storageId) {
+    NodeRecord record = runtime.getView().getNode(storageId);
+    Node node = findNode(storageId);
+    if (record == null) {
+      if (node != null) {
+        removeNode(node);
+      }
+    } else if (node == null) {
+      Node added = addNode(record);
+      notifyListeners(listener -> listener.onNodeRegistered(added));
+    } else {
+      updateNode(node, record);
+    }
+  }
+
+  public NodeInfo describeNode(Node node) {
+    NodeInfo.Builder info =
+        NodeInfo.newBuilder()
+            .setStorageId(node.getStorageId())
+            .setAddress(node.getAddress())
+            .setHost(node.getHost())
+            .setRack(node.record.getRack())
+            .setHeartbeatAgeMillis(runtime.getTimeMillis() - node.heartbeatMillis)
+            .setLoad(node.load.toBuilder().clearLinks());
+    boolean decommissioning = node.record.getDecommissioning();
+    long replicaCount =
+        decommissioning ? runtime.getView().getReplicaCount(node.getStorageId()) : 0;
+    if (decommissioning && replicaCount == 0) {
+      info.setState(NodeState.NODE_DECOMMISSIONED);
+    } else if (!node.isReachable()) {
+      info.setState(node.isDead() ? NodeState.NODE_DEAD : NodeState.NODE_UNREACHABLE)
+          .setStateReason(node.unreachableReason);
+    } else if (decommissioning) {
+      info.setState(NodeState.NODE_DECOMMISSIONING)
+          .setStateReason(replicaCount + " replicas remain");
+    } else if (node.draining) {
+      info.setState(NodeState.NODE_DRAINING);
+    } else if (node.isSlow()) {
+      info.setState(NodeState.NODE_SLOW).setStateReason(node.slowReason);
+    }
+    return info.build();
+  }
+
+  void notifyListeners(Consumer<Listener> notification) {
+    listeners.forEach(notification);
+  }
+
+  private Node addNode(NodeRecord record) {
+    Node node = new Node(record, runtime::getTimeMillis);
+    nodesByStorageId.put(node.getStorageId(), node);
+    nodes.add(node);
+    addRackCount(record, 1);
+    notifyListeners(listener -> listener.onNodeAdded(node));
+    return node;
+  }
+
+  private void updateNode(Node node, NodeRecord record) {
+    boolean registered = record.getBootId() != node.record.getBootId();
+    addRackCount(node.record, -1);
+    addRackCount(record, 1);
+    node.record = record;
+    if (registered) {
+      node.draining = false;
+      notifyListeners(listener -> listener.onNodeRegistered(node));
+    }
+    notifyListeners(listener -> listener.onNodeUpdated(node));
+  }
+
+  private void removeNode(Node node) {
+    nodesByStorageId.remove(node.getStorageId());
+    nodes.remove(node);
+    addRackCount(node.record, -1);
+    notifyListeners(listener -> listener.onNodeRemoved(node));
+  }
+
+  private void addRackCount(NodeRecord record, int increment) {
+    nodeCountsByRack.merge(record.getRack(), increment, Integer::sum);
+    nodeCountsByRack.remove(record.getRack(), 0);
+  }
+}

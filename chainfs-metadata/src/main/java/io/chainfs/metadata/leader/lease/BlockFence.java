@@ -1,0 +1,176 @@
+package io.chainfs.metadata.leader.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FenceReplicaRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Fences the committed members of one open block, and decides when their answers give a length. */
+final class BlockFence {
+  /** A valid member that is fenced and durably holds {@code length} bytes. */
+  record FencedReplica(Node node, ReplicaRecord replica, long length, boolean restarted) {}
+
+  /** How long working members may take after the first answer before they are replaced. */
+  private static final long GRACE_MILLIS = 250;
+
+  /** How long a member must be unreachable before restarted members alone decide the length. */
+  private static final long ROLLBACK_WAIT_MILLIS = 10_000;
+
+  private static final long RETRY_DELAY_MILLIS = 200;
+
+  private static final class Member {
+    final Node node;
+    final ReplicaRecord replica;
+    @Nullable FencedReplica answer;
+    @Nullable ChainFsException error;
+    boolean calling;
+    long nextCallMillis;
+
+    /** When the answer arrived or, without one, when the wait for it began. */
+    long sinceMillis;
+
+    Member(Node node, ReplicaRecord replica, long sinceMillis) {
+      this.node = node;
+      this.replica = replica;
+      this.sinceMillis = sinceMillis;
+    }
+
+    /** Returns whether the node has answered that it has no trusted replica. */
+    boolean hasRefused() {
+      return error != null
+          && (error.getCode() == ErrorCode.REPLICA_UNKNOWN
+              || error.getCode() == ErrorCode.STALE_REPLICA);
+    }
+  }
+
+  private final RecoveryContext context;
+  private final LeaderRuntime runtime;
+  private final BlockRecord block;
+  private final long recoveryStamp;
+  private final Runnable answerListener;
+  private final List<Member> members = new ArrayList<>();
+
+  BlockFence(
+      RecoveryContext context, BlockRecord block, long recoveryStamp, Runnable answerListener) {
+    this.context = context;
+    this.block = block;
+    this.recoveryStamp = recoveryStamp;
+    this.answerListener = answerListener;
+    runtime = context.runtime();
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      if (replica.getState() == ReplicaState.REPLICA_VALID) {
+        members.add(
+            new Member(context.registry().getNode(replica), replica, runtime.getTimeMillis()));
+      }
+    }
+  }
+
+  BlockRecord getBlock() {
+    return block;
+  }
+
+  /** Discards answers that are no longer usable, and calls the members that have not answered. */
+  void fenceMembers() {
+    List<ReplicaRecord> currentReplicas =
+        requireNonNull(runtime.getView().getBlock(block.getBlockId())).getReplicasList();
+    members.removeIf(member -> !currentReplicas.contains(member.replica));
+    long nowMillis = runtime.getTimeMillis();
+    for (Member member : members) {
+      if (member.answer != null && !member.node.isReachable()) {
+        member.answer = null;
+        member.sinceMillis = nowMillis;
+      } else if (member.answer == null && !member.node.isServing()) {
+        // A member that returns gets the full wait, however long the recovery has been pending.
+        member.sinceMillis = nowMillis - member.node.getUnreachableMillis();
+      } else if (member.answer == null && !member.calling && nowMillis >= member.nextCallMillis) {
+        fenceMember(member);
+      }
+    }
+  }
+
+  /** Returns whether the longest answer covers every flushed byte and no other is worth a wait. */
+  boolean isDecided() {
+    List<FencedReplica> answers = listAnswers();
+    if (answers.isEmpty()) {
+      return false;
+    }
+    long nowMillis = runtime.getTimeMillis();
+    Stream<Member> awaited = streamUnanswered().filter(member -> !member.hasRefused());
+    if (answers.stream().allMatch(FencedReplica::restarted)) {
+      return awaited.allMatch(member -> nowMillis - member.sinceMillis >= ROLLBACK_WAIT_MILLIS);
+    }
+    return members.stream()
+            .anyMatch(
+                member -> member.answer != null && nowMillis - member.sinceMillis >= GRACE_MILLIS)
+        || awaited.noneMatch(member -> member.error == null && member.node.isResponsive());
+  }
+
+  /** Returns the answers in chain order. */
+  List<FencedReplica> listAnswers() {
+    return members.stream().map(member -> member.answer).filter(Objects::nonNull).toList();
+  }
+
+  List<Node> listUnansweredNodes() {
+    return streamUnanswered().map(member -> member.node).toList();
+  }
+
+  String describeWait() {
+    if (members.isEmpty()) {
+      return "blockId=%d has no valid replica: all members lost or damaged it"
+          .formatted(block.getBlockId());
+    }
+    return "blockId=%d needs an answer from %s"
+        .formatted(
+            block.getBlockId(),
+            streamUnanswered().map(BlockFence::describeMember).collect(Collectors.joining(" or ")));
+  }
+
+  private Stream<Member> streamUnanswered() {
+    return members.stream().filter(member -> member.answer == null);
+  }
+
+  private static String describeMember(Member member) {
+    String status = member.error == null ? "no response" : member.error.toResponse().getMessage();
+    return "%s (%s)"
+        .formatted(member.node.getAddress(), member.node.isReachable() ? status : "unreachable");
+  }
+
+  private void fenceMember(Member member) {
+    member.calling = true;
+    FenceReplicaRequest.Builder request =
+        FenceReplicaRequest.newBuilder()
+            .setReplicaId(member.replica.getReplicaId())
+            .setCommittedStamp(block.getStamp())
+            .setCommittedLength(block.getLength())
+            .setRecoveryStamp(recoveryStamp);
+    runtime.handleResult(
+        context.nodeClient().fenceReplica(member.node, request),
+        response -> {
+          member.answer =
+              new FencedReplica(
+                  member.node, member.replica, response.getLength(), response.getRestarted());
+          member.sinceMillis = runtime.getTimeMillis();
+          finishCall(member, null);
+        },
+        error -> finishCall(member, error));
+  }
+
+  private void finishCall(Member member, @Nullable ChainFsException error) {
+    member.calling = false;
+    member.error = error;
+    member.nextCallMillis = runtime.getTimeMillis() + RETRY_DELAY_MILLIS;
+    answerListener.run();
+  }
+}

@@ -1,0 +1,149 @@
+package io.chainfs.metadata.leader.lease;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.placement.ChainPlanner;
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.AddRecoveryTargetsCommand;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.RecoveredBlock;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.CopyReplicaRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ReplicaLocation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The final length of a fenced block, and the copies that bring three nodes to that length. */
+final class BlockRecoveryPlan {
+  private final RecoveryContext context;
+  private final LeaderRuntime runtime;
+  private final BlockRecord block;
+  private final long recoveryStamp;
+  private final List<BlockFence.FencedReplica> answers;
+  private final long length;
+  private final List<ReplicaLocation> sources;
+  private final List<Node> members;
+
+  /**
+   * Plans the recovery of a block whose fence is decided.
+   *
+   * @throws ChainFsException if fewer than three nodes can hold the block
+   */
+  BlockRecoveryPlan(
+      RecoveryContext context, BlockFence fence, long recoveryStamp, List<Node> suspects)
+      throws ChainFsException {
+    this.context = context;
+    this.recoveryStamp = recoveryStamp;
+    runtime = context.runtime();
+    block = fence.getBlock();
+    answers = fence.listAnswers();
+    length = answers.stream().mapToLong(BlockFence.FencedReplica::length).max().orElseThrow();
+    // A shorter member can supply the ranges that it holds if the longest one has a corrupt chunk.
+    sources =
+        answers.stream()
+            .sorted(Comparator.comparingLong(BlockFence.FencedReplica::length).reversed())
+            .map(answer -> context.runtime().getView().getLocation(answer.replica()))
+            .toList();
+    List<Node> holders = answers.stream().map(BlockFence.FencedReplica::node).toList();
+    members =
+        length == 0
+            ? List.of()
+            : context
+                .planner()
+                .chooseChain(
+                    new ChainPlanner.Constraints(
+                        holders, fence.listUnansweredNodes(), suspects, length));
+  }
+
+  /** Returns whether the file ends with this block. */
+  boolean isBelowCapacity() {
+    return length < block.getCapacity();
+  }
+
+  /** Records the replacements and runs the copies. Reports each node on which a copy fails. */
+  CompletableFuture<RecoveredBlock> replicateBlock(Consumer<Node> failureListener) {
+    if (answers.stream().allMatch(BlockFence.FencedReplica::restarted)) {
+      runtime.countEvent(LeaderEvent.LEASE_RECOVERY_FROM_RESTARTED);
+    }
+    List<Long> targetStorageIds =
+        members.stream().filter(node -> findAnswer(node) == null).map(Node::getStorageId).toList();
+    if (targetStorageIds.isEmpty()) {
+      return copyReplicas(block, failureListener);
+    }
+    AddRecoveryTargetsCommand.Builder command =
+        AddRecoveryTargetsCommand.newBuilder()
+            .setFileId(block.getFileId())
+            .setRecoveryStamp(recoveryStamp)
+            .setBlockId(block.getBlockId())
+            .addAllStorageIds(targetStorageIds);
+    return runtime
+        .propose(Command.newBuilder().setAddRecoveryTargets(command), RequestClass.RECOVERY)
+        .thenCompose(result -> copyReplicas(result.getBlocks(0), failureListener));
+  }
+
+  private CompletableFuture<RecoveredBlock> copyReplicas(
+      BlockRecord blockWithTargets, Consumer<Node> failureListener) {
+    RecoveredBlock.Builder recovered =
+        RecoveredBlock.newBuilder().setBlockId(block.getBlockId()).setLength(length);
+    List<CompletableFuture<?>> copies = new ArrayList<>();
+    for (Node node : members) {
+      BlockFence.FencedReplica answer = findAnswer(node);
+      long replicaId =
+          (answer == null ? getCopyTarget(blockWithTargets, node) : answer.replica())
+              .getReplicaId();
+      recovered.addReplicaIds(replicaId);
+      if (answer == null || answer.length() < length) {
+        runtime.countEvent(
+            answer == null
+                ? LeaderEvent.LEASE_RECOVERY_REPLICA_REPLACED
+                : LeaderEvent.LEASE_RECOVERY_REPLICA_EXTENDED);
+        copies.add(copyReplica(node, replicaId, failureListener));
+      }
+    }
+    return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
+        .thenApply(copied -> recovered.build());
+  }
+
+  private CompletableFuture<Empty> copyReplica(
+      Node node, long replicaId, Consumer<Node> failureListener) {
+    CopyReplicaRequest.Builder request =
+        CopyReplicaRequest.newBuilder()
+            .setBlockId(block.getBlockId())
+            .setReplicaId(replicaId)
+            .setStamp(recoveryStamp)
+            .setLength(length)
+            .addAllSources(sources);
+    return context
+        .nodeClient()
+        .copyReplica(node, request)
+        .whenComplete(
+            (copied, error) -> {
+              if (error != null) {
+                failureListener.accept(node);
+              }
+            });
+  }
+
+  private BlockFence.@Nullable FencedReplica findAnswer(Node node) {
+    return answers.stream().filter(answer -> answer.node().equals(node)).findFirst().orElse(null);
+  }
+
+  private static ReplicaRecord getCopyTarget(BlockRecord block, Node node) {
+    return block.getReplicasList().stream()
+        .filter(
+            replica ->
+                replica.getStorageId() == node.getStorageId()
+                    && replica.getState() == ReplicaState.REPLICA_COPY_TARGET)
+        .findFirst()
+        .orElseThrow();
+  }
+}

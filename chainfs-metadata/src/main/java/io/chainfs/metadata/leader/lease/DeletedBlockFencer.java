@@ -1,0 +1,96 @@
+package io.chainfs.metadata.leader.lease;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.protocol.message.UpdateReplicasRequest;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Stops the writers of deleted files. An ack needs all members, so one deletion stops a block. */
+public final class DeletedBlockFencer {
+  /** After this time the delete is answered, and the deletion queues finish the work. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private static final class NodeDeletions {
+    final UpdateReplicasRequest.Builder request = UpdateReplicasRequest.newBuilder();
+    final List<Long> blockIds = new ArrayList<>();
+  }
+
+  private final RecoveryContext context;
+  private final LeaderRuntime runtime;
+  private final Set<Long> unfencedBlockIds = new HashSet<>();
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+
+  private DeletedBlockFencer(RecoveryContext context) {
+    this.context = context;
+    runtime = context.runtime();
+  }
+
+  /** Completes once a committed member of each block has deleted its replica, or on a timeout. */
+  public static CompletableFuture<Void> fenceBlocks(
+      RecoveryContext context, List<BlockRecord> blocks) {
+    return blocks.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : new DeletedBlockFencer(context).start(blocks);
+  }
+
+  private CompletableFuture<Void> start(List<BlockRecord> blocks) {
+    Map<Long, NodeDeletions> deletionsByStorageId = new LinkedHashMap<>();
+    for (BlockRecord block : blocks) {
+      unfencedBlockIds.add(block.getBlockId());
+      for (ReplicaRecord replica : block.getReplicasList()) {
+        if (replica.getState() == ReplicaState.REPLICA_VALID) {
+          NodeDeletions deletions =
+              deletionsByStorageId.computeIfAbsent(
+                  replica.getStorageId(), unused -> new NodeDeletions());
+          deletions.request.addDeletedReplicaIds(replica.getReplicaId());
+          deletions.blockIds.add(block.getBlockId());
+        }
+      }
+    }
+    deletionsByStorageId.forEach(this::sendDeletions);
+    EventLoop.Timer timer =
+        runtime.schedule(
+            TIMEOUT,
+            () -> {
+              runtime.countEvents(LeaderEvent.DELETED_BLOCK_FENCE_TIMEOUT, unfencedBlockIds.size());
+              result.complete(null);
+            });
+    return result.thenRun(timer::cancel);
+  }
+
+  private void sendDeletions(long storageId, NodeDeletions deletions) {
+    Node node = context.registry().findNode(storageId);
+    if (node == null || result.isDone()) {
+      return;
+    }
+    runtime.handleResult(
+        context.nodeClient().updateReplicas(node, deletions.request),
+        deleted -> markFenced(deletions.blockIds),
+        error -> runtime.schedule(RETRY_DELAY, () -> sendDeletions(storageId, deletions)));
+  }
+
+  private void markFenced(List<Long> blockIds) {
+    for (long blockId : blockIds) {
+      if (unfencedBlockIds.remove(blockId)) {
+        runtime.countEvent(LeaderEvent.DELETED_BLOCK_FENCED);
+      }
+    }
+    if (unfencedBlockIds.isEmpty()) {
+      result.complete(null);
+    }
+  }
+}

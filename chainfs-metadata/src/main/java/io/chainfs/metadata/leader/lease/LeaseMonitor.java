@@ -1,0 +1,123 @@
+package io.chainfs.metadata.leader.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.StartRecoveryCommand;
+import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.state.Permissions;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.RenewLeasesRequest;
+import io.chainfs.protocol.message.RenewLeasesResponse;
+import io.chainfs.protocol.message.WriterHandle;
+import io.chainfs.transport.PeerIdentity;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Times the live leases, and starts the recovery of those that expire. */
+public final class LeaseMonitor {
+  private static final Logger logger = LoggerFactory.getLogger(LeaseMonitor.class);
+  private static final int MAX_EXPIRIES_PER_TICK = 256;
+
+  private final LeaderRuntime runtime;
+  private final long timeoutMillis;
+
+  /** The time of the last renewal by file ID, oldest first. */
+  private final Map<Long, Long> renewalMillis = new LinkedHashMap<>();
+
+  public LeaseMonitor(LeaderRuntime runtime, Duration timeout) {
+    this.runtime = runtime;
+    timeoutMillis = timeout.toMillis();
+    for (OpenFile file : runtime.getView().getOpenFiles().values()) {
+      if (file.getRecoveryStamp() == 0) {
+        restartTimer(file.getFileId());
+      }
+    }
+    runtime.schedulePeriodic(LeaderRuntime.TICK_INTERVAL, this::expireLeases);
+  }
+
+  public void registerHandlers() {
+    runtime.getContext().register(NamespaceMethods.RENEW_LEASES, this::handleRenewal);
+  }
+
+  public void restartTimer(long fileId) {
+    renewalMillis.remove(fileId);
+    renewalMillis.put(fileId, runtime.getTimeMillis());
+  }
+
+  public void cancelTimer(long fileId) {
+    renewalMillis.remove(fileId);
+  }
+
+  /** Returns the time since the last renewal, or 0 if the file has no live lease. */
+  public long getLeaseAgeMillis(long fileId) {
+    long nowMillis = runtime.getTimeMillis();
+    return nowMillis - renewalMillis.getOrDefault(fileId, nowMillis);
+  }
+
+  private CompletableFuture<RenewLeasesResponse> handleRenewal(
+      PeerIdentity peer, RenewLeasesRequest request) {
+    Caller caller = Permissions.createCaller(peer);
+    RenewLeasesResponse response = renewLeases(caller, request.getHandlesList());
+    if (response.getLostHandlesCount() == 0) {
+      return CompletableFuture.completedFuture(response);
+    }
+    // A deposed leader does not know the leases that its successor has granted.
+    return runtime
+        .getContext()
+        .awaitReadBarrier(RequestClass.RECOVERY)
+        .thenApply(confirmed -> renewLeases(caller, response.getLostHandlesList()));
+  }
+
+  private RenewLeasesResponse renewLeases(Caller caller, List<WriterHandle> handles) {
+    RenewLeasesResponse.Builder response = RenewLeasesResponse.newBuilder();
+    for (WriterHandle handle : handles) {
+      OpenFile file = findLeasedFile(handle.getFileId());
+      if (file == null || file.getLeaseEpoch() != handle.getLeaseEpoch()) {
+        response.addLostHandles(handle);
+      } else if (Permissions.mayUseLease(caller, file)) {
+        restartTimer(file.getFileId());
+      }
+    }
+    return response.build();
+  }
+
+  private void expireLeases() {
+    long expiredMillis = runtime.getTimeMillis() - timeoutMillis;
+    renewalMillis.entrySet().stream()
+        .takeWhile(entry -> entry.getValue() <= expiredMillis)
+        .limit(MAX_EXPIRIES_PER_TICK)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::expireLease);
+  }
+
+  private void expireLease(long fileId) {
+    OpenFile file = requireNonNull(findLeasedFile(fileId));
+    logger.info("The lease of fileId={} expired after {} ms", fileId, getLeaseAgeMillis(fileId));
+    runtime.countEvent(LeaderEvent.LEASE_EXPIRED);
+    // The start of the recovery cancels the timer. If the proposal fails, the lease expires again.
+    restartTimer(fileId);
+    runtime.propose(
+        Command.newBuilder()
+            .setStartRecovery(
+                StartRecoveryCommand.newBuilder()
+                    .setHandle(LeaseRecoveryService.createHandle(file))),
+        RequestClass.RECOVERY);
+  }
+
+  private @Nullable OpenFile findLeasedFile(long fileId) {
+    OpenFile file = runtime.getView().getOpenFiles().get(fileId);
+    return file == null || file.getRecoveryStamp() != 0 ? null : file;
+  }
+}

@@ -1,0 +1,222 @@
+package io.chainfs.metadata.leader.lease;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.StartRecoveryCommand;
+import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.state.Permissions;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.RecoverLeaseRequest;
+import io.chainfs.protocol.message.RecoverLeaseResponse;
+import io.chainfs.protocol.message.WriterHandle;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.PeerIdentity;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs attempts for each file under lease recovery until it is closed, and answers the waiters. */
+public final class LeaseRecoveryService {
+  private static final Logger logger = LoggerFactory.getLogger(LeaseRecoveryService.class);
+  private static final Duration RETRY_DELAY_INCREMENT = Duration.ofMillis(100);
+  private static final int MAX_RETRY_DELAY_INCREMENTS = 20;
+
+  private static final class Recovery {
+    final long startMillis;
+    final Set<Node> suspects = new LinkedHashSet<>();
+    final Set<Runnable> waiters = new LinkedHashSet<>();
+    Supplier<String> pendingReason = () -> "a new leader is restarting the recovery";
+    int failureCount;
+
+    Recovery(long startMillis) {
+      this.startMillis = startMillis;
+    }
+  }
+
+  private final RecoveryContext context;
+  private final LeaderRuntime runtime;
+  private final Map<Long, Recovery> recoveries = new HashMap<>();
+
+  public LeaseRecoveryService(RecoveryContext context) {
+    this.context = context;
+    runtime = context.runtime();
+    for (OpenFile file : runtime.getView().getOpenFiles().values()) {
+      if (file.getRecoveryStamp() != 0) {
+        runtime.countEvent(LeaderEvent.LEASE_RECOVERY_RESUMED);
+        scheduleNextAttempt(file, getOrAddRecovery(file));
+      }
+    }
+  }
+
+  static WriterHandle createHandle(OpenFile file) {
+    return WriterHandle.newBuilder()
+        .setFileId(file.getFileId())
+        .setLeaseEpoch(file.getLeaseEpoch())
+        .build();
+  }
+
+  public void registerHandlers() {
+    runtime.getContext().register(NamespaceMethods.RECOVER_LEASE, this::recoverLease);
+    runtime
+        .getContext()
+        .register(
+            NamespaceMethods.AWAIT_RECOVERY,
+            (peer, request) ->
+                runtime
+                    .getContext()
+                    .awaitReadBarrier(RequestClass.RECOVERY)
+                    .thenCompose(
+                        confirmed ->
+                            awaitRecovery(request.getRecovery(), request.getWaitMillis())));
+  }
+
+  /** Runs the attempt whose stamp has just been committed. */
+  public void startAttempt(OpenFile file) {
+    Recovery recovery = getOrAddRecovery(file);
+    RecoveryAttempt attempt = new RecoveryAttempt(context, file, recovery.suspects);
+    recovery.pendingReason = attempt::getPendingReason;
+    runtime.handleResult(
+        attempt.start(),
+        closed -> {
+          runtime.countEvent(LeaderEvent.LEASE_RECOVERED);
+          logger.info(
+              "Recovered the lease of fileId={}: recoveryStamp={} attemptCount={} durationMillis={}",
+              file.getFileId(),
+              file.getRecoveryStamp(),
+              recovery.failureCount + 1,
+              runtime.getTimeMillis() - recovery.startMillis);
+        },
+        error -> handleFailure(file, recovery, error));
+  }
+
+  /** Answers the waiters of a file that was closed or deleted. */
+  public void finishRecovery(long fileId) {
+    Recovery recovery = recoveries.remove(fileId);
+    if (recovery != null) {
+      List.copyOf(recovery.waiters).forEach(Runnable::run);
+    }
+  }
+
+  public boolean isRecovering(long fileId) {
+    return recoveries.containsKey(fileId);
+  }
+
+  public int getPendingCount() {
+    return recoveries.size();
+  }
+
+  /** Returns what the file's recovery waits for, or an empty string if there is none. */
+  public String getPendingReason(long fileId) {
+    Recovery recovery = recoveries.get(fileId);
+    return recovery == null ? "" : recovery.pendingReason.get();
+  }
+
+  private Recovery getOrAddRecovery(OpenFile file) {
+    return recoveries.computeIfAbsent(
+        file.getFileId(), unused -> new Recovery(runtime.getTimeMillis()));
+  }
+
+  private void handleFailure(OpenFile file, Recovery recovery, ChainFsException error) {
+    if (!RecoveryAttempt.isCurrent(runtime.getView(), file)) {
+      return;
+    }
+    logger.warn(
+        "Lease recovery of fileId={} failed under recoveryStamp={}: {}",
+        file.getFileId(),
+        file.getRecoveryStamp(),
+        error.getMessage());
+    runtime.countEvent(LeaderEvent.LEASE_RECOVERY_RETRIED);
+    recovery.pendingReason = () -> "retrying after an error: " + error.getMessage();
+    scheduleNextAttempt(file, recovery);
+    recovery.failureCount++;
+  }
+
+  private void scheduleNextAttempt(OpenFile file, Recovery recovery) {
+    Command.Builder command =
+        Command.newBuilder()
+            .setStartRecovery(
+                StartRecoveryCommand.newBuilder()
+                    .setHandle(createHandle(file))
+                    .setSupersededStamp(file.getRecoveryStamp()));
+    runtime.schedule(
+        RETRY_DELAY_INCREMENT.multipliedBy(
+            Math.min(recovery.failureCount, MAX_RETRY_DELAY_INCREMENTS)),
+        () ->
+            runtime.handleResult(
+                runtime.propose(command, RequestClass.RECOVERY),
+                started -> {},
+                error -> handleFailure(file, recovery, error)));
+  }
+
+  private CompletableFuture<RecoverLeaseResponse> recoverLease(
+      PeerIdentity peer, RecoverLeaseRequest request) throws ChainFsException {
+    // The state machine validates the path; this keeps an oversized request out of the log.
+    if (request.getSerializedSize() > 2 * Limits.MAX_PATH_BYTES) {
+      throw new ChainFsException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "RecoverLease request size is %d bytes; a path has at most %d"
+              .formatted(request.getSerializedSize(), Limits.MAX_PATH_BYTES));
+    }
+    Command.Builder command =
+        Command.newBuilder()
+            .setCall(request.getCall())
+            .setCaller(Permissions.createCaller(peer))
+            .setStartRecovery(StartRecoveryCommand.newBuilder().setPath(request.getPath()));
+    return runtime
+        .propose(command, RequestClass.RECOVERY)
+        .thenCompose(
+            result -> awaitRecovery(createHandle(result.getOpenFile()), request.getWaitMillis()));
+  }
+
+  private CompletableFuture<RecoverLeaseResponse> awaitRecovery(
+      WriterHandle handle, int waitMillis) {
+    Recovery recovery = recoveries.get(handle.getFileId());
+    if (isOpen(handle) && recovery == null) {
+      return CompletableFuture.failedFuture(
+          new ChainFsException(
+              ErrorCode.INVALID_ARGUMENT,
+              "leaseEpoch=%d of fileId=%d names a live lease, not a recovery"
+                  .formatted(handle.getLeaseEpoch(), handle.getFileId())));
+    }
+    if (recovery == null || !isOpen(handle) || waitMillis <= 0) {
+      return CompletableFuture.completedFuture(describeRecovery(handle));
+    }
+    CompletableFuture<RecoverLeaseResponse> response = new CompletableFuture<>();
+    Runnable waiter = () -> response.complete(describeRecovery(handle));
+    recovery.waiters.add(waiter);
+    EventLoop.Timer timer =
+        runtime.schedule(Duration.ofMillis(Math.min(waitMillis, Limits.MAX_WAIT_MILLIS)), waiter);
+    return response.whenComplete(
+        (result, error) -> {
+          timer.cancel();
+          recovery.waiters.remove(waiter);
+        });
+  }
+
+  private boolean isOpen(WriterHandle handle) {
+    OpenFile file = runtime.getView().getOpenFiles().get(handle.getFileId());
+    return file != null && file.getLeaseEpoch() == handle.getLeaseEpoch();
+  }
+
+  private RecoverLeaseResponse describeRecovery(WriterHandle handle) {
+    return isOpen(handle)
+        ? RecoverLeaseResponse.newBuilder()
+            .setRecovery(handle)
+            .setPendingReason(getPendingReason(handle.getFileId()))
+            .build()
+        : RecoverLeaseResponse.newBuilder().setClosed(true).build();
+  }
+}

@@ -1,0 +1,155 @@
+package io.chainfs.metadata.leader.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.FinishRecoveryCommand;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.state.StateView;
+import io.chainfs.protocol.ChainFsException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recovers a file under one recovery stamp: fence, copy, commit. It waits without a limit for
+ * trusted answers and for three nodes, and fails if a copy or the commit fails.
+ */
+final class RecoveryAttempt {
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
+  private static final long MIN_POLL_MILLIS = 50;
+
+  private final RecoveryContext context;
+  private final LeaderRuntime runtime;
+  private final OpenFile file;
+  private final Set<Node> suspects;
+  private final long startMillis;
+  private final List<BlockFence> fences = new ArrayList<>();
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private Supplier<String> pendingReason = () -> "fencing the replicas";
+  private boolean planned;
+
+  /**
+   * Creates an attempt.
+   *
+   * @param suspects the nodes on which copies have failed, oldest first; the attempt adds to it
+   */
+  RecoveryAttempt(RecoveryContext context, OpenFile file, Set<Node> suspects) {
+    this.context = context;
+    this.file = file;
+    this.suspects = suspects;
+    runtime = context.runtime();
+    startMillis = runtime.getTimeMillis();
+  }
+
+  /** Completes when the file is closed. The result of a superseded attempt may never complete. */
+  CompletableFuture<Void> start() {
+    // The node registry lags behind the view until all notifications of a log entry are delivered.
+    runtime.execute(
+        () -> {
+          if (isCurrent()) {
+            for (long blockId : file.getBlockIdsList()) {
+              fences.add(
+                  new BlockFence(
+                      context,
+                      requireNonNull(runtime.getView().getBlock(blockId)),
+                      file.getRecoveryStamp(),
+                      this::advance));
+            }
+            pollFences();
+          }
+        });
+    return result;
+  }
+
+  String getPendingReason() {
+    return pendingReason.get();
+  }
+
+  /** Returns whether the file is still under the recovery attempt that {@code file} names. */
+  static boolean isCurrent(StateView view, OpenFile file) {
+    OpenFile current = view.getOpenFiles().get(file.getFileId());
+    return current != null && current.getRecoveryStamp() == file.getRecoveryStamp();
+  }
+
+  private boolean isCurrent() {
+    return isCurrent(runtime.getView(), file);
+  }
+
+  private void pollFences() {
+    advance();
+    if (!planned && isCurrent()) {
+      long delayMillis = Math.max(MIN_POLL_MILLIS, (runtime.getTimeMillis() - startMillis) / 10);
+      runtime.schedule(
+          Duration.ofMillis(Math.min(delayMillis, MAX_POLL_INTERVAL.toMillis())), this::pollFences);
+    }
+  }
+
+  private void advance() {
+    if (planned || !isCurrent()) {
+      return;
+    }
+    fences.forEach(BlockFence::fenceMembers);
+    List<BlockRecoveryPlan> plans = new ArrayList<>();
+    for (BlockFence fence : fences) {
+      BlockRecoveryPlan plan = planBlock(fence);
+      if (plan == null) {
+        return;
+      }
+      plans.add(plan);
+      // A flush waits for all earlier blocks, so no later block holds a flushed byte.
+      if (plan.isBelowCapacity()) {
+        break;
+      }
+    }
+    planned = true;
+    pendingReason = () -> "copying the last blocks to three nodes";
+    fences
+        .subList(0, plans.size())
+        .forEach(fence -> fence.listUnansweredNodes().forEach(context.liveness()::suspectNode));
+    runtime.handleResult(
+        executePlans(plans), closed -> result.complete(null), result::completeExceptionally);
+  }
+
+  private @Nullable BlockRecoveryPlan planBlock(BlockFence fence) {
+    if (!fence.isDecided()) {
+      pendingReason = fence::describeWait;
+      return null;
+    }
+    try {
+      return new BlockRecoveryPlan(context, fence, file.getRecoveryStamp(), List.copyOf(suspects));
+    } catch (ChainFsException e) {
+      pendingReason = e.toResponse()::getMessage;
+      return null;
+    }
+  }
+
+  private CompletableFuture<CommandResult> executePlans(List<BlockRecoveryPlan> plans) {
+    CompletableFuture<FinishRecoveryCommand.Builder> command =
+        CompletableFuture.completedFuture(
+            FinishRecoveryCommand.newBuilder()
+                .setFileId(file.getFileId())
+                .setRecoveryStamp(file.getRecoveryStamp()));
+    for (BlockRecoveryPlan plan : plans) {
+      command =
+          command.thenCombine(
+              plan.replicateBlock(this::addSuspect), (builder, block) -> builder.addBlocks(block));
+    }
+    return command.thenCompose(
+        finish ->
+            runtime.propose(Command.newBuilder().setFinishRecovery(finish), RequestClass.RECOVERY));
+  }
+
+  private void addSuspect(Node node) {
+    suspects.remove(node);
+    suspects.add(node);
+  }
+}

@@ -1,0 +1,112 @@
+package io.chainfs.metadata.leader.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.NodeLoad;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Samples nodes under the host and rack rules, in constant time while most nodes are eligible. */
+public final class NodeSelector {
+  /** A strategy that picks one of the nodes that match a filter. */
+  interface NodeFinder {
+    @Nullable Node findNode(Predicate<Node> filter);
+  }
+
+  private static final int SAMPLE_COUNT = 16;
+
+  /** Lets free space decide between nodes with few streams. */
+  private static final int BASE_STREAM_COUNT = 4;
+
+  /** A full node costs this much more than an empty one with the same streams. */
+  private static final double FULL_NODE_PENALTY = 2;
+
+  private static final double UNADMITTED_COST = 1e9;
+
+  private final RandomGenerator random;
+  private final NodeRegistry registry;
+
+  public NodeSelector(RandomGenerator random, NodeRegistry registry) {
+    this.random = random;
+    this.registry = registry;
+  }
+
+  /**
+   * Narrows {@code eligible} to the nodes that may join {@code members}: those on other hosts and,
+   * if two members are in one rack and an eligible node is outside it, those in other racks.
+   */
+  public Predicate<Node> applyTopology(List<Node> members, Predicate<Node> eligible) {
+    Predicate<Node> onOtherHost = eligible.and(node -> !sharesHost(members, node));
+    if (members.size() < 2 || !registry.hasSeveralRacks()) {
+      return onOtherHost;
+    }
+    String rack = members.get(0).getRecord().getRack();
+    Predicate<Node> inRack = node -> node.getRecord().getRack().equals(rack);
+    Predicate<Node> inOtherRack = onOtherHost.and(inRack.negate());
+    return members.stream().allMatch(inRack) && findRandomNode(inOtherRack) != null
+        ? inOtherRack
+        : onOtherHost;
+  }
+
+  /** Returns null only if no node matches. */
+  public @Nullable Node findRandomNode(Predicate<Node> filter) {
+    List<Node> nodes = registry.getNodes();
+    for (int sample = 0; sample < Math.min(SAMPLE_COUNT, nodes.size()); sample++) {
+      Node node = nodes.get(random.nextInt(nodes.size()));
+      if (filter.test(node)) {
+        return node;
+      }
+    }
+    List<Node> matches = nodes.stream().filter(filter).toList();
+    return matches.isEmpty() ? null : matches.get(random.nextInt(matches.size()));
+  }
+
+  /** Returns the less loaded of two random matches. */
+  public @Nullable Node findLightlyLoadedNode(Predicate<Node> filter) {
+    Node first = findRandomNode(filter);
+    if (first == null) {
+      return null;
+    }
+    Node second = requireNonNull(findRandomNode(filter));
+    return estimateCost(first) <= estimateCost(second) ? first : second;
+  }
+
+  /** Appends eligible nodes until the chain is complete or none is left. */
+  void extendChain(List<Node> chain, Predicate<Node> eligible, NodeFinder finder) {
+    while (chain.size() < Limits.REPLICA_COUNT) {
+      Node node = finder.findNode(applyTopology(chain, eligible));
+      if (node == null) {
+        return;
+      }
+      chain.add(node);
+    }
+  }
+
+  double estimateCost(Node node) {
+    if (node.getAdmissionProbability() < 1
+        && random.nextDouble() >= node.getAdmissionProbability()) {
+      return UNADMITTED_COST;
+    }
+    NodeLoad load = node.getLoad();
+    double fullFraction =
+        load.getCapacityBytes() == 0
+            ? 0
+            : 1 - (double) load.getAvailableBytes() / load.getCapacityBytes();
+    return (BASE_STREAM_COUNT + node.estimateStreamCount())
+        * (1 + FULL_NODE_PENALTY * fullFraction * fullFraction);
+  }
+
+  public static boolean sharesHost(List<Node> members, Node node) {
+    for (Node member : members) {
+      if (member.getHost().equals(node.getHost())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,161 @@
+package io.chainfs.metadata.leader.repair;
+
+import io.chainfs.metadata.leader.LeaderSettings;
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.BlockUpdate;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.CopyReplicaRequest;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.config.Settings;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies sealed blocks within a budget per node: record the target, copy, record the outcome. */
+final class BlockCopier {
+  private static final Logger logger = LoggerFactory.getLogger(BlockCopier.class);
+
+  // Small blocks are bound by round trips, so a copy takes slots in proportion to its length.
+  private static final long BYTES_PER_SLOT = 512 << 10;
+  private static final int MAX_SLOTS_PER_COPY = 16;
+
+  private final LeaderRuntime runtime;
+  private final NodeRegistry registry;
+  private final NodeClient nodeClient;
+  private final BlockUpdateBatcher batcher;
+  private final int slotsPerNode;
+  private final Map<Long, Integer> usedSlots = new HashMap<>();
+  private final Set<Long> activeBlockIds = new HashSet<>();
+
+  BlockCopier(
+      LeaderRuntime runtime,
+      NodeRegistry registry,
+      NodeClient nodeClient,
+      BlockUpdateBatcher batcher,
+      Settings settings) {
+    this.runtime = runtime;
+    this.registry = registry;
+    this.nodeClient = nodeClient;
+    this.batcher = batcher;
+    slotsPerNode = MAX_SLOTS_PER_COPY * settings.get(LeaderSettings.REPAIR_COPIES_PER_NODE);
+  }
+
+  boolean isCopying(long blockId) {
+    return activeBlockIds.contains(blockId);
+  }
+
+  /** Urgent copies have twice the budget, so they start at once and then displace the others. */
+  boolean hasFreeSlot(Node node, boolean urgent) {
+    return getUsedSlots(node) < (urgent ? 2 : 1) * slotsPerNode;
+  }
+
+  /** Returns the reachable replicas, best first. Invalid ones may still have intact chunks. */
+  List<ReplicaRecord> listSources(BlockRecord block) {
+    return block.getReplicasList().stream()
+        .filter(
+            replica ->
+                replica.getState() != ReplicaState.REPLICA_COPY_TARGET
+                    && registry.getNode(replica).isServing())
+        .sorted(
+            Comparator.comparing(
+                    (ReplicaRecord replica) -> replica.getState() != ReplicaState.REPLICA_VALID)
+                .thenComparing(replica -> registry.getNode(replica).isDegraded())
+                .thenComparingInt(replica -> getUsedSlots(registry.getNode(replica))))
+        .toList();
+  }
+
+  /**
+   * Adds a replica on {@code target}, and fails if the copy does.
+   *
+   * @param sources a nonempty result of {@link #listSources}
+   * @param vacatedStorageIds nodes whose replicas the new one replaces although they are healthy
+   */
+  CompletableFuture<Void> copyBlock(
+      BlockRecord block, List<ReplicaRecord> sources, Node target, List<Long> vacatedStorageIds) {
+    long blockId = block.getBlockId();
+    int slotCount = (int) Math.min(MAX_SLOTS_PER_COPY, 1 + block.getLength() / BYTES_PER_SLOT);
+    List<Long> chargedStorageIds = List.of(sources.get(0).getStorageId(), target.getStorageId());
+    CopyReplicaRequest.Builder request =
+        CopyReplicaRequest.newBuilder()
+            .setBlockId(blockId)
+            .setStamp(block.getStamp())
+            .setLength(block.getLength())
+            .setRepair(true);
+    sources.forEach(source -> request.addSources(runtime.getView().getLocation(source)));
+    activeBlockIds.add(blockId);
+    addUsedSlots(chargedStorageIds, slotCount);
+    return batcher
+        .submitUpdate(
+            BlockUpdate.newBuilder().setBlockId(blockId).addTargetStorageIds(target.getStorageId()),
+            vacatedStorageIds)
+        .thenCompose(recorded -> fillTarget(request, target, vacatedStorageIds))
+        .whenComplete(
+            (copied, error) -> {
+              activeBlockIds.remove(blockId);
+              addUsedSlots(chargedStorageIds, -slotCount);
+            });
+  }
+
+  static List<Long> listCopyTargetIds(BlockRecord block) {
+    return block.getReplicasList().stream()
+        .filter(replica -> replica.getState() == ReplicaState.REPLICA_COPY_TARGET)
+        .map(ReplicaRecord::getReplicaId)
+        .toList();
+  }
+
+  private CompletableFuture<Void> fillTarget(
+      CopyReplicaRequest.Builder request, Node target, List<Long> vacatedStorageIds) {
+    long blockId = request.getBlockId();
+    BlockRecord block = runtime.getView().getBlock(blockId);
+    // A copy starts only on a block without targets, so there is at most one.
+    List<Long> targetIds = block == null ? List.of() : listCopyTargetIds(block);
+    if (targetIds.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new ChainFsException(
+              ErrorCode.REPLICA_UNKNOWN, "blockId=%d no longer needs a copy".formatted(blockId)));
+    }
+    long replicaId = targetIds.get(0);
+    BlockUpdate.Builder outcome = BlockUpdate.newBuilder().setBlockId(blockId);
+    return nodeClient
+        .copyReplica(target, request.setReplicaId(replicaId))
+        .exceptionallyCompose(
+            error -> {
+              logger.warn(
+                  "The copy of blockId={} to {} failed: {}",
+                  blockId,
+                  target,
+                  ChainFsException.from(error).getMessage());
+              runtime.countEvent(LeaderEvent.COPY_FAILED);
+              return batcher
+                  .submitUpdate(outcome.addAbandonedReplicaIds(replicaId), List.of())
+                  .thenCompose(abandoned -> CompletableFuture.failedFuture(error));
+            })
+        .thenCompose(
+            copied ->
+                batcher.submitUpdate(outcome.addCompletedReplicaIds(replicaId), vacatedStorageIds));
+  }
+
+  private int getUsedSlots(Node node) {
+    return usedSlots.getOrDefault(node.getStorageId(), 0);
+  }
+
+  private void addUsedSlots(List<Long> storageIds, int slotCount) {
+    for (long storageId : storageIds) {
+      usedSlots.merge(storageId, slotCount, Integer::sum);
+      usedSlots.remove(storageId, 0);
+    }
+  }
+}

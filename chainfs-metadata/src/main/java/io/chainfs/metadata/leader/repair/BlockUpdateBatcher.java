@@ -1,0 +1,107 @@
+package io.chainfs.metadata.leader.repair;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.BlockUpdate;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.UpdateBlocksCommand;
+import io.chainfs.metadata.service.RequestClass;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** Commits updates of sealed blocks in bounded batches, one batch at a time. */
+final class BlockUpdateBatcher {
+  private static final int MAX_BATCH_SIZE = 256;
+
+  /** The updates of one command. */
+  private static final class Group {
+    final UpdateBlocksCommand.Builder command = UpdateBlocksCommand.newBuilder();
+    final List<CompletableFuture<Void>> results = new ArrayList<>();
+  }
+
+  private record QueuedUpdate(
+      BlockUpdate update, List<Long> uncountedStorageIds, CompletableFuture<Void> result) {}
+
+  private final LeaderRuntime runtime;
+  private final NodeRegistry registry;
+  private final Queue<QueuedUpdate> queue = new ArrayDeque<>();
+  private CompletableFuture<Void> lastResult = CompletableFuture.completedFuture(null);
+  private boolean committing;
+
+  BlockUpdateBatcher(LeaderRuntime runtime, NodeRegistry registry) {
+    this.runtime = runtime;
+    this.registry = registry;
+  }
+
+  /** Returns whether producers must pause, which bounds the queue. */
+  boolean isSaturated() {
+    return queue.size() >= 4 * MAX_BATCH_SIZE;
+  }
+
+  /**
+   * Replicas on unreachable nodes and on {@code uncountedStorageIds} do not count in the update.
+   */
+  CompletableFuture<Void> submitUpdate(BlockUpdate.Builder update, List<Long> uncountedStorageIds) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    queue.add(new QueuedUpdate(update.build(), uncountedStorageIds, result));
+    lastResult = result;
+    if (!committing) {
+      committing = true;
+      runtime.execute(this::commitBatch);
+    }
+    return result;
+  }
+
+  /** Completes once the updates submitted so far have committed or failed. */
+  CompletableFuture<Void> awaitSubmittedUpdates() {
+    return lastResult;
+  }
+
+  private void commitBatch() {
+    committing = !queue.isEmpty();
+    if (!committing) {
+      return;
+    }
+    Map<List<Long>, Group> groups = new LinkedHashMap<>();
+    for (int count = 0; count < MAX_BATCH_SIZE && !queue.isEmpty(); count++) {
+      QueuedUpdate queued = queue.remove();
+      Group group = groups.computeIfAbsent(queued.uncountedStorageIds(), unused -> new Group());
+      group.command.addUpdates(queued.update());
+      group.results.add(queued.result());
+    }
+    List<Long> unreachableStorageIds =
+        registry.getNodes().stream()
+            .filter(node -> !node.isReachable())
+            .map(Node::getStorageId)
+            .toList();
+    List<CompletableFuture<?>> commits = new ArrayList<>();
+    groups.forEach(
+        (uncountedStorageIds, group) -> {
+          group
+              .command
+              .addAllUnavailableStorageIds(unreachableStorageIds)
+              .addAllUnavailableStorageIds(uncountedStorageIds);
+          commits.add(commitGroup(group));
+        });
+    runtime.runAfter(
+        CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new)), this::commitBatch);
+  }
+
+  private CompletableFuture<CommandResult> commitGroup(Group group) {
+    CompletableFuture<CommandResult> commit =
+        runtime.propose(
+            Command.newBuilder().setUpdateBlocks(group.command), RequestClass.BACKGROUND);
+    runtime.handleResult(
+        commit,
+        committed -> group.results.forEach(result -> result.complete(null)),
+        error -> group.results.forEach(result -> result.completeExceptionally(error)));
+    return commit;
+  }
+}

@@ -1,0 +1,193 @@
+package io.chainfs.metadata.leader.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.leader.LeaderSettings;
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.state.StateView;
+import io.chainfs.transport.config.Settings;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when each node's inventory is compared, within one rate limit for the cluster. */
+final class InventoryScheduler implements NodeRegistry.Listener {
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(50);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** A new leader does not know which comparisons its predecessor left unfinished. */
+  private static final long INITIAL_DELAY_MILLIS = 5000;
+
+  private static final long COUNT_CHECK_INTERVAL_MILLIS = 15_000;
+  private static final int MIN_PAGE_COST = 25;
+  private static final int PERIODIC_COST_FACTOR = 4;
+
+  private static final class Schedule {
+    final Node node;
+    @Nullable InventoryComparison comparison;
+    boolean urgent;
+    long dueMillis;
+    long countCheckMillis;
+
+    Schedule(Node node, long dueMillis) {
+      this.node = node;
+      this.dueMillis = dueMillis;
+      countCheckMillis = dueMillis;
+    }
+  }
+
+  private final LeaderRuntime runtime;
+  private final NodeClient nodeClient;
+  private final ReplicaUpdateSender updateSender;
+  private final BlockUpdateBatcher batcher;
+  private final long intervalMillis;
+  private final long replicasPerStep;
+  private final Map<Long, Schedule> schedules = new LinkedHashMap<>();
+
+  // The comparisons that are ready for their next page, in round-robin order.
+  private final Set<Schedule> urgentQueue = new LinkedHashSet<>();
+  private final Set<Schedule> periodicQueue = new LinkedHashSet<>();
+
+  /** In replicas; negative after a page that cost more than was left. */
+  private long budget;
+
+  InventoryScheduler(
+      LeaderRuntime runtime,
+      NodeClient nodeClient,
+      ReplicaUpdateSender updateSender,
+      BlockUpdateBatcher batcher,
+      Settings settings) {
+    this.runtime = runtime;
+    this.nodeClient = nodeClient;
+    this.updateSender = updateSender;
+    this.batcher = batcher;
+    intervalMillis = settings.get(LeaderSettings.INVENTORY_INTERVAL).toMillis();
+    replicasPerStep = settings.get(LeaderSettings.INVENTORY_RATE) * STEP_INTERVAL.toMillis() / 1000;
+    runtime.schedulePeriodic(CHECK_INTERVAL, this::startDueComparisons);
+    runtime.schedulePeriodic(STEP_INTERVAL, this::runStep);
+  }
+
+  @Override
+  public void onNodeAdded(Node node) {
+    schedules.put(
+        node.getStorageId(), new Schedule(node, runtime.getTimeMillis() + INITIAL_DELAY_MILLIS));
+    if (node.getRecord().getUnverified()) {
+      startUrgentComparison(node);
+    }
+  }
+
+  @Override
+  public void onNodeRemoved(Node node) {
+    cancelComparison(requireNonNull(schedules.remove(node.getStorageId())));
+  }
+
+  @Override
+  public void onNodeRegistered(Node node) {
+    startUrgentComparison(node);
+  }
+
+  @Override
+  public void onDiskFailed(Node node) {
+    startUrgentComparison(node);
+  }
+
+  private void startUrgentComparison(Node node) {
+    startComparison(requireNonNull(schedules.get(node.getStorageId())), true);
+  }
+
+  private void startDueComparisons() {
+    long nowMillis = runtime.getTimeMillis();
+    for (Schedule schedule : schedules.values()) {
+      if (schedule.comparison != null || !schedule.node.isServing()) {
+        continue;
+      }
+      boolean countCheckDue = nowMillis >= schedule.countCheckMillis;
+      if (countCheckDue) {
+        schedule.countCheckMillis = nowMillis + COUNT_CHECK_INTERVAL_MILLIS;
+      }
+      if (nowMillis >= schedule.dueMillis || (countCheckDue && hasCountMismatch(schedule.node))) {
+        startComparison(schedule, false);
+      }
+    }
+  }
+
+  /** The counts of a node with streams or queued deletions differ in normal operation. */
+  private boolean hasCountMismatch(Node node) {
+    StateView view = runtime.getView();
+    return node.getLoad().getStreamCount() == 0
+        && view.getDeletionBacklog(node.getStorageId()) == 0
+        && view.getReplicaCount(node.getStorageId()) != node.getLoad().getReplicaCount();
+  }
+
+  private void startComparison(Schedule schedule, boolean urgent) {
+    cancelComparison(schedule);
+    InventoryComparison comparison =
+        new InventoryComparison(runtime, nodeClient, updateSender, schedule.node);
+    schedule.comparison = comparison;
+    schedule.urgent = urgent;
+    // A copy that the node confirmed before a restart must be valid by now, or it escapes the
+    // check.
+    runtime.runAfter(batcher.awaitSubmittedUpdates(), () -> queueNextPage(schedule, comparison));
+  }
+
+  private void cancelComparison(Schedule schedule) {
+    schedule.comparison = null;
+    urgentQueue.remove(schedule);
+    periodicQueue.remove(schedule);
+  }
+
+  private void queueNextPage(Schedule schedule, InventoryComparison comparison) {
+    if (comparison.equals(schedule.comparison)) {
+      (schedule.urgent ? urgentQueue : periodicQueue).add(schedule);
+    }
+  }
+
+  private void runStep() {
+    budget = Math.min(replicasPerStep, budget + replicasPerStep);
+    startPages(urgentQueue, 1);
+    startPages(periodicQueue, PERIODIC_COST_FACTOR);
+  }
+
+  private void startPages(Set<Schedule> queue, int costFactor) {
+    for (Iterator<Schedule> iterator = queue.iterator(); budget > 0 && iterator.hasNext(); ) {
+      Schedule schedule = iterator.next();
+      Node node = schedule.node;
+      if (node.isServing()) {
+        iterator.remove();
+        long replicaCount =
+            Math.max(
+                node.getLoad().getReplicaCount(),
+                runtime.getView().getReplicaCount(node.getStorageId()));
+        budget -=
+            costFactor
+                * Math.max(MIN_PAGE_COST, Math.min(InventoryComparison.PAGE_SIZE, replicaCount));
+        comparePage(schedule, requireNonNull(schedule.comparison));
+      }
+    }
+  }
+
+  private void comparePage(Schedule schedule, InventoryComparison comparison) {
+    runtime.handleResult(
+        comparison.compareNextPage(),
+        finished -> {
+          if (!finished) {
+            queueNextPage(schedule, comparison);
+          } else if (comparison.equals(schedule.comparison)) {
+            runtime.countEvent(LeaderEvent.INVENTORY_COMPLETED);
+            schedule.comparison = null;
+            schedule.dueMillis = runtime.getTimeMillis() + intervalMillis;
+            schedule.countCheckMillis = runtime.getTimeMillis() + COUNT_CHECK_INTERVAL_MILLIS;
+          }
+        },
+        error -> runtime.schedule(RETRY_DELAY, () -> queueNextPage(schedule, comparison)));
+  }
+}

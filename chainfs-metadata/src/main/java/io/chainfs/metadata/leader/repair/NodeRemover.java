@@ -1,0 +1,71 @@
+package io.chainfs.metadata.leader.repair;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.RemoveNodeCommand;
+import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.state.StateView;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Removes the records of dead nodes that are replaced or decommissioned. If such a node returns, it
+ * registers as a new one, and inventory comparison deletes its replicas as orphans.
+ */
+final class NodeRemover {
+  private static final int MAX_DELETIONS_PER_COMMAND = 1024;
+
+  private final LeaderRuntime runtime;
+  private final NodeRegistry registry;
+  private final ReplicaUpdateSender updateSender;
+  private boolean proposing;
+
+  NodeRemover(LeaderRuntime runtime, NodeRegistry registry, ReplicaUpdateSender updateSender) {
+    this.runtime = runtime;
+    this.registry = registry;
+    this.updateSender = updateSender;
+  }
+
+  void start() {
+    runtime.schedulePeriodic(
+        Duration.ofMillis(500),
+        () -> {
+          if (!proposing) {
+            registry.getNodes().stream()
+                .filter(this::isRemovable)
+                .findFirst()
+                .ifPresent(this::advanceRemoval);
+          }
+        });
+  }
+
+  private boolean isRemovable(Node node) {
+    return node.isDead()
+        && (node.getRecord().getReplaced() || node.getRecord().getDecommissioning())
+        && runtime.getView().getReplicaCount(node.getStorageId()) == 0;
+  }
+
+  private void advanceRemoval(Node node) {
+    long storageId = node.getStorageId();
+    StateView.DeletionBatch deletions =
+        runtime.getView().listDeletions(storageId, MAX_DELETIONS_PER_COMMAND);
+    proposing = true;
+    runtime.runAfter(
+        deletions.replicaIds().isEmpty()
+            ? removeNode(storageId)
+            : updateSender.acknowledgeDeletions(storageId, deletions),
+        () -> proposing = false);
+  }
+
+  private CompletableFuture<Void> removeNode(long storageId) {
+    return runtime
+        .propose(
+            Command.newBuilder()
+                .setRemoveNode(RemoveNodeCommand.newBuilder().setStorageId(storageId)),
+            RequestClass.BACKGROUND)
+        .thenRun(() -> runtime.countEvent(LeaderEvent.NODE_REMOVED));
+  }
+}

@@ -1,0 +1,129 @@
+package io.chainfs.metadata.leader.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.BlockUpdate;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.state.StateView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads the replica index of failed and decommissioning nodes, and queues blocks for repair. */
+final class NodeScanner implements NodeRegistry.Listener {
+  private static final int REPLICAS_PER_STEP = 128;
+  private static final Duration STEP_DELAY = Duration.ofMillis(5);
+
+  private final LeaderRuntime runtime;
+  private final NodeRegistry registry;
+  private final BlockUpdateBatcher batcher;
+
+  /** The last scanned replica ID by storage ID, in round-robin order. */
+  private final Map<Long, Long> cursors = new LinkedHashMap<>();
+
+  private boolean stepScheduled;
+
+  NodeScanner(LeaderRuntime runtime, NodeRegistry registry, BlockUpdateBatcher batcher) {
+    this.runtime = runtime;
+    this.registry = registry;
+    this.batcher = batcher;
+  }
+
+  @Override
+  public void onNodeAdded(Node node) {
+    onNodeUpdated(node);
+  }
+
+  @Override
+  public void onNodeUpdated(Node node) {
+    if (needsScan(node)) {
+      cursors.put(node.getStorageId(), 0L);
+      scheduleStep();
+    } else {
+      cursors.remove(node.getStorageId());
+    }
+  }
+
+  /** A brief outage matters only beside another one, which may leave a block with one replica. */
+  private boolean needsScan(Node node) {
+    return node.isDead()
+        || node.getRecord().getDecommissioning()
+        || (hasUnreadableReplicas(node)
+            && registry.getNodes().stream()
+                .anyMatch(other -> !other.equals(node) && hasUnreadableReplicas(other)));
+  }
+
+  private boolean hasUnreadableReplicas(Node node) {
+    return (!node.isReachable() || node.getRecord().getUnverified())
+        && runtime.getView().getReplicaCount(node.getStorageId()) > 0;
+  }
+
+  private void scheduleStep() {
+    if (!stepScheduled && !cursors.isEmpty()) {
+      stepScheduled = true;
+      runtime.schedule(
+          STEP_DELAY,
+          () -> {
+            stepScheduled = false;
+            if (!cursors.isEmpty() && !batcher.isSaturated()) {
+              scanPage(cursors.keySet().iterator().next());
+            }
+            scheduleStep();
+          });
+    }
+  }
+
+  private void scanPage(long storageId) {
+    StateView view = runtime.getView();
+    long cursor = requireNonNull(cursors.remove(storageId));
+    List<StateView.IndexedReplica> page = view.listReplicas(storageId, cursor, REPLICAS_PER_STEP);
+    List<CompletableFuture<?>> updates = new ArrayList<>();
+    for (StateView.IndexedReplica replica : page) {
+      updates.add(queueIfUnderReplicated(replica.blockId()));
+    }
+    if (page.size() == REPLICAS_PER_STEP) {
+      cursors.put(storageId, page.get(page.size() - 1).replicaId());
+    }
+    runtime.handleResult(
+        CompletableFuture.allOf(updates.toArray(CompletableFuture<?>[]::new)),
+        queued -> {},
+        error -> {
+          cursors.merge(storageId, cursor, Math::min);
+          scheduleStep();
+        });
+  }
+
+  /** Queues a block that was still open when the scans of its failed members passed it. */
+  void checkSealedBlock(BlockRecord block) {
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      Node node = registry.findNode(replica.getStorageId());
+      if (node != null && !node.isReachable()) {
+        runtime.schedule(
+            STEP_DELAY,
+            () ->
+                runtime.handleResult(
+                    queueIfUnderReplicated(block.getBlockId()),
+                    queued -> {},
+                    error -> checkSealedBlock(block)));
+        return;
+      }
+    }
+  }
+
+  private CompletableFuture<Void> queueIfUnderReplicated(long blockId) {
+    BlockRecord block = runtime.getView().getBlock(blockId);
+    // Even an indexed block is submitted, because an update in flight may be about to remove it.
+    return block != null
+            && block.getSealed()
+            && (block.hasRepairPriority() || BlockHealth.assessBlock(registry, block).needsCopy())
+        ? batcher.submitUpdate(BlockUpdate.newBuilder().setBlockId(blockId), List.of())
+        : CompletableFuture.completedFuture(null);
+  }
+}

@@ -1,0 +1,223 @@
+package io.chainfs.metadata.leader.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.placement.NodeSelector;
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.BlockUpdate;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.metadata.state.StateView;
+import io.chainfs.protocol.Limits;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Cycles through the repair index in bounded steps, fewest replicas first, and starts copies. */
+final class RepairScheduler {
+  private static final int BLOCKS_PER_STEP = 128;
+  private static final int MAX_BUSY_BLOCKS_PER_STEP = 16;
+  private static final Duration STEP_DELAY = Duration.ofMillis(5);
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(250);
+  private static final long MIN_BACKOFF_MILLIS = 250;
+  private static final long MAX_BACKOFF_MILLIS = 30_000;
+  private static final int MAX_BACKOFF_ENTRIES = 65_536;
+
+  private enum Outcome {
+    PROGRESS,
+    /** The block's sources or all targets have no free slot. */
+    BUSY,
+    /** The block waits for a running copy, a delay, a source or a target. */
+    WAITING
+  }
+
+  private record Backoff(long delayMillis, long endMillis) {}
+
+  private final LeaderRuntime runtime;
+  private final NodeRegistry registry;
+  private final NodeSelector selector;
+  private final BlockUpdateBatcher batcher;
+  private final BlockCopier copier;
+
+  /** The last examined block ID of each priority. */
+  private final long[] cursors = new long[Limits.REPLICA_COUNT];
+
+  private final Set<Long> updatingBlockIds = new HashSet<>();
+  private final Map<Long, Backoff> backoffs = new LinkedHashMap<>();
+  private int runningCopyCount;
+  private boolean stepScheduled;
+
+  RepairScheduler(
+      LeaderRuntime runtime,
+      NodeRegistry registry,
+      NodeSelector selector,
+      BlockUpdateBatcher batcher,
+      BlockCopier copier) {
+    this.runtime = runtime;
+    this.registry = registry;
+    this.selector = selector;
+    this.batcher = batcher;
+    this.copier = copier;
+    runtime.schedulePeriodic(IDLE_INTERVAL, this::runStep);
+  }
+
+  boolean isRepairing() {
+    return runningCopyCount > 0;
+  }
+
+  void scheduleStep() {
+    if (!stepScheduled) {
+      stepScheduled = true;
+      runtime.schedule(
+          STEP_DELAY,
+          () -> {
+            stepScheduled = false;
+            runStep();
+          });
+    }
+  }
+
+  private void runStep() {
+    // A new leader presumes dead nodes alive, and would discard other replicas in their favor.
+    if (runtime.getView().getRepairBacklog() == 0 || !registry.isLivenessKnown()) {
+      return;
+    }
+    if (batcher.isSaturated()) {
+      scheduleStep();
+      return;
+    }
+    for (int priority = 0; priority < cursors.length; priority++) {
+      examinePage(priority);
+    }
+  }
+
+  private void examinePage(int priority) {
+    StateView view = runtime.getView();
+    List<Long> blockIds = view.listRepairs(priority, cursors[priority], BLOCKS_PER_STEP);
+    int busyCount = 0;
+    for (long blockId : blockIds) {
+      cursors[priority] = blockId;
+      if (copier.isCopying(blockId) || updatingBlockIds.contains(blockId)) {
+        continue;
+      }
+      Outcome outcome = examineBlock(requireNonNull(view.getBlock(blockId)));
+      if (outcome == Outcome.PROGRESS) {
+        scheduleStep();
+      } else if (outcome == Outcome.BUSY && ++busyCount == MAX_BUSY_BLOCKS_PER_STEP) {
+        return;
+      }
+    }
+    if (blockIds.size() < BLOCKS_PER_STEP) {
+      cursors[priority] = 0;
+    }
+  }
+
+  private Outcome examineBlock(BlockRecord block) {
+    BlockHealth health = BlockHealth.assessBlock(registry, block);
+    List<Long> abandonedReplicaIds = BlockCopier.listCopyTargetIds(block);
+    if (!abandonedReplicaIds.isEmpty() || !health.matchesIndex(block)) {
+      evaluateBlock(block.getBlockId(), abandonedReplicaIds);
+      return Outcome.PROGRESS;
+    }
+    Backoff backoff = backoffs.get(block.getBlockId());
+    if (!health.needsCopy() || (backoff != null && runtime.getTimeMillis() < backoff.endMillis())) {
+      return Outcome.WAITING;
+    }
+    List<ReplicaRecord> sources = copier.listSources(block);
+    Predicate<Node> targetFilter = sources.isEmpty() ? null : findTargetFilter(block, health);
+    if (targetFilter == null) {
+      return Outcome.WAITING;
+    }
+    Predicate<Node> hasFreeSlot = node -> copier.hasFreeSlot(node, health.isUrgent());
+    Node target =
+        hasFreeSlot.test(registry.getNode(sources.get(0)))
+            ? selector.findLightlyLoadedNode(targetFilter.and(hasFreeSlot))
+            : null;
+    if (target == null) {
+      return Outcome.BUSY;
+    }
+    repairBlock(block, sources, target);
+    return Outcome.PROGRESS;
+  }
+
+  /** Updates the block's priority or, if it has three replicas, removes the excess ones. */
+  private void evaluateBlock(long blockId, List<Long> abandonedReplicaIds) {
+    runtime.countEvents(LeaderEvent.COPY_TARGET_ABANDONED, abandonedReplicaIds.size());
+    backoffs.remove(blockId);
+    updatingBlockIds.add(blockId);
+    runtime.runAfter(
+        batcher.submitUpdate(
+            BlockUpdate.newBuilder()
+                .setBlockId(blockId)
+                .addAllAbandonedReplicaIds(abandonedReplicaIds),
+            List.of()),
+        () -> updatingBlockIds.remove(blockId));
+  }
+
+  /** Returns a filter for the best nonempty class of targets: healthy nodes, or else slow ones. */
+  private @Nullable Predicate<Node> findTargetFilter(BlockRecord block, BlockHealth health) {
+    List<Node> holders =
+        block.getReplicasList().stream()
+            .filter(replica -> replica.getState() == ReplicaState.REPLICA_VALID)
+            .map(registry::getNode)
+            .toList();
+    List<Node> members = health.isUrgent() ? health.countedNodes() : health.expectedNodes();
+    Predicate<Node> usable =
+        node ->
+            node.isResponsive()
+                && !node.isLeaving()
+                && !node.getRecord().getUnverified()
+                && node.hasSpace(block.getLength())
+                && !holders.contains(node);
+    for (Predicate<Node> eligible : List.of(usable.and(Node::isHealthy), usable)) {
+      Predicate<Node> filter = selector.applyTopology(members, eligible);
+      if (selector.findRandomNode(filter) != null) {
+        return filter;
+      }
+    }
+    return null;
+  }
+
+  private void repairBlock(BlockRecord block, List<ReplicaRecord> sources, Node target) {
+    runningCopyCount++;
+    CompletableFuture<Void> copy = copier.copyBlock(block, sources, target, List.of());
+    runtime.handleResult(
+        copy,
+        copied -> {
+          backoffs.remove(block.getBlockId());
+          runtime.countEvent(LeaderEvent.REPLICA_REPAIRED);
+          if (sources.get(0).getState() == ReplicaState.REPLICA_INVALID) {
+            runtime.countEvent(LeaderEvent.REPAIR_FROM_INVALID);
+          }
+        },
+        error -> extendBackoff(block.getBlockId()));
+    runtime.runAfter(
+        copy,
+        () -> {
+          runningCopyCount--;
+          scheduleStep();
+        });
+  }
+
+  private void extendBackoff(long blockId) {
+    Backoff previous = backoffs.remove(blockId);
+    long delayMillis =
+        previous == null
+            ? MIN_BACKOFF_MILLIS
+            : Math.min(MAX_BACKOFF_MILLIS, 2 * previous.delayMillis());
+    backoffs.put(blockId, new Backoff(delayMillis, runtime.getTimeMillis() + delayMillis));
+    if (backoffs.size() > MAX_BACKOFF_ENTRIES) {
+      backoffs.remove(backoffs.keySet().iterator().next());
+    }
+  }
+}

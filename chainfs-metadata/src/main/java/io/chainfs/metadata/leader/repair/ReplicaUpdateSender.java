@@ -1,0 +1,186 @@
+package io.chainfs.metadata.leader.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.AcknowledgeDeletionsCommand;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.state.StateView;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ReplicaSeal;
+import io.chainfs.protocol.message.ReportCorruptReplicaRequest;
+import io.chainfs.protocol.message.UpdateReplicasRequest;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Pushes deletions, seals and scrub requests to the nodes, one batch per node at a time. Only the
+ * deletion queues are durable: inventory comparison finds a lost seal again, and a reader repeats
+ * its corruption report.
+ */
+public final class ReplicaUpdateSender implements NodeRegistry.Listener {
+  private static final int MAX_DELETIONS_PER_BATCH = 512;
+  private static final int MAX_VOLATILE_UPDATES = 16_384;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  private final LeaderRuntime runtime;
+  private final NodeRegistry registry;
+  private final NodeClient nodeClient;
+
+  /** The nodes that may have work, each with its volatile updates. */
+  private final Map<Long, UpdateReplicasRequest.Builder> queuedUpdates = new LinkedHashMap<>();
+
+  private final Set<Long> busyStorageIds = new HashSet<>();
+
+  public ReplicaUpdateSender(LeaderRuntime runtime, NodeRegistry registry, NodeClient nodeClient) {
+    this.runtime = runtime;
+    this.registry = registry;
+    this.nodeClient = nodeClient;
+    registry.addListener(this);
+    runtime.schedulePeriodic(LeaderRuntime.TICK_INTERVAL, this::sendBatches);
+  }
+
+  public void registerHandlers() {
+    runtime
+        .getContext()
+        .register(
+            NamespaceMethods.REPORT_CORRUPT_REPLICA,
+            (peer, request) -> {
+              requestScrub(request);
+              return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+            });
+  }
+
+  /** Sends the node's durable deletion queue. */
+  public void scheduleDeletions(long storageId) {
+    queueUpdate(storageId, request -> {});
+  }
+
+  /** Seals the valid replicas of a sealed block. */
+  public void sealReplicas(BlockRecord block) {
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      if (replica.getState() == ReplicaState.REPLICA_VALID) {
+        sealReplica(replica.getStorageId(), replica.getReplicaId(), block.getLength());
+      }
+    }
+  }
+
+  @Override
+  public void onNodeAdded(Node node) {
+    scheduleDeletions(node.getStorageId());
+  }
+
+  @Override
+  public void onNodeUpdated(Node node) {
+    scheduleDeletions(node.getStorageId());
+  }
+
+  void sealReplica(long storageId, long replicaId, long length) {
+    queueUpdate(
+        storageId,
+        request ->
+            request.addSeals(ReplicaSeal.newBuilder().setReplicaId(replicaId).setLength(length)));
+  }
+
+  void deleteOrphan(long storageId, long replicaId) {
+    queueUpdate(storageId, request -> request.addDeletedReplicaIds(replicaId));
+  }
+
+  /** A reader's report invalidates nothing: the node verifies the replica and reports damage. */
+  private void requestScrub(ReportCorruptReplicaRequest report) {
+    BlockRecord block = runtime.getView().getBlock(report.getBlockId());
+    if (block == null) {
+      return;
+    }
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      if (replica.getReplicaId() == report.getReplicaId()
+          && replica.getState() == ReplicaState.REPLICA_VALID) {
+        runtime.countEvent(LeaderEvent.REPLICA_SUSPECTED);
+        queueUpdate(
+            replica.getStorageId(),
+            request -> request.addSuspectReplicaIds(replica.getReplicaId()));
+      }
+    }
+  }
+
+  private void queueUpdate(long storageId, Consumer<UpdateReplicasRequest.Builder> update) {
+    UpdateReplicasRequest.Builder request =
+        queuedUpdates.computeIfAbsent(storageId, unused -> UpdateReplicasRequest.newBuilder());
+    if (countUpdates(request) < MAX_VOLATILE_UPDATES) {
+      update.accept(request);
+    }
+  }
+
+  private void sendBatches() {
+    for (long storageId : List.copyOf(queuedUpdates.keySet())) {
+      Node node = registry.findNode(storageId);
+      if (node == null || node.isDead()) {
+        queuedUpdates.remove(storageId);
+      } else if (node.isServing() && !busyStorageIds.contains(storageId)) {
+        sendBatch(node, requireNonNull(queuedUpdates.remove(storageId)).build());
+      }
+    }
+  }
+
+  private void sendBatch(Node node, UpdateReplicasRequest volatileUpdates) {
+    long storageId = node.getStorageId();
+    StateView.DeletionBatch deletions =
+        runtime.getView().listDeletions(storageId, MAX_DELETIONS_PER_BATCH);
+    UpdateReplicasRequest.Builder request =
+        volatileUpdates.toBuilder().addAllDeletedReplicaIds(deletions.replicaIds());
+    if (countUpdates(request) == 0) {
+      return;
+    }
+    busyStorageIds.add(storageId);
+    runtime.handleResult(
+        nodeClient
+            .updateReplicas(node, request)
+            .thenCompose(updated -> acknowledgeDeletions(storageId, deletions)),
+        acknowledged -> {
+          runtime.countEvents(LeaderEvent.REPLICA_DELETED, request.getDeletedReplicaIdsCount());
+          busyStorageIds.remove(storageId);
+          scheduleDeletions(storageId);
+        },
+        error -> {
+          queueUpdate(storageId, queued -> queued.mergeFrom(volatileUpdates));
+          runtime.schedule(RETRY_DELAY, () -> busyStorageIds.remove(storageId));
+        });
+  }
+
+  /** Removes the batch from the node's durable deletion queue. */
+  CompletableFuture<CommandResult> acknowledgeDeletions(
+      long storageId, StateView.DeletionBatch deletions) {
+    if (deletions.replicaIds().isEmpty()) {
+      return CompletableFuture.completedFuture(CommandResult.getDefaultInstance());
+    }
+    return runtime.propose(
+        Command.newBuilder()
+            .setAcknowledgeDeletions(
+                AcknowledgeDeletionsCommand.newBuilder()
+                    .setStorageId(storageId)
+                    .setEndPosition(deletions.endPosition())),
+        RequestClass.BACKGROUND);
+  }
+
+  private static int countUpdates(UpdateReplicasRequest.Builder request) {
+    return request.getDeletedReplicaIdsCount()
+        + request.getSealsCount()
+        + request.getSuspectReplicaIdsCount();
+  }
+}
