@@ -4,6 +4,7 @@ import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.netty.NettyTransport;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -53,6 +54,12 @@ public final class HttpEndpoint implements AutoCloseable {
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
+    transport
+        .getCertificateExpiry(settings)
+        .ifPresent(
+            expiry ->
+                Gauge.builder("chainfs.certificate.expiry.seconds", expiry::getEpochSecond)
+                    .register(registry));
     routes.put(
         "/metrics",
         () ->
@@ -75,6 +82,7 @@ public final class HttpEndpoint implements AutoCloseable {
 
   /**
    * Serves HTML at {@code path}. Browsers allow it inline styles, but no scripts or other assets.
+   * Under TLS it requires the role {@code ADMIN}, because it may show any user's file names.
    */
   public void addPage(String path, Supplier<CompletableFuture<String>> html) {
     routes.put(

@@ -11,8 +11,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -142,6 +144,11 @@ public final class NettyTransport implements AutoCloseable {
           initializer.accept(channel.pipeline());
           loop.register(channel);
         });
+  }
+
+  /** Returns when the certificate in {@code tls.directory} expires, or nothing without TLS. */
+  public Optional<Instant> getCertificateExpiry(Settings settings) {
+    return Optional.ofNullable(getTlsContext(settings)).map(TlsContext::getExpiry);
   }
 
   /** Closes all sockets and waits for the threads to end, unless one of them is the caller. */

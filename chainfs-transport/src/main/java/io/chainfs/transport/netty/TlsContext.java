@@ -8,20 +8,29 @@ import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.config.ConfigurationException;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Mutual TLS 1.3 under the cluster's CA, through BoringSSL if it loads and otherwise the JDK. The
@@ -34,16 +43,22 @@ public final class TlsContext {
   /** An unencrypted PKCS #8 key. */
   public static final String KEY_FILE = "key.pem";
 
+  private static final Logger LOG = LoggerFactory.getLogger(TlsContext.class);
   private static final String PROTOCOL = "TLSv1.3";
 
   private final SslContext clientContext;
   private final SslContext serverContext;
+  private final Instant expiry;
 
   TlsContext(Path directory) {
     File ca = getReadableFile(directory, CA_FILE);
     File certificate = getReadableFile(directory, CERTIFICATE_FILE);
     File key = getReadableFile(directory, KEY_FILE);
     try {
+      expiry = readExpiry(certificate);
+      if (expiry.isBefore(Instant.now())) {
+        throw new CertificateExpiredException(CERTIFICATE_FILE + " expired at " + expiry);
+      }
       // Servers are verified by role, not by host name: all nodes have the same privileges.
       clientContext =
           SslContextBuilder.forClient()
@@ -58,11 +73,16 @@ public final class TlsContext {
               .protocols(PROTOCOL)
               .clientAuth(ClientAuth.REQUIRE)
               .build();
-    } catch (SSLException | IllegalArgumentException e) {
+    } catch (IOException | CertificateException | IllegalArgumentException e) {
       throw new ConfigurationException(
           "invalid files in %s=%s: %s"
               .formatted(TransportSettings.TLS_DIRECTORY, directory, e.getMessage()),
           e);
+    }
+    if (!OpenSsl.isAvailable()) {
+      LOG.warn(
+          "TLS uses the slower JDK provider, because BoringSSL did not load: {}",
+          String.valueOf(OpenSsl.unavailabilityCause()));
     }
   }
 
@@ -87,12 +107,23 @@ public final class TlsContext {
     }
   }
 
+  Instant getExpiry() {
+    return expiry;
+  }
+
   SslHandler createClientHandler(ByteBufAllocator allocator) {
     return clientContext.newHandler(allocator);
   }
 
   SslHandler createServerHandler(ByteBufAllocator allocator) {
     return serverContext.newHandler(allocator);
+  }
+
+  private static Instant readExpiry(File certificateFile) throws IOException, CertificateException {
+    try (InputStream input = Files.newInputStream(certificateFile.toPath())) {
+      Certificate certificate = CertificateFactory.getInstance("X.509").generateCertificate(input);
+      return ((X509Certificate) certificate).getNotAfter().toInstant();
+    }
   }
 
   private static File getReadableFile(Path directory, String name) {
