@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The locked {@code metadata.directory} and its working store. See docs/metadata-group.md. */
 final class MemberDirectory implements AutoCloseable {
+  static final String IDENTITY_FILE_NAME = "member.properties";
+
   private static final String INCARNATION_PREFIX = "member-";
 
   /** Ratis ignores the votes of members with empty logs, so every member starts at a snapshot. */
@@ -111,7 +113,7 @@ final class MemberDirectory implements AutoCloseable {
   }
 
   private Path getIdentityFile() {
-    return root.resolve("member.properties");
+    return root.resolve(IDENTITY_FILE_NAME);
   }
 
   private Path getSnapshotRoot(MemberIdentity identity) {

@@ -33,20 +33,16 @@ public final class MemberFormatter {
     }
   }
 
-  /** Formats with a verified copy of {@code checkpointFiles}, as modified by {@code editor}. */
+  /** Formats with a verified copy of the source's checkpoint, as modified by {@code editor}. */
   public static void restore(
-      Settings settings,
-      String clusterId,
-      List<Path> checkpointFiles,
-      Consumer<KeyValueStore> editor)
-      throws IOException {
+      Settings settings, RestoreSource source, Consumer<KeyValueStore> editor) throws IOException {
     checkFounderAddress(settings);
     try (MemberDirectory directory = MemberDirectory.open(settings)) {
       checkUnformatted(directory);
       Path copyDirectory = directory.getRoot().resolve("restore.tmp");
       FileUtils.deleteFully(copyDirectory);
       Files.createDirectory(copyDirectory);
-      for (Path file : checkpointFiles) {
+      for (Path file : source.checkpointFiles()) {
         Files.copy(file, copyDirectory.resolve(file.getFileName()));
       }
       RocksDbStore store = directory.getStore();
@@ -54,7 +50,7 @@ public final class MemberFormatter {
       FileUtils.deleteFully(copyDirectory);
       store.verifyChecksums();
       editor.accept(store);
-      directory.createIncarnation(clusterId, MemberIdentity.Origin.FORMATTED, store);
+      directory.createIncarnation(source.clusterId(), MemberIdentity.Origin.FORMATTED, store);
     }
   }
 

@@ -59,7 +59,11 @@ final class MemberLifecycle {
     if (source == null || isStopping()) {
       throw new ChainFsException(ErrorCode.UNAVAILABLE, "the member's log is not open");
     }
-    return source.get();
+    try {
+      return source.get();
+    } catch (IllegalStateException e) {
+      throw new ChainFsException(ErrorCode.UNAVAILABLE, "the member's log was just closed", e);
+    }
   }
 
   /** Returns the identity of an unformatted directory, or null if the member is stopped first. */
@@ -221,8 +225,7 @@ final class MemberLifecycle {
               .peerClient()
               .callMember(address, RaftMethods.REJOIN_GROUP, getOwnPeer(node), REJOIN_TIMEOUT));
     }
-    logWait(
-        "the leader to promote this member; a new address needs 'admin replace-member' or 'admin add-member'");
+    logWait("promotion by the leader; a new address needs 'admin replace-member'");
     rejoinCall = CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
   }
 

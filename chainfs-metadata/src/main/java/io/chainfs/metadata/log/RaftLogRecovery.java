@@ -2,6 +2,7 @@ package io.chainfs.metadata.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.chainfs.metadata.kv.CorruptStateException;
 import io.chainfs.metadata.kv.DurableFiles;
@@ -13,10 +14,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /**
  * Checks the Ratis segment files before Ratis opens them. By itself Ratis refuses a torn record in
@@ -65,6 +69,28 @@ final class RaftLogRecovery {
     if (nextIndex <= snapshotIndex) {
       deleteSegments(contiguous);
     }
+  }
+
+  /** Returns the service's entries above {@code snapshotIndex} in a recovered log, by index. */
+  static Map<Long, ByteString> readEntries(Path logDirectory, long snapshotIndex)
+      throws IOException {
+    Map<Long, ByteString> entries = new TreeMap<>();
+    for (Segment segment : listSegments(logDirectory)) {
+      CodedInputStream input = CodedInputStream.newInstance(Files.readAllBytes(segment.file()));
+      input.skipRawBytes(HEADER.length);
+      while (!input.isAtEnd()) {
+        byte[] record = input.readByteArray();
+        if (record.length == 0) {
+          break; // Preallocated space.
+        }
+        LogEntryProto entry = LogEntryProto.parseFrom(record);
+        if (entry.getIndex() > snapshotIndex && entry.hasStateMachineLogEntry()) {
+          entries.put(entry.getIndex(), RaftStateMachine.getEntryData(entry));
+        }
+        input.skipRawBytes(Integer.BYTES);
+      }
+    }
+    return entries;
   }
 
   private static List<Segment> listSegments(Path logDirectory) throws IOException {

@@ -1,5 +1,7 @@
 package io.chainfs.metadata.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.metadata.kv.DurableFiles;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
@@ -66,8 +68,8 @@ final class RaftNode implements AutoCloseable {
   RaftNode(MemberContext context, MemberIdentity identity) throws IOException {
     this.identity = identity;
     Path raftDirectory = context.directory().getRaftDirectory(identity);
-    Path groupDirectory = raftDirectory.resolve(GROUP_ID.getUuid().toString());
-    Path logDirectory = groupDirectory.resolve("current");
+    Path logDirectory = getLogDirectory(raftDirectory);
+    Path groupDirectory = requireNonNull(logDirectory.getParent());
     snapshots = context.directory().openSnapshots(identity);
     TermIndex position = snapshots.getLatest().getTermIndex();
     RaftLogRecovery.recover(logDirectory, position.getIndex());
@@ -111,6 +113,10 @@ final class RaftNode implements AutoCloseable {
       throw new IOException(
           "cannot open the Raft log in " + logDirectory + ": " + e.getMessage(), e);
     }
+  }
+
+  static Path getLogDirectory(Path raftDirectory) {
+    return raftDirectory.resolve(GROUP_ID.getUuid().toString()).resolve("current");
   }
 
   MemberIdentity getIdentity() {

@@ -37,6 +37,11 @@ final class RaftStateMachine extends BaseStateMachine {
     setLastAppliedTermIndex(snapshots.getLatest().getTermIndex());
   }
 
+  static ByteString getEntryData(LogEntryProto entry) {
+    return UnsafeByteOperations.unsafeWrap(
+        entry.getStateMachineLogEntry().getLogData().toByteArray());
+  }
+
   /** Runs under the server's lock, so the term cannot change before the entry is appended. */
   @Override
   public TransactionContext preAppendTransaction(TransactionContext transaction)
@@ -53,9 +58,7 @@ final class RaftStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    ByteString data =
-        UnsafeByteOperations.unsafeWrap(entry.getStateMachineLogEntry().getLogData().toByteArray());
-    log.enqueueEntry(TermIndex.valueOf(entry), data);
+    log.enqueueEntry(TermIndex.valueOf(entry), getEntryData(entry));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }

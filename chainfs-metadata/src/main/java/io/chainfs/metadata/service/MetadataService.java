@@ -1,7 +1,6 @@
 package io.chainfs.metadata.service;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.leader.LeaderFactory;
@@ -159,12 +158,7 @@ public final class MetadataService {
     public void applyEntry(long index, ByteString bytes) {
       EventLoop eventLoop = dependencies.network().getEventLoop();
       long startNanos = eventLoop.nanoTime();
-      LogEntry entry;
-      try {
-        entry = LogEntry.parseFrom(bytes);
-      } catch (InvalidProtocolBufferException e) {
-        throw new IllegalStateException("malformed log entry at index=" + index, e);
-      }
+      LogEntry entry = MetadataState.parseEntry(index, bytes);
       List<CommandResult> results =
           getState()
               .applyEntry(index, entry, leadership == null ? NO_LISTENER : leadership.getLeader());

@@ -1,5 +1,7 @@
 package io.chainfs.metadata.state;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
@@ -47,6 +49,14 @@ public final class MetadataState implements StateView {
     counters.raiseIdentifiers(floor);
     counters.storeSummary();
     records.flush(floor);
+  }
+
+  public static LogEntry parseEntry(long index, ByteString bytes) {
+    try {
+      return LogEntry.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("malformed log entry at index=" + index, e);
+    }
   }
 
   static void checkFormatVersion(String subject, int formatVersion) {

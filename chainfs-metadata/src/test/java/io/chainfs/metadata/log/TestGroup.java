@@ -26,7 +26,7 @@ import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
 /** A metadata group in one process, with one storage node that acts as a witness. */
-final class TestGroup implements AutoCloseable {
+public final class TestGroup implements AutoCloseable {
   private static final String CLUSTER_ID = "test-cluster";
 
   /** Several election timeouts. */
@@ -57,7 +57,7 @@ final class TestGroup implements AutoCloseable {
     network.listen(witnessAddress, server::accept);
   }
 
-  static ConditionFactory awaitCondition() {
+  public static ConditionFactory awaitCondition() {
     return Awaitility.await()
         .pollInSameThread()
         .dontCatchUncaughtExceptions()

@@ -1,0 +1,137 @@
+package io.chainfs.metadata.server;
+
+import io.chainfs.metadata.leader.LeaderSettings;
+import io.chainfs.metadata.log.GroupMember;
+import io.chainfs.metadata.log.GroupSettings;
+import io.chainfs.metadata.log.MemberFormatter;
+import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.service.ServiceSettings;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.Setting;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.http.HttpEndpoint;
+import io.chainfs.transport.netty.NettyTransport;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A metadata member with its listeners. Any uncaught error stops it. Thread-safe. */
+public final class MetadataServer implements AutoCloseable {
+  public static final List<Setting<?>> SETTINGS =
+      Stream.of(TransportSettings.ALL, GroupSettings.ALL, ServiceSettings.ALL, LeaderSettings.ALL)
+          .flatMap(List::stream)
+          .distinct()
+          .toList();
+
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
+
+  private final Settings settings;
+  private final NettyTransport transport;
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final CountDownLatch terminated = new CountDownLatch(1);
+  private volatile @Nullable GroupMember member;
+  private volatile @Nullable ServiceHost serviceHost;
+  private @Nullable HttpEndpoint httpEndpoint;
+
+  private MetadataServer(Settings settings) {
+    this.settings = settings;
+    transport = NettyTransport.create("metadata", 2, 1, settings, this::fail);
+  }
+
+  /** Prepares {@code metadata.directory} for a new group. Refuses a formatted directory. */
+  public static void format(Settings settings) throws IOException {
+    MemberFormatter.format(settings);
+  }
+
+  /** Returns without waiting for a quorum. */
+  public static MetadataServer start(Settings settings) throws IOException {
+    MetadataServer server = new MetadataServer(settings);
+    try {
+      server.startComponents();
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    return server;
+  }
+
+  /**
+   * Blocks until the server has stopped.
+   *
+   * @throws IOException if an error stopped it, in which case the process should exit
+   */
+  public void awaitTermination() throws IOException, InterruptedException {
+    terminated.await();
+    Throwable error = failure.get();
+    if (error != null) {
+      throw error instanceof IOException cause ? cause : ChainFsException.from(error);
+    }
+  }
+
+  /** Transfers the leadership, writes a snapshot and releases all resources. */
+  @Override
+  public synchronized void close() {
+    if (terminated.getCount() == 0) {
+      return;
+    }
+    try (GroupMember closingMember = member;
+        NettyTransport closingTransport = transport;
+        HttpEndpoint closingEndpoint = httpEndpoint) {
+      if (closingMember != null) {
+        closingMember.stop();
+      }
+      ServiceHost host = serviceHost;
+      if (host != null) {
+        Tasks.await(host.stop());
+      }
+    } catch (IOException e) {
+      failure.compareAndSet(null, e);
+    } finally {
+      terminated.countDown();
+    }
+  }
+
+  private synchronized void startComponents() throws IOException {
+    httpEndpoint = HttpEndpoint.start(settings, transport, this::isReady);
+    Network serviceNetwork = transport.createNetwork(settings);
+    ServiceHost host = new ServiceHost(settings, serviceNetwork, httpEndpoint);
+    serviceHost = host;
+    GroupMember newMember =
+        new GroupMember(
+            settings, serviceNetwork, transport.createNetwork(settings), host, this::fail);
+    member = newMember;
+    newMember.start();
+  }
+
+  private boolean isReady() {
+    GroupMember current = member;
+    if (current == null) {
+      return false;
+    }
+    MemberStatus status = current.getStatus();
+    return status.getVoting() && !status.getLeaderAddress().isEmpty();
+  }
+
+  private void fail(Throwable error) {
+    GroupMember current = member;
+    if (current != null) {
+      current.halt();
+    }
+    if (failure.compareAndSet(null, error)) {
+      if (error instanceof IOException) {
+        LOG.error("Stopping: {}", error.getMessage());
+      } else {
+        LOG.error("Stopping after an unexpected error", error);
+      }
+      new Thread(this::close, "metadata-shutdown").start();
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.chainfs.metadata.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.log.GroupMember;
+import io.chainfs.metadata.log.GroupSettings;
+import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.service.MetadataService;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.http.HttpEndpoint;
+import io.chainfs.transport.rpc.RpcServer;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the {@link MetadataService} and the client RPC port on the service's event loop. */
+final class ServiceHost implements GroupMember.Service {
+  private final Settings settings;
+  private final Network network;
+  private final EventLoop loop;
+  private final HttpEndpoint httpEndpoint;
+  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private @Nullable MetadataService service;
+
+  ServiceHost(Settings settings, Network network, HttpEndpoint httpEndpoint) {
+    this.settings = settings;
+    this.network = network;
+    this.httpEndpoint = httpEndpoint;
+    loop = network.getEventLoop();
+  }
+
+  @Override
+  public void start(GroupMember member, String clusterId) throws IOException {
+    RpcServer rpcServer = new RpcServer(loop);
+    rpcServer.register(
+        GroupMethods.GET_MEMBER_STATUS,
+        (peer, request) -> CompletableFuture.completedFuture(member.getStatus()));
+    rpcServer.register(
+        GroupMethods.REPLACE_MEMBER, (peer, request) -> member.replaceMember(request));
+
+    BackupHandlers backups =
+        new BackupHandlers(
+            loop, member, GroupSettings.getDirectory(settings).resolve("backup.tmp"), clusterId);
+    backups.start(rpcServer);
+    closeActions.push(backups::close);
+
+    MeterRegistry registry = httpEndpoint.getMeterRegistry();
+    MetadataService newService =
+        new MetadataService(
+            network, member.getLog(), member.getStore(), rpcServer, settings, clusterId, registry);
+    service = newService;
+    newService.start();
+    closeActions.push(newService::close);
+
+    Gauge.builder("chainfs.raft.term", () -> member.getStatus().getTerm()).register(registry);
+    Gauge.builder("chainfs.raft.applied.index", () -> member.getStatus().getAppliedLogIndex())
+        .register(registry);
+    Gauge.builder("chainfs.raft.voting", () -> member.getStatus().getVoting() ? 1 : 0)
+        .register(registry);
+    httpEndpoint.addPage("/", () -> Tasks.startCall(loop, newService::renderStatusPage));
+    closeActions.push(
+        network.listen(settings.get(TransportSettings.LISTEN_ADDRESS), rpcServer::accept)::close);
+  }
+
+  @Override
+  public List<String> getStorageAddresses() {
+    return requireNonNull(service).getStorageAddresses();
+  }
+
+  /** Thread-safe. */
+  CompletableFuture<Void> stop() {
+    return CompletableFuture.runAsync(() -> closeActions.forEach(Runnable::run), loop);
+  }
+}

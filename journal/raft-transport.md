@@ -1,0 +1,44 @@
+# Ratis over our own RPC
+
+## Problem
+
+The plan was Ratis with its gRPC transport. Reading the Ratis 3.3.1 sources showed that several
+promises need a hook between the network and the Raft server, which gRPC does not offer.
+
+| Found in the sources | Consequence | Remedy |
+|---|---|---|
+| The recipient ID of a request is not checked | A new member at an old address answers for its predecessor | `RaftEndpoint` checks it |
+| No way to withhold votes | A rolled-back member elects a lagging one | `VoteGate` |
+| No directory is synced after a segment is created or the vote file is renamed | A power loss can revert an acknowledged entry or a vote | `LogDirectorySyncer` |
+| A retransmitted entry can be acknowledged while the original is being synced | Commit without durability | One request at a time |
+| A torn record in a preallocated segment is a checksum error, but a corrupt length that points past the end is a "partial entry" | No restart after a power loss; silent loss of later records | `RaftLogRecovery` |
+| Snapshot files are not synced, and the directory is replaced in two renames | The log is purged before the snapshot is durable | `SnapshotReceiver`, `SnapshotStore` |
+| `AwaitForSignal` drops a signal that precedes the wait | An entry waits for the next heartbeat | `FollowerAppender` uses a semaphore. The state machine updater keeps this race, bounded by 100 ms. |
+| A leader checks for a lost majority and for staging progress only when idle | A busy, isolated leader never steps down | Reads confirm a quorum; the appender triggers the staging check |
+
+These come from reading, not from reproduction against plain Ratis. One more appeared in a test log:
+a deposed leader blocked for 5 s, because it steps down under the server lock and waits for an
+appender that needs this lock to report the same higher term. Our appender now never takes that lock.
+
+## Decision
+
+`RaftServerRpc` is implemented over ChainFS RPC, on a separate event loop. TLS, roles and listener
+rules then exist once, and gRPC is not a dependency. gRPC was not built, so there is no comparison.
+
+## Numbers
+
+Three members in one JVM on a 32-core virtual machine that was running other builds (load 10 to 14),
+real syncs, one operation at a time, three consecutive runs:
+
+| | p50 | p99 |
+|---|---|---|
+| Commit of 300 bytes, 5,000 per run | 5.1, 5.0, 3.7 ms | 13.5, 11.1, 7.7 ms |
+| Leadership confirmation, 10,000 per run | 269, 199, 106 µs | 1.6, 1.4, 1.0 ms |
+| `fdatasync` alone | 0.2 ms | 1.4 ms |
+
+The first guess for the gap between commit and sync was the disk, for example large page cache
+folios from preallocation. That was wrong: the size of the preallocating writes made no difference
+(114 to 133 µs per sync), and a run on tmpfs was no faster. A commit crosses threads 13 times, 6 of
+them inside Ratis, and a bare ring of 14 threads took 2.0 ms per turn on that host. A confirmation
+crosses twice. The next gain is therefore fewer wake-ups, starting with an appender that is driven by
+the Raft event loop. It was not built, because entries are batches and no flush waits for a commit.
