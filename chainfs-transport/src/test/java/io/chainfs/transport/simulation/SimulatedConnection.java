@@ -161,6 +161,10 @@ final class SimulatedConnection implements Connection {
     output.scheduleDelivery(0);
   }
 
+  void injectInput(byte[] bytes) {
+    peer.output.sendData(new SimulatedFrame(peer, bytes, simulation.nanoTime()), 0);
+  }
+
   void reset() {
     for (SimulatedConnection end : List.of(this, peer)) {
       end.output.truncate(0);
@@ -257,7 +261,7 @@ final class SimulatedConnection implements Connection {
             "frameBytes=%d, but %d bytes were appended"
                 .formatted(buffer.capacity(), buffer.writerIndex()));
       }
-      SimulatedFrame frame = new SimulatedFrame(this, buffer.array());
+      SimulatedFrame frame = new SimulatedFrame(this, buffer.array(), simulation.nanoTime());
       simulation.getNetwork().intercept(frame);
       if (open && !frame.isDropped()) {
         output.sendData(frame, delayNanos);

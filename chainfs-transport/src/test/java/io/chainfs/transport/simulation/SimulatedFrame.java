@@ -17,6 +17,7 @@ import java.util.Optional;
 /** A frame as it leaves its sender. An interceptor inspects it and may apply a fault. */
 public final class SimulatedFrame {
   private final SimulatedConnection sender;
+  private final long sentNanos;
   private final RpcFrame rpcFrame;
 
   /** This frame if it is a request, or the request that it is the first response to. */
@@ -26,8 +27,9 @@ public final class SimulatedFrame {
   private boolean dropped;
   private boolean held;
 
-  SimulatedFrame(SimulatedConnection sender, byte[] bytes) {
+  SimulatedFrame(SimulatedConnection sender, byte[] bytes, long sentNanos) {
     this.sender = sender;
+    this.sentNanos = sentNanos;
     this.bytes = bytes;
     this.rpcFrame = decodeRpcFrame(bytes);
     if (rpcFrame == null) {
@@ -65,6 +67,15 @@ public final class SimulatedFrame {
   /** Returns whether this is a response to {@code method}, successful or not. */
   public boolean isResponse(RpcMethod<?, ?> method) {
     return request != null && request != this && request.isRequest(method);
+  }
+
+  public boolean isSuccessfulResponse(RpcMethod<?, ?> method) {
+    return isResponse(method) && rpcFrame.code() == RpcFrame.STATUS_OK;
+  }
+
+  /** Returns the virtual time at which the request of this RPC frame was sent. */
+  public long getRequestNanos() {
+    return request.sentNanos;
   }
 
   /** Returns the error of a failed response, and otherwise an empty value. */
@@ -120,14 +131,19 @@ public final class SimulatedFrame {
 
   /** Replaces the message of a request, or turns a response into a successful one. */
   public void replaceMessage(MessageLite message) {
-    ByteBuf output = Unpooled.wrappedBuffer(new byte[RpcFrame.getEncodedBytes(message)]).clear();
-    RpcFrame.encode(
-        output,
-        getType(),
-        rpcFrame.callId(),
-        request == this ? rpcFrame.code() : RpcFrame.STATUS_OK,
-        message);
-    bytes = output.array();
+    bytes =
+        encodeRpcFrame(getType(), request == this ? rpcFrame.code() : RpcFrame.STATUS_OK, message);
+  }
+
+  /** Sends a frame back to this frame's sender. No interceptor sees it. */
+  public void forgeReply(byte[] reply) {
+    sender.injectInput(reply);
+  }
+
+  /** Answers this request in place of the server, which still receives it unless it is dropped. */
+  public void forgeResponse(MessageLite message) {
+    forgeReply(encodeRpcFrame(FrameType.RESPONSE, RpcFrame.STATUS_OK, message));
+    sender.getRequests().put(rpcFrame.callId(), this);
   }
 
   /** Resets the connection, which discards this frame and all others in transit. */
@@ -141,6 +157,12 @@ public final class SimulatedFrame {
 
   boolean isHeld() {
     return held;
+  }
+
+  private byte[] encodeRpcFrame(byte type, int code, MessageLite message) {
+    ByteBuf output = Unpooled.wrappedBuffer(new byte[RpcFrame.getEncodedBytes(message)]).clear();
+    RpcFrame.encode(output, type, rpcFrame.callId(), code, message);
+    return output.array();
   }
 
   private <M> M parseMessage(Parser<M> parser) {

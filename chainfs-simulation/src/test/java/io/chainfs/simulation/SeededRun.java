@@ -1,0 +1,111 @@
+package io.chainfs.simulation;
+
+import io.chainfs.simulation.bug.PlantedBug;
+import io.chainfs.simulation.cluster.ClusterOptions;
+import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.fault.FaultInjector;
+import io.chainfs.simulation.history.History;
+import io.chainfs.simulation.history.HistoryListener;
+import io.chainfs.simulation.invariant.Durability;
+import io.chainfs.simulation.invariant.LinearizableNamespace;
+import io.chainfs.simulation.invariant.Liveness;
+import io.chainfs.simulation.invariant.NoStaleReplicas;
+import io.chainfs.simulation.invariant.NoUnexpectedErrors;
+import io.chainfs.simulation.invariant.PipelineTracker;
+import io.chainfs.simulation.invariant.Prefix;
+import io.chainfs.simulation.invariant.SingleWriter;
+import io.chainfs.simulation.invariant.ThreeCopies;
+import io.chainfs.simulation.invariant.Visibility;
+import io.chainfs.simulation.workload.Workload;
+import io.chainfs.transport.simulation.Simulation;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run: a cluster, a workload and bursts of faults, all derived from the seed. */
+public final class SeededRun {
+  private static final Logger LOG = LoggerFactory.getLogger(SeededRun.class);
+
+  private final Simulation simulation;
+  private final PlantedBug bug;
+  private final Sampler sampler;
+  private final Coverage coverage = new Coverage();
+
+  public SeededRun(long seed, PlantedBug bug) {
+    this.simulation = new Simulation(seed);
+    this.bug = bug;
+    this.sampler = new Sampler(simulation.getRandom());
+  }
+
+  /** Throws a {@link Violation}, or whatever a state machine has thrown. */
+  public void run() {
+    Duration leaseTimeout = Duration.ofSeconds(sampler.choose(List.of(4, 60)));
+    SimulatedCluster cluster = SimulatedCluster.start(simulation, chooseOptions(leaseTimeout));
+    History history = new History(simulation, createListeners(cluster, leaseTimeout));
+    simulation.getNetwork().addInterceptor(bug::interceptFrame);
+    Workload workload = new Workload(cluster, sampler, history);
+    FaultInjector faults =
+        new FaultInjector(cluster, workload.getNamespaceClients(), sampler, history, coverage);
+
+    simulation.runFor(sampler.chooseMillis(100, 1500));
+    for (int burstCount = sampler.chooseInt(1, 5); burstCount > 0; burstCount--) {
+      faults.runBurst();
+    }
+    LOG.info("{} Faults have stopped", Duration.ofNanos(simulation.nanoTime()));
+
+    workload.requestStop();
+    Liveness liveness = new Liveness(cluster, history);
+    liveness.awaitIdleClients(workload);
+    if (leaseTimeout.toMinutes() == 0 && sampler.chooseBoolean(0.5)) {
+      liveness.awaitLeaseExpiry();
+    }
+    liveness.verifyFiles();
+    history.publish(HistoryListener::onRunFinished);
+    simulation.runFor(Duration.ZERO);
+    for (Counter counter : cluster.getMeters().get("chainfs.leader.events").counters()) {
+      coverage.add(
+          "leader: " + counter.getId().getTag("event").replace('_', ' '), (long) counter.count());
+    }
+    coverage.add("simulated seconds", Duration.ofNanos(simulation.nanoTime()).toSeconds());
+  }
+
+  Coverage getCoverage() {
+    return coverage;
+  }
+
+  /** Returns a hash of the time and content of every frame. */
+  long getTrafficHash() {
+    return simulation.getNetwork().getTrafficHash();
+  }
+
+  private ClusterOptions chooseOptions(Duration leaseTimeout) {
+    ClusterOptions options =
+        new ClusterOptions()
+            .setStorageNodeCount(sampler.chooseInt(3, 7))
+            .setSeparateDataDiskCount(sampler.choose(List.of(0, 0, 1, 2)))
+            .set("lease.timeout", leaseTimeout.toSeconds() + "s")
+            .set("repair.delay", sampler.choose(List.of("1s", "5s")))
+            .set("storage.journal.size", sampler.choose(List.of("64KiB", "256KiB")))
+            .set("storage.scrub.delay", sampler.choose(List.of("5s", "600s")))
+            .set("client.write.window.size", sampler.choose(List.of("64KiB", "32MiB")));
+    bug.configureCluster(options);
+    return options;
+  }
+
+  private List<HistoryListener> createListeners(SimulatedCluster cluster, Duration leaseTimeout) {
+    PipelineTracker pipelines = new PipelineTracker(simulation);
+    return List.of(
+        pipelines,
+        new Durability(),
+        new Visibility(),
+        new SingleWriter(simulation, leaseTimeout),
+        new Prefix(),
+        new ThreeCopies(pipelines),
+        new NoStaleReplicas(cluster, pipelines),
+        new LinearizableNamespace(),
+        new NoUnexpectedErrors(),
+        new RecoveryPathCounter(coverage));
+  }
+}

@@ -1,0 +1,116 @@
+package io.chainfs.simulation.cluster;
+
+import io.chainfs.client.async.AsyncClient;
+import io.chainfs.client.read.ReadResources;
+import io.chainfs.client.write.FileWriter;
+import io.chainfs.client.write.WriteBudget;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.AppendRequest;
+import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.LocateBlocksRequest;
+import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+
+/** A process with one production client, and shortcuts for the calls that tests make most. */
+public final class ClientHost extends SimulatedHost {
+  private static final int BUFFER_BYTES = 64 << 20;
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofDays(1);
+
+  private final Settings settings;
+  private Runnable application = () -> {};
+  private AsyncClient client;
+
+  /** A writer and the response that granted its lease. */
+  public record OpenedWriter(FileWriter writer, OpenWriterResponse lease) {}
+
+  ClientHost(Simulation simulation, String name, Settings settings) {
+    super(simulation, name);
+    this.settings = settings;
+  }
+
+  /** Returns the client of the current process. */
+  public AsyncClient getClient() {
+    return client;
+  }
+
+  /** Runs {@code application} now and after each restart. */
+  public void runAtEachStart(Runnable application) {
+    this.application = application;
+    application.run();
+  }
+
+  /** Also creates the parent directories. A {@code blockSize} of 0 selects the default. */
+  public CompletableFuture<OpenedWriter> create(String path, long blockSize) {
+    return client
+        .mutate(
+            NamespaceMethods.CREATE,
+            call ->
+                CreateRequest.newBuilder()
+                    .setCall(call)
+                    .setPath(path)
+                    .setCreateParents(true)
+                    .setBlockSize(blockSize)
+                    .build())
+        .thenApply(this::openWriter);
+  }
+
+  public CompletableFuture<OpenedWriter> append(String path) {
+    return client
+        .mutate(
+            NamespaceMethods.APPEND,
+            call -> AppendRequest.newBuilder().setCall(call).setPath(path).build())
+        .thenApply(this::openWriter);
+  }
+
+  /** Completes when the file is closed. */
+  public CompletableFuture<?> recoverLease(String path) {
+    return client.recoverLease(path, RECOVERY_TIMEOUT);
+  }
+
+  public CompletableFuture<List<LocatedBlock>> locateBlocks(String path) {
+    return collectBlocks(path, 0, new ArrayList<>());
+  }
+
+  public CompletableFuture<SequentialReader> open(String path) {
+    return client.open(path).thenApply(SequentialReader::new);
+  }
+
+  public CompletableFuture<byte[]> readFile(String path) {
+    return open(path).thenCompose(SequentialReader::readToEnd);
+  }
+
+  @Override
+  void onStarted() {
+    ReadResources readResources =
+        new ReadResources(new Semaphore(BUFFER_BYTES), getProcess().getEventLoop());
+    client = new AsyncClient(getProcess(), settings, new WriteBudget(BUFFER_BYTES), readResources);
+    application.run();
+  }
+
+  private OpenedWriter openWriter(OpenWriterResponse lease) {
+    return new OpenedWriter(client.getWriteSession().openWriter(lease), lease);
+  }
+
+  private CompletableFuture<List<LocatedBlock>> collectBlocks(
+      String path, long offset, List<LocatedBlock> blocks) {
+    return client
+        .call(
+            NamespaceMethods.LOCATE_BLOCKS,
+            LocateBlocksRequest.newBuilder().setPath(path).setOffset(offset).build())
+        .thenCompose(
+            page -> {
+              blocks.addAll(page.getBlocksList());
+              long endOffset = blocks.stream().mapToLong(LocatedBlock::getLength).sum();
+              return page.getHasMore()
+                  ? collectBlocks(path, endOffset, blocks)
+                  : CompletableFuture.completedFuture(blocks);
+            });
+  }
+}

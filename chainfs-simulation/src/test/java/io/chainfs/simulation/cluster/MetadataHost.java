@@ -1,0 +1,66 @@
+package io.chainfs.simulation.cluster;
+
+import io.chainfs.metadata.kv.InMemoryKeyValueStore;
+import io.chainfs.metadata.leader.LeaderFactory;
+import io.chainfs.metadata.log.ReplicatedLog;
+import io.chainfs.metadata.log.SimulatedLogGroup;
+import io.chainfs.metadata.service.MetadataService;
+import io.chainfs.metadata.state.MetadataState;
+import io.chainfs.metadata.state.StateView;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.rpc.RpcServer;
+import io.chainfs.transport.simulation.SimulatedProcess;
+import io.chainfs.transport.simulation.Simulation;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+
+/** A production metadata service on a simulated log and an in-memory store. */
+public final class MetadataHost extends SimulatedHost {
+  private static final String CLUSTER_ID = "simulation";
+
+  private final SimulatedLogGroup logGroup;
+  private final Settings settings;
+  private final MeterRegistry meters;
+
+  MetadataHost(
+      Simulation simulation,
+      String name,
+      SimulatedLogGroup logGroup,
+      Settings settings,
+      MeterRegistry meters) {
+    super(simulation, name);
+    this.logGroup = logGroup;
+    this.settings =
+        settings.withOverrides(Map.of(TransportSettings.LISTEN_ADDRESS.key(), getAddress()));
+    this.meters = meters;
+  }
+
+  /** Returns this member's applied state. The view is valid until the simulation advances. */
+  public StateView readState() {
+    return new MetadataState(getStore(), 0);
+  }
+
+  public InMemoryKeyValueStore getStore() {
+    return logGroup.getStore(getAddress());
+  }
+
+  @Override
+  void onStarted() {
+    SimulatedProcess process = getProcess();
+    RpcServer server = new RpcServer(process.getEventLoop());
+    ReplicatedLog log = logGroup.startMember(getAddress(), process);
+    new MetadataService(
+            process,
+            log,
+            getStore(),
+            server,
+            settings,
+            CLUSTER_ID,
+            meters,
+            new LeaderFactory(settings, meters),
+            process.getEventLoop().getRandom())
+        .start();
+    process.listen(getAddress(), server::accept);
+  }
+}

@@ -1,0 +1,152 @@
+package io.chainfs.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.log.SimulatedLogGroup;
+import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.simulation.SimulatedNetwork;
+import io.chainfs.transport.simulation.Simulation;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * A whole cluster of production state machines in virtual time. Its hosts are named {@code
+ * metadata-0}, {@code storage-0} and so on. A test injects faults through the hosts, their disks
+ * and {@link #getNetwork}, and advances time through {@link #getSimulation}.
+ */
+public final class SimulatedCluster {
+  private final Simulation simulation;
+  private final Settings settings;
+  private final SimulatedLogGroup logGroup;
+  private final MeterRegistry meters = new SimpleMeterRegistry();
+  private final Map<String, SimulatedHost> hostsByName = new LinkedHashMap<>();
+  private final List<MetadataHost> metadataHosts;
+  private final List<StorageHost> storageHosts;
+  private final List<ClientHost> clientHosts = new ArrayList<>();
+  private final ClientHost defaultClient;
+
+  private SimulatedCluster(Simulation simulation, ClusterOptions options) {
+    this.simulation = simulation;
+    List<String> memberNames = createNames("metadata", options.metadataMemberCount);
+    List<String> memberAddresses = memberNames.stream().map(SimulatedHost::toAddress).toList();
+    settings =
+        options.settings.withOverrides(
+            Map.of(TransportSettings.METADATA_ADDRESSES.key(), String.join(",", memberAddresses)));
+    logGroup = new SimulatedLogGroup(simulation, memberAddresses);
+    metadataHosts =
+        memberNames.stream()
+            .map(name -> startHost(new MetadataHost(simulation, name, logGroup, settings, meters)))
+            .toList();
+    storageHosts =
+        createNames("storage", options.storageNodeCount).stream()
+            .map(name -> startHost(new StorageHost(simulation, name, options, settings, meters)))
+            .toList();
+    defaultClient = startClient("client");
+  }
+
+  /** Returns once every storage node has registered. */
+  public static SimulatedCluster start(Simulation simulation, ClusterOptions options) {
+    FrameLogger.installIfEnabled(simulation);
+    SimulatedCluster cluster = new SimulatedCluster(simulation, options);
+    simulation.runUntil(() -> cluster.storageHosts.stream().allMatch(StorageHost::isReady));
+    return cluster;
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return simulation.getNetwork();
+  }
+
+  public SimulatedLogGroup getLogGroup() {
+    return logGroup;
+  }
+
+  /** Returns the registry that all servers share, so its counters are cluster-wide sums. */
+  public MeterRegistry getMeters() {
+    return meters;
+  }
+
+  public ClientHost startClient(String name) {
+    ClientHost client = startHost(new ClientHost(simulation, name, settings));
+    clientHosts.add(client);
+    return client;
+  }
+
+  /** Returns the client that every cluster starts with. */
+  public ClientHost getDefaultClient() {
+    return defaultClient;
+  }
+
+  public List<SimulatedHost> listHosts() {
+    return List.copyOf(hostsByName.values());
+  }
+
+  public List<MetadataHost> getMetadataHosts() {
+    return metadataHosts;
+  }
+
+  public List<StorageHost> getStorageHosts() {
+    return storageHosts;
+  }
+
+  public List<ClientHost> getClientHosts() {
+    return clientHosts;
+  }
+
+  public SimulatedHost getHost(String name) {
+    return requireNonNull(hostsByName.get(name), name);
+  }
+
+  public StorageHost getStorageHost(String name) {
+    return (StorageHost) getHost(name);
+  }
+
+  public StorageHost getStorageHost(ReplicaLocation replica) {
+    return storageHosts.stream()
+        .filter(host -> host.getAddress().equals(replica.getAddress()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the holders of the file's last committed block; if it is open, in chain order. */
+  public List<StorageHost> locateLastBlock(String path) {
+    List<LocatedBlock> blocks = simulation.await(defaultClient.locateBlocks(path));
+    return blocks.get(blocks.size() - 1).getReplicasList().stream()
+        .map(this::getStorageHost)
+        .toList();
+  }
+
+  /** Runs the simulation until a metadata member leads. */
+  public MetadataHost awaitLeader() {
+    simulation.runUntil(() -> !logGroup.getLeaderAddress().isEmpty());
+    return metadataHosts.get(logGroup.getAddresses().indexOf(logGroup.getLeaderAddress()));
+  }
+
+  /** Makes a random follower stand for election. */
+  public void changeLeader() {
+    List<String> followers = new ArrayList<>(logGroup.getAddresses());
+    followers.remove(logGroup.getLeaderAddress());
+    logGroup.forceElection(followers.get(simulation.getRandom().nextInt(followers.size())));
+  }
+
+  private <H extends SimulatedHost> H startHost(H host) {
+    hostsByName.put(host.getName(), host);
+    host.start();
+    return host;
+  }
+
+  private static List<String> createNames(String role, int count) {
+    return IntStream.range(0, count).mapToObj(index -> role + "-" + index).toList();
+  }
+}

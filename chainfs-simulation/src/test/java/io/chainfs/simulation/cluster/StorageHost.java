@@ -1,0 +1,174 @@
+package io.chainfs.simulation.cluster;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.node.StorageNode;
+import io.chainfs.storage.store.Replica;
+import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.storage.store.ReplicaStores;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.simulation.Simulation;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A production storage node and replica store on simulated disks. */
+public final class StorageHost extends SimulatedHost {
+  private final ClusterOptions options;
+  private final Settings settings;
+  private final MeterRegistry meters;
+  private final List<SimulatedDisk> disks = new ArrayList<>();
+  private ReplicaStore store;
+  private StorageNode node;
+  private ChainFsException exitCause;
+
+  StorageHost(
+      Simulation simulation,
+      String name,
+      ClusterOptions options,
+      Settings settings,
+      MeterRegistry meters) {
+    super(simulation, name);
+    this.options = options;
+    this.settings =
+        settings.withOverrides(Map.of(TransportSettings.LISTEN_ADDRESS.key(), getAddress()));
+    this.meters = meters;
+    for (int index = 0; index <= options.separateDataDiskCount; index++) {
+      disks.add(new SimulatedDisk(name + "/disk-" + index, simulation.getRandom().nextLong()));
+    }
+  }
+
+  /** Returns all disks, the journal disk first. */
+  public List<SimulatedDisk> getDisks() {
+    return disks;
+  }
+
+  public SimulatedDisk getJournalDisk() {
+    return disks.get(0);
+  }
+
+  public List<SimulatedDisk> getDataDisks() {
+    return disks.size() == 1 ? disks : disks.subList(1, disks.size());
+  }
+
+  /** Returns the store that was opened last. */
+  public ReplicaStore getStore() {
+    return store;
+  }
+
+  public List<Replica> listReplicas() {
+    return store.listReplicas(0, Integer.MAX_VALUE);
+  }
+
+  /** Returns whether the node is running and has registered. */
+  public boolean isReady() {
+    return isRunning() && node != null && node.isReady();
+  }
+
+  /** Returns the error with which the last process has stopped itself, if it has. */
+  public Optional<ChainFsException> getExitCause() {
+    return Optional.ofNullable(exitCause);
+  }
+
+  /** Like SIGTERM: leaves all pipelines, closes the store and exits. */
+  public void drain() {
+    if (!isReady()) {
+      crash();
+      return;
+    }
+    getProcess()
+        .getEventLoop()
+        .execute(
+            () ->
+                node.drain()
+                    .thenCompose(
+                        drained -> {
+                          node.close();
+                          return store.close();
+                        })
+                    .whenComplete((closed, error) -> exit(error)));
+  }
+
+  /** Stops the host and empties its disks. It restarts under a new storage ID. */
+  public void wipe() {
+    crash();
+    disks.forEach(SimulatedDisk::wipe);
+  }
+
+  public List<SimulatedDisk.Snapshot> takeSnapshot() {
+    return disks.stream().map(SimulatedDisk::takeSnapshot).toList();
+  }
+
+  /** Stops the host and restores the result of {@link #takeSnapshot}. */
+  public void rollBack(List<SimulatedDisk.Snapshot> snapshots) {
+    crash();
+    for (int index = 0; index < disks.size(); index++) {
+      disks.get(index).rollBack(snapshots.get(index));
+    }
+  }
+
+  @Override
+  void onStarted() {
+    node = null;
+    exitCause = null;
+    Disk journalDisk = options.journalDiskDecorator.apply(getJournalDisk());
+    List<? extends Disk> dataDisks = disks.size() == 1 ? List.of(journalDisk) : getDataDisks();
+    ReplicaStores.open(
+            getProcess().getEventLoop(),
+            getProcess().getAllocator(),
+            journalDisk,
+            dataDisks,
+            settings,
+            meters)
+        .thenAccept(this::startNode)
+        .whenComplete(
+            (started, error) -> {
+              if (error != null) {
+                exit(error);
+              }
+            });
+  }
+
+  @Override
+  void onCrashed() {
+    disks.forEach(SimulatedDisk::killProcess);
+  }
+
+  @Override
+  void onPowerLost() {
+    disks.forEach(SimulatedDisk::losePower);
+  }
+
+  private void startNode(ReplicaStore openedStore) {
+    store = openedStore;
+    node =
+        new StorageNode(
+            getProcess(), options.storeDecorator.apply(store), settings, meters, this::exit);
+    try {
+      node.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Runs as a task of its own, so that no future swallows the report of a bug. */
+  private void exit(Throwable error) {
+    getProcess()
+        .getEventLoop()
+        .execute(
+            () -> {
+              exitCause = error == null ? null : ChainFsException.from(error);
+              if (exitCause != null && exitCause.getCode() == ErrorCode.INTERNAL) {
+                throw new AssertionError(getName() + " stopped with an internal error", error);
+              }
+              crash();
+            });
+  }
+}

@@ -1,0 +1,197 @@
+package io.chainfs.simulation.fault;
+
+import io.chainfs.simulation.Sampler;
+import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.simulation.history.History;
+import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.journal.JournalFile;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** Slow, full and failing disks on any host, and the loss of synced data within the budget. */
+final class DiskFaults {
+  private final SimulatedCluster cluster;
+  private final Sampler sampler;
+  private final FaultBudget budget;
+  private final Supervisor supervisor;
+  private final History history;
+  private final Map<StorageHost, Image> images = new HashMap<>();
+
+  /** The disks of a host, and an upper bound of their journal's sequence number. */
+  private record Image(List<SimulatedDisk.Snapshot> snapshots, long storageId, long sequence) {}
+
+  DiskFaults(
+      SimulatedCluster cluster,
+      Sampler sampler,
+      FaultBudget budget,
+      Supervisor supervisor,
+      History history) {
+    this.cluster = cluster;
+    this.sampler = sampler;
+    this.budget = budget;
+    this.supervisor = supervisor;
+    this.history = history;
+  }
+
+  List<Fault> listFaults() {
+    return List.of(
+        new Fault("slow disk", 3, this::delayDisk),
+        new Fault(
+            "blocked disk",
+            2,
+            injection ->
+                toggleDisk(injection, chooseHost(injection), SimulatedDisk::setWritesBlocked)),
+        new Fault(
+            "full disk",
+            1,
+            injection -> toggleDisk(injection, chooseHost(injection), SimulatedDisk::setFull)),
+        new Fault("failed sync", 3, this::failSync),
+        new Fault(
+            "failed disk",
+            1,
+            injection ->
+                toggleDisk(injection, chooseDamagedHost(injection), SimulatedDisk::setFailed)),
+        new Fault("wiped disk", 2, this::wipeDisks),
+        new Fault("destroyed host", 1, this::destroyHost),
+        new Fault("disk rollback", 5, this::scheduleRollback),
+        new Fault("damaged replica file", 4, this::damageReplicaFiles),
+        new Fault("damaged journal", 2, this::damageJournal));
+  }
+
+  private void delayDisk(Injection injection) {
+    Duration latency = sampler.chooseMillis(5, 300);
+    toggleDisk(
+        injection,
+        chooseHost(injection),
+        (disk, slow) -> disk.setAddedLatency(slow ? latency : Duration.ZERO));
+  }
+
+  private void toggleDisk(
+      Injection injection, StorageHost host, BiConsumer<SimulatedDisk, Boolean> setter) {
+    SimulatedDisk disk = sampler.choose(host.getDisks());
+    setter.accept(disk, true);
+    injection.addRevert(() -> setter.accept(disk, false));
+  }
+
+  /** A node stops when its journal or its only data disk fails, and must then lose nothing. */
+  private void failSync(Injection injection) {
+    StorageHost host = chooseHost(injection);
+    if (host.getDataDisks().size() > 1 && sampler.chooseBoolean(0.5)) {
+      sampler.choose(chooseDamagedHost(injection).getDataDisks()).failNextSync(name -> true);
+    } else {
+      boolean includesJournal = sampler.chooseBoolean(0.5);
+      SimulatedDisk disk =
+          host.getDataDisks().size() > 1 ? host.getJournalDisk() : sampler.choose(host.getDisks());
+      disk.failNextSync(name -> includesJournal || !name.equals(JournalFile.NAME));
+    }
+  }
+
+  private void wipeDisks(Injection injection) {
+    StorageHost host = chooseDamagedHost(injection);
+    stopHost(injection, host);
+    sampler.chooseSubset(host.getDisks(), 0.7).forEach(SimulatedDisk::wipe);
+    supervisor.allowWipe(host);
+  }
+
+  private void destroyHost(Injection injection) {
+    StorageHost host = chooseDamagedHost(injection);
+    if (budget.tryDestroyHost(host)) {
+      host.losePower();
+    }
+  }
+
+  /** Takes an image now, or keeps an older one, and restores it when the fault ends. */
+  private void scheduleRollback(Injection injection) {
+    StorageHost host = chooseDamagedHost(injection);
+    if (host.isReady() && (!images.containsKey(host) || sampler.chooseBoolean(0.7))) {
+      // One batch may be on the disk without the store knowing it yet.
+      images.put(
+          host,
+          new Image(
+              host.takeSnapshot(),
+              host.getStore().getStorageId(),
+              host.getStore().getDurableSequence() + 1));
+    }
+    Image image = images.get(host);
+    if (image != null) {
+      injection.addRevert(() -> rollBack(host, image));
+    }
+  }
+
+  private void rollBack(StorageHost host, Image image) {
+    if (budget.allowsUnrecordedLoss() && sampler.chooseBoolean(0.3)) {
+      int index = sampler.chooseInt(0, host.getDisks().size() - 1);
+      host.crash();
+      host.getDisks().get(index).rollBack(image.snapshots().get(index));
+    } else if (budget.allowsUnrecordedLoss() || isBelowRecordedSequence(image)) {
+      host.rollBack(image.snapshots());
+    }
+    supervisor.allowWipe(host);
+    supervisor.startHost(host);
+  }
+
+  private boolean isBelowRecordedSequence(Image image) {
+    return cluster.getMetadataHosts().stream()
+        .map(member -> member.readState().getNode(image.storageId()))
+        .anyMatch(node -> node != null && node.getDurableSequence() > image.sequence());
+  }
+
+  private void damageReplicaFiles(Injection injection) {
+    StorageHost host = chooseDamagedHost(injection);
+    if (sampler.chooseBoolean(0.3)) {
+      stopHost(injection, host);
+    }
+    SimulatedDisk disk = sampler.choose(host.getDataDisks());
+    sampler.chooseSubset(disk.listFiles(), 0.3).stream()
+        .filter(DiskFaults::isReplicaFile)
+        .forEach(name -> damageFile(disk, name));
+  }
+
+  /** Damage to the last batch looks like a torn write, so it is an unrecorded loss. */
+  private void damageJournal(Injection injection) {
+    StorageHost host = chooseDamagedHost(injection);
+    stopHost(injection, host);
+    supervisor.allowWipe(host);
+    for (String name : sampler.chooseSubset(host.getJournalDisk().listFiles(), 0.5)) {
+      if (name.equals(JournalFile.NAME) ? budget.allowsUnrecordedLoss() : !isReplicaFile(name)) {
+        damageFile(host.getJournalDisk(), name);
+      }
+    }
+  }
+
+  private void damageFile(SimulatedDisk disk, String name) {
+    int size = disk.getFileSize(name);
+    if (size == 0 || sampler.chooseBoolean(0.15)) {
+      disk.removeFile(name);
+    } else if (sampler.chooseBoolean(0.15)) {
+      disk.truncateFile(name, sampler.chooseInt(0, size - 1));
+    } else {
+      for (int count = sampler.chooseLogUniform(1, 200); count > 0; count--) {
+        disk.flipBit(name, sampler.chooseInt(0, size - 1));
+      }
+    }
+  }
+
+  private void stopHost(Injection injection, StorageHost host) {
+    host.crash();
+    injection.addRevert(() -> supervisor.startHost(host));
+  }
+
+  private StorageHost chooseHost(Injection injection) {
+    return injection.chooseTarget(cluster.getStorageHosts(), sampler);
+  }
+
+  private StorageHost chooseDamagedHost(Injection injection) {
+    StorageHost host = injection.chooseTarget(budget.getDamageableHosts(), sampler);
+    history.publish(listener -> listener.onDiskDamaged(host));
+    return host;
+  }
+
+  private static boolean isReplicaFile(String name) {
+    return name.endsWith(".open") || name.endsWith(".sealed");
+  }
+}

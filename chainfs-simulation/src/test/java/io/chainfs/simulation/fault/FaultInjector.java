@@ -1,0 +1,120 @@
+package io.chainfs.simulation.fault;
+
+import io.chainfs.simulation.Coverage;
+import io.chainfs.simulation.Sampler;
+import io.chainfs.simulation.cluster.ClientHost;
+import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.cluster.SimulatedHost;
+import io.chainfs.simulation.history.History;
+import io.chainfs.transport.simulation.SimulatedFrame;
+import io.chainfs.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Injects bursts of overlapping faults. Each run uses a random subset of the fault kinds, which
+ * makes particular combinations more likely than a uniform mix does.
+ */
+public final class FaultInjector {
+  private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final Sampler sampler;
+  private final Coverage coverage;
+  private final FaultBudget budget;
+  private final List<Fault> weightedFaults = new ArrayList<>();
+  private final List<Predicate<SimulatedFrame>> triggers = new ArrayList<>();
+  private long burstEndNanos;
+
+  public FaultInjector(
+      SimulatedCluster cluster,
+      List<ClientHost> crashExemptClients,
+      Sampler sampler,
+      History history,
+      Coverage coverage) {
+    this.cluster = cluster;
+    this.simulation = cluster.getSimulation();
+    this.sampler = sampler;
+    this.coverage = coverage;
+    budget = new FaultBudget(cluster.getStorageHosts(), sampler);
+    Supervisor supervisor = new Supervisor(cluster, budget);
+    List<Fault> faults =
+        new ArrayList<>(
+            new ProcessFaults(cluster, crashExemptClients, sampler, supervisor).listFaults());
+    faults.addAll(new NetworkFaults(simulation, sampler).listFaults());
+    faults.addAll(new DiskFaults(cluster, sampler, budget, supervisor, history).listFaults());
+    while (weightedFaults.isEmpty()) {
+      for (Fault fault : sampler.chooseSubset(faults, sampler.choose(List.of(0.15, 0.4, 1.0)))) {
+        weightedFaults.addAll(Collections.nCopies(fault.weight(), fault));
+      }
+    }
+    simulation.getNetwork().addInterceptor(this::checkTriggers);
+  }
+
+  /** Runs the simulation through one burst and the quiet period after it. */
+  public void runBurst() {
+    Duration duration = budget.chooseBurstDuration(sampler);
+    burstEndNanos = simulation.nanoTime() + duration.toNanos();
+    for (int count = sampler.chooseInt(1, 12); count > 0; count--) {
+      Predicate<SimulatedFrame> step = ProtocolStep.chooseStep(sampler);
+      simulation.schedule(
+          sampler.chooseMillis(1, (int) duration.toMillis() / 2), () -> triggers.add(step));
+    }
+    injectFault(sampler.choose(cluster.listHosts()), sampler.choose(cluster.listHosts()));
+    simulation.runFor(duration);
+    triggers.clear();
+    simulation.runFor(budget.chooseQuietPeriod(sampler));
+  }
+
+  private void checkTriggers(SimulatedFrame frame) {
+    if (triggers.removeIf(trigger -> trigger.test(frame))) {
+      SimulatedHost source = cluster.getHost(frame.getSource());
+      SimulatedHost destination = cluster.getHost(frame.getDestination());
+      boolean atSource = sampler.chooseBoolean(0.5);
+      // The delay selects a moment before, during or after the handling of the frame.
+      simulation.schedule(
+          Duration.ofNanos(sampler.chooseLogUniform(10_000, 3_000_000)),
+          () -> injectFault(atSource ? source : destination, atSource ? destination : source));
+    }
+  }
+
+  private void injectFault(SimulatedHost host, SimulatedHost peer) {
+    int remainingMillis = (int) Duration.ofNanos(burstEndNanos - simulation.nanoTime()).toMillis();
+    if (remainingMillis < 1) {
+      return;
+    }
+    Fault fault = sampler.choose(weightedFaults);
+    LOG.info(
+        "{} Injecting {}: host={} peer={}",
+        Duration.ofNanos(simulation.nanoTime()),
+        fault.name(),
+        host,
+        peer);
+    coverage.count("fault: " + fault.name());
+    Injection injection = new Injection(host, peer, new ArrayList<>());
+    fault.action().accept(injection);
+    for (Runnable revert : injection.reverts()) {
+      Duration delay =
+          sampler.chooseBoolean(0.5)
+              ? Duration.ofMillis(remainingMillis)
+              : sampler.chooseMillis(1, remainingMillis);
+      simulation.schedule(
+          delay,
+          () -> {
+            LOG.info(
+                "{} Ending {}: host={} peer={}",
+                Duration.ofNanos(simulation.nanoTime()),
+                fault.name(),
+                host,
+                peer);
+            revert.run();
+          });
+    }
+  }
+}

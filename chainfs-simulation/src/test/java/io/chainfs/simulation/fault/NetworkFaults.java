@@ -1,0 +1,108 @@
+package io.chainfs.simulation.fault;
+
+import io.chainfs.protocol.FrameType;
+import io.chainfs.simulation.Sampler;
+import io.chainfs.transport.simulation.SimulatedFrame;
+import io.chainfs.transport.simulation.SimulatedNetwork;
+import io.chainfs.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Partitions, slow links, resets, and corrupt, delayed, duplicated and lost messages. */
+record NetworkFaults(Simulation simulation, Sampler sampler) {
+  List<Fault> listFaults() {
+    return List.of(
+        new Fault(
+            "isolated host", 4, injection -> blockBothWays(injection, SimulatedNetwork.ANY_HOST)),
+        new Fault(
+            "broken link", 3, injection -> blockBothWays(injection, injection.peer().getName())),
+        new Fault("one-way partition", 4, this::blockOneWay),
+        new Fault("slow link", 2, this::delayLinks),
+        new Fault(
+            "connection reset", 3, injection -> injection.host().getProcess().resetConnections()),
+        new Fault(
+            "bit flip in transit", 2, injection -> interceptFrames(injection, 0.02, this::flipBit)),
+        new Fault(
+            "stalled connection",
+            3,
+            injection -> interceptFrames(injection, 0.05, this::holdFrame)),
+        new Fault(
+            "delayed request", 3, injection -> interceptFrames(injection, 0.2, this::delayRequest)),
+        new Fault(
+            "duplicated request",
+            3,
+            injection -> interceptFrames(injection, 0.5, this::duplicateRequest)),
+        new Fault(
+            "lost response", 3, injection -> interceptFrames(injection, 0.2, this::dropResponse)));
+  }
+
+  private void blockBothWays(Injection injection, String peerName) {
+    blockLink(injection, injection.host().getName(), peerName);
+    blockLink(injection, peerName, injection.host().getName());
+  }
+
+  private void blockOneWay(Injection injection) {
+    String peerName =
+        sampler.choose(List.of(injection.peer().getName(), SimulatedNetwork.ANY_HOST));
+    if (sampler.chooseBoolean(0.5)) {
+      blockLink(injection, injection.host().getName(), peerName);
+    } else {
+      blockLink(injection, peerName, injection.host().getName());
+    }
+  }
+
+  private void blockLink(Injection injection, String source, String destination) {
+    simulation.getNetwork().block(source, destination);
+    injection.addRevert(() -> simulation.getNetwork().unblock(source, destination));
+  }
+
+  private void delayLinks(Injection injection) {
+    String name = injection.host().getName();
+    simulation.getNetwork().setDelay(name, SimulatedNetwork.ANY_HOST, sampler.chooseMillis(5, 400));
+    injection.addRevert(
+        () -> simulation.getNetwork().setDelay(name, SimulatedNetwork.ANY_HOST, Duration.ZERO));
+  }
+
+  private void interceptFrames(
+      Injection injection, double probability, Consumer<SimulatedFrame> action) {
+    injection.addRevert(
+        simulation
+            .getNetwork()
+            .addInterceptor(
+                frame -> {
+                  if (sampler.chooseBoolean(probability)) {
+                    action.accept(frame);
+                  }
+                }));
+  }
+
+  private void flipBit(SimulatedFrame frame) {
+    frame.flipBit(sampler.chooseInt(0, frame.getBytes().length * Byte.SIZE - 1));
+  }
+
+  private void holdFrame(SimulatedFrame frame) {
+    frame.hold();
+    simulation.schedule(sampler.chooseMillis(1, 1000), frame::release);
+  }
+
+  private void delayRequest(SimulatedFrame frame) {
+    if (frame.getType() == FrameType.REQUEST) {
+      frame.delay(sampler.chooseMillis(1, 1500));
+    }
+  }
+
+  private void duplicateRequest(SimulatedFrame frame) {
+    if (frame.getType() == FrameType.REQUEST) {
+      frame.duplicate(sampler.chooseMillis(1, 20_000));
+    }
+  }
+
+  /** TCP loses a response only together with its connection. */
+  private void dropResponse(SimulatedFrame frame) {
+    if (frame.getType() == FrameType.RESPONSE) {
+      frame.drop();
+      simulation.schedule(sampler.chooseMillis(1, 1000), frame::resetConnection);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.chainfs.simulation.fault;
+
+import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.simulation.Sampler;
+import io.chainfs.transport.simulation.SimulatedFrame;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The messages at which a fault may be triggered, so that faults hit every protocol step. */
+final class ProtocolStep {
+  private static final List<RpcMethod<?, ?>> METHODS =
+      List.of(
+          NamespaceMethods.CREATE,
+          NamespaceMethods.APPEND,
+          NamespaceMethods.ALLOCATE_PIPELINE,
+          NamespaceMethods.COMMIT,
+          NamespaceMethods.RECOVER_LEASE,
+          NamespaceMethods.RENAME,
+          NamespaceMethods.DELETE,
+          NamespaceMethods.LOCATE_BLOCKS,
+          MembershipMethods.REGISTER_NODE,
+          StorageMethods.PROBE_STREAM,
+          StorageMethods.PRECOPY_REPLICA,
+          StorageMethods.READ_REPLICA,
+          StorageMethods.GET_REPLICA_LENGTH,
+          StorageMethods.FENCE_REPLICA,
+          StorageMethods.COPY_REPLICA,
+          StorageMethods.UPDATE_REPLICAS,
+          StorageMethods.LIST_REPLICAS);
+  private static final List<Byte> CHAIN_FRAME_TYPES =
+      List.of(FrameType.OPEN_STREAM, FrameType.PACKET, FrameType.ACK, FrameType.STREAM_ERROR);
+
+  private ProtocolStep() {}
+
+  static Predicate<SimulatedFrame> chooseStep(Sampler sampler) {
+    if (sampler.chooseBoolean(0.3)) {
+      byte type = sampler.choose(CHAIN_FRAME_TYPES);
+      return frame -> frame.getType() == type;
+    }
+    RpcMethod<?, ?> method = sampler.choose(METHODS);
+    return sampler.chooseBoolean(0.5)
+        ? frame -> frame.isRequest(method)
+        : frame -> frame.isResponse(method);
+  }
+}

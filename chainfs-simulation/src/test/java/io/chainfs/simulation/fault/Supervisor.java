@@ -1,0 +1,46 @@
+package io.chainfs.simulation.fault;
+
+import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.cluster.SimulatedHost;
+import io.chainfs.simulation.cluster.StorageHost;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+
+/** The service manager and the operator: they restart the hosts that faults have stopped. */
+final class Supervisor {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(300);
+
+  private final SimulatedCluster cluster;
+  private final FaultBudget budget;
+  private final Set<StorageHost> wipeCandidates = new HashSet<>();
+
+  Supervisor(SimulatedCluster cluster, FaultBudget budget) {
+    this.cluster = cluster;
+    this.budget = budget;
+    restartExitedNodes();
+  }
+
+  void startHost(SimulatedHost host) {
+    if (!budget.isDestroyed(host)) {
+      host.start();
+    }
+  }
+
+  /** The host's identity files may be corrupt. If it refuses to start, its disks are emptied. */
+  void allowWipe(StorageHost host) {
+    wipeCandidates.add(host);
+  }
+
+  private void restartExitedNodes() {
+    for (StorageHost host : cluster.getStorageHosts()) {
+      if (host.getExitCause().isPresent()) {
+        if (wipeCandidates.remove(host)) {
+          host.wipe();
+        }
+        startHost(host);
+      }
+    }
+    cluster.getSimulation().schedule(CHECK_INTERVAL, this::restartExitedNodes);
+  }
+}

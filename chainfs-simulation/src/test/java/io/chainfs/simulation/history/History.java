@@ -1,0 +1,55 @@
+package io.chainfs.simulation.history;
+
+import io.chainfs.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The files of one run, and the listeners that check what happens to them. */
+public final class History {
+  private final Simulation simulation;
+  private final List<HistoryListener> listeners;
+  private final List<FileRecord> files = new ArrayList<>();
+
+  public History(Simulation simulation, List<HistoryListener> listeners) {
+    this.simulation = simulation;
+    this.listeners = listeners;
+    simulation
+        .getNetwork()
+        .addInterceptor(frame -> publish(listener -> listener.onFrameSent(frame)));
+  }
+
+  /** Returns the files that must exist, in the order of their creation. */
+  public List<FileRecord> listExistingFiles() {
+    return files.stream().filter(file -> !file.isDeletionRequested()).toList();
+  }
+
+  public void addWriter(WriterRecord writer) {
+    FileRecord file = writer.getFile();
+    if (file.getWriters().isEmpty()) {
+      files.add(file);
+    }
+    publish(listener -> listener.onWriterOpened(writer));
+    file.getWriters().put(writer.getEpoch(), writer);
+  }
+
+  /** A listener's exception ends the run, even if the caller is the callback of a future. */
+  public void publish(Consumer<HistoryListener> event) {
+    try {
+      listeners.forEach(event);
+    } catch (AssertionError e) {
+      abortRun(e);
+    } catch (RuntimeException e) {
+      abortRun(new AssertionError(e));
+    }
+  }
+
+  public void abortRun(AssertionError error) {
+    simulation.schedule(
+        Duration.ZERO,
+        () -> {
+          throw error;
+        });
+  }
+}

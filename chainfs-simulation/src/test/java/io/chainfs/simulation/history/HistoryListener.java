@@ -1,0 +1,38 @@
+package io.chainfs.simulation.history;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.transport.simulation.SimulatedFrame;
+
+/**
+ * Receives the results that clients see, and the frames on the wire, in the order of their time.
+ */
+public interface HistoryListener {
+  default void onWriterOpened(WriterRecord writer) {}
+
+  /** A flush or close that was called at {@code requestedLength} has returned {@code length}. */
+  default void onFlushReturned(WriterRecord writer, long requestedLength, long length) {}
+
+  default void onWriterFailed(WriterRecord writer, ChainFsException error) {}
+
+  /** An open or a status call has returned {@code length}. */
+  default void onLengthReturned(ReaderRecord reader, long length) {}
+
+  /** One reader has received {@code content}, starting at offset 0. */
+  default void onContentRead(ReaderRecord reader, byte[] content) {}
+
+  /** A call other than those of an open writer has failed. */
+  default void onCallFailed(FileRecord file, ChainFsException error) {}
+
+  default void onNamespaceCall(NamespaceCall call) {}
+
+  default void onFrameSent(SimulatedFrame frame) {}
+
+  /** Synced data on the host's disks has been altered or removed. */
+  default void onDiskDamaged(StorageHost host) {}
+
+  /** After the last fault, the file has been closed and read in full. */
+  default void onFinalLength(FileRecord file, long length) {}
+
+  default void onRunFinished() {}
+}

@@ -1,0 +1,87 @@
+package io.chainfs.simulation.workload;
+
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.CreateDirectoriesRequest;
+import io.chainfs.simulation.Sampler;
+import io.chainfs.simulation.cluster.ClientHost;
+import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.history.History;
+import io.chainfs.transport.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+
+/** The clients of a seeded run. A client that restarts runs a new instance of its actor. */
+public final class Workload {
+  final Simulation simulation;
+  final Sampler sampler;
+  final History history;
+
+  private final SimulatedCluster cluster;
+  private final List<Actor> actors = new ArrayList<>();
+  private final List<ClientHost> namespaceClients;
+  private int fileCount;
+  private boolean stopping;
+
+  public Workload(SimulatedCluster cluster, Sampler sampler, History history) {
+    this.cluster = cluster;
+    this.simulation = cluster.getSimulation();
+    this.sampler = sampler;
+    this.history = history;
+    simulation.await(
+        cluster
+            .getDefaultClient()
+            .getClient()
+            .mutate(
+                NamespaceMethods.CREATE_DIRECTORIES,
+                call ->
+                    CreateDirectoriesRequest.newBuilder()
+                        .setCall(call)
+                        .setPath(NamespaceActor.DIRECTORY)
+                        .build()));
+    startClients("writer", sampler.chooseInt(1, 4), WriterActor::new);
+    startClients("reader", sampler.chooseInt(1, 2), ReaderActor::new);
+    namespaceClients =
+        startClients("namespace", sampler.choose(List.of(0, 2, 3)), NamespaceActor::new);
+  }
+
+  /** Returns the clients that must not crash, because each lost result doubles the P7 search. */
+  public List<ClientHost> getNamespaceClients() {
+    return namespaceClients;
+  }
+
+  /** Lets each actor finish its session. */
+  public void requestStop() {
+    stopping = true;
+  }
+
+  public List<String> listBusyClients() {
+    return actors.stream().filter(actor -> !actor.hasStopped()).map(Actor::toString).toList();
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  String generatePath() {
+    return "/logs/" + fileCount++;
+  }
+
+  private List<ClientHost> startClients(
+      String role, int count, BiFunction<Workload, ClientHost, Actor> actorFactory) {
+    List<ClientHost> clients =
+        IntStream.range(0, count)
+            .mapToObj(index -> cluster.startClient(role + "-" + index))
+            .toList();
+    for (ClientHost client : clients) {
+      client.runAtEachStart(
+          () -> {
+            Actor actor = actorFactory.apply(this, client);
+            actors.add(actor);
+            actor.runSessions();
+          });
+    }
+    return clients;
+  }
+}
