@@ -13,10 +13,141 @@
   <artifactId>chainfs-hadoop</artifactId>
   <description>Hadoop FileSystem connector.</description>
 
+  <properties>
+    <hadoop.version>3.5.0</hadoop.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.chainfs</groupId>
       <artifactId>chainfs-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-common</artifactId>
+      <version>${hadoop.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>org.slf4j</groupId>
+          <artifactId>slf4j-reload4j</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.apache.curator</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.apache.zookeeper</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>io.netty</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-common</artifactId>
+      <version>${hadoop.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-cli</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <shadedArtifactAttached>true</shadedArtifactAttached>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
+              <artifactSet>
+                <includes>
+                  <include>io.chainfs:*</include>
+                  <include>com.google.protobuf:*</include>
+                  <include>io.netty:*</include>
+                  <include>org.jctools:*</include>
+                </includes>
+                <excludes>
+                  <exclude>io.netty:netty-codec-compression</exclude>
+                  <exclude>io.netty:netty-codec-http</exclude>
+                </excludes>
+              </artifactSet>
+              <filters>
+                <filter>
+                  <artifact>*:*</artifact>
+                  <excludes>
+                    <exclude>**/*.proto</exclude>
+                    <exclude>**/module-info.class</exclude>
+                    <exclude>META-INF/INDEX.LIST</exclude>
+                    <exclude>META-INF/MANIFEST.MF</exclude>
+                    <exclude>META-INF/io.netty.versions.properties</exclude>
+                    <exclude>META-INF/native-image/**</exclude>
+                    <exclude>META-INF/services/reactor.*</exclude>
+                    <exclude>io/chainfs/transport/http/**</exclude>
+                  </excludes>
+                </filter>
+              </filters>
+              <relocations>
+                <!-- The client is relocated too, so an application can also use the plain one. -->
+                <relocation>
+                  <pattern>io.chainfs.client</pattern>
+                  <shadedPattern>io.chainfs.shaded.client</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>io.chainfs.protocol</pattern>
+                  <shadedPattern>io.chainfs.shaded.protocol</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>io.chainfs.transport</pattern>
+                  <shadedPattern>io.chainfs.shaded.transport</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>com.google.protobuf</pattern>
+                  <shadedPattern>io.chainfs.shaded.com.google.protobuf</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.jctools</pattern>
+                  <shadedPattern>io.chainfs.shaded.org.jctools</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>io.netty</pattern>
+                  <shadedPattern>io.chainfs.shaded.io.netty</shadedPattern>
+                </relocation>
+                <!-- Netty derives the names of its native libraries from its package prefix. -->
+                <relocation>
+                  <pattern>^META-INF/native/(lib)?netty_</pattern>
+                  <shadedPattern>META-INF/native/$1io_chainfs_shaded_netty_</shadedPattern>
+                  <rawString>true</rawString>
+                </relocation>
+              </relocations>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <classesDirectory>${project.build.directory}/${project.build.finalName}-shaded.jar</classesDirectory>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,62 @@
+package io.chainfs.hadoop;
+
+import io.chainfs.client.CreateOptions;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.EnumSet;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.DelegateToFileSystem;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.util.Progressable;
+
+/** The binding for {@code FileContext}, which {@code fs.AbstractFileSystem.chainfs.impl} names. */
+public final class ChainFs extends DelegateToFileSystem {
+  private final ChainFileSystem fileSystem;
+
+  public ChainFs(URI uri, Configuration configuration) throws IOException, URISyntaxException {
+    super(
+        uri,
+        new ChainFileSystem(),
+        configuration,
+        ChainFileSystem.SCHEME,
+        /* authorityRequired= */ false);
+    fileSystem = (ChainFileSystem) fsImpl;
+  }
+
+  /** {@code FileContext} has already applied its own umask to {@code permission}. */
+  @Override
+  public FSDataOutputStream createInternal(
+      Path path,
+      EnumSet<CreateFlag> flags,
+      FsPermission permission,
+      int bufferSize,
+      short replication,
+      long blockSize,
+      Progressable progress,
+      Options.ChecksumOpt checksumOptions,
+      boolean createParents)
+      throws IOException {
+    if (!flags.contains(CreateFlag.CREATE)) {
+      CreateFlag.validate(path, fileSystem.exists(path), flags);
+    }
+    CreateOptions options = fileSystem.createOptions(permission, blockSize);
+    return fileSystem.openOutput(
+        path, flags, options.withMode(permission.toShort()).withCreateParents(createParents));
+  }
+
+  /** Atomic, unlike the inherited sequence of a delete and a rename. */
+  @Override
+  public void renameInternal(Path source, Path destination, boolean overwrite) throws IOException {
+    fileSystem.rename(
+        source, destination, overwrite ? Options.Rename.OVERWRITE : Options.Rename.NONE);
+  }
+
+  /** Does nothing, because every read is linearizable. */
+  @Override
+  public void msync() {}
+}

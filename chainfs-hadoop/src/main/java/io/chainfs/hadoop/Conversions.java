@@ -1,0 +1,53 @@
+package io.chainfs.hadoop;
+
+import io.chainfs.protocol.Limits;
+import java.net.URI;
+import java.time.Instant;
+import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.net.NetworkTopology;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between the client's value types and Hadoop's. */
+final class Conversions {
+  private Conversions() {}
+
+  static FileStatus convertStatus(URI fileSystemUri, io.chainfs.client.FileStatus status) {
+    return new FileStatus(
+        status.length(),
+        status.directory(),
+        status.directory() ? 0 : Limits.REPLICA_COUNT,
+        status.blockSize(),
+        status.modificationTime().toEpochMilli(),
+        status.accessTime().toEpochMilli(),
+        new FsPermission((short) status.mode()),
+        status.owner(),
+        status.group(),
+        new Path(fileSystemUri.getScheme(), fileSystemUri.getAuthority(), status.path()));
+  }
+
+  static BlockLocation convertLocation(io.chainfs.client.BlockLocation block) {
+    String[] names = block.addresses().toArray(String[]::new);
+    String[] hosts = new String[names.length];
+    String[] topologyPaths = new String[names.length];
+    for (int index = 0; index < names.length; index++) {
+      hosts[index] = names[index].substring(0, names[index].lastIndexOf(':'));
+      topologyPaths[index] = convertRack(block.racks().get(index)) + "/" + names[index];
+    }
+    return new BlockLocation(names, hosts, topologyPaths, block.offset(), block.length());
+  }
+
+  /** In Hadoop, a negative time leaves the attribute unchanged. */
+  static @Nullable Instant convertTime(long epochMillis) {
+    return epochMillis < 0 ? null : Instant.ofEpochMilli(epochMillis);
+  }
+
+  private static String convertRack(String rack) {
+    if (rack.isEmpty()) {
+      return NetworkTopology.DEFAULT_RACK;
+    }
+    return rack.startsWith("/") ? rack : "/" + rack;
+  }
+}

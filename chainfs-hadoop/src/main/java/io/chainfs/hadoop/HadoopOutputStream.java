@@ -1,0 +1,78 @@
+package io.chainfs.hadoop;
+
+import io.chainfs.client.ChainFsOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.hadoop.fs.StreamCapabilities;
+import org.apache.hadoop.fs.Syncable;
+
+/**
+ * Both {@code hflush} and {@code hsync} are the durable flush. As in HDFS, {@code flush} does
+ * nothing, because wrapping streams call it freely.
+ */
+final class HadoopOutputStream extends OutputStream implements Syncable, StreamCapabilities {
+  private final ChainFsOutputStream output;
+  private final Consumer<HadoopOutputStream> closeListener;
+
+  HadoopOutputStream(ChainFsOutputStream output, Consumer<HadoopOutputStream> closeListener) {
+    this.output = output;
+    this.closeListener = closeListener;
+  }
+
+  /** Closes all {@code streams} concurrently, and then throws the first failure. */
+  static void closeStreams(List<HadoopOutputStream> streams) throws IOException {
+    streams.forEach(stream -> stream.output.closeAsync());
+    IOException failure = null;
+    for (HadoopOutputStream stream : streams) {
+      try {
+        stream.close();
+      } catch (IOException e) {
+        if (failure == null) {
+          failure = e;
+        } else {
+          failure.addSuppressed(e);
+        }
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    output.write(value);
+  }
+
+  @Override
+  public void write(byte[] source, int offset, int length) throws IOException {
+    output.write(source, offset, length);
+  }
+
+  @Override
+  public void hflush() throws IOException {
+    output.flush();
+  }
+
+  @Override
+  public void hsync() throws IOException {
+    output.flush();
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // HBase probes for HFLUSH.
+  public boolean hasCapability(String capability) {
+    return HSYNC.equalsIgnoreCase(capability) || HFLUSH.equalsIgnoreCase(capability);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      output.close();
+    } finally {
+      closeListener.accept(this);
+    }
+  }
+}

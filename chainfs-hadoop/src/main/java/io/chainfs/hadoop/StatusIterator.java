@@ -1,0 +1,52 @@
+package io.chainfs.hadoop;
+
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.DirectoryPage;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.NoSuchElementException;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.RemoteIterator;
+
+/** Lists a directory page by page. The listing of a file is the file itself. */
+final class StatusIterator implements RemoteIterator<FileStatus> {
+  private final ChainFsClient client;
+  private final URI fileSystemUri;
+  private final String path;
+  private DirectoryPage page;
+  private int entryIndex;
+
+  StatusIterator(ChainFsClient client, URI fileSystemUri, String path) throws IOException {
+    this.client = client;
+    this.fileSystemUri = fileSystemUri;
+    this.path = path;
+    try {
+      page = client.listDirectory(path, "", 0);
+    } catch (ChainFsException e) {
+      if (e.getCode() != ErrorCode.NOT_A_DIRECTORY) {
+        throw e;
+      }
+      page = new DirectoryPage(List.of(client.getStatus(path)), false, "");
+    }
+  }
+
+  @Override
+  public boolean hasNext() throws IOException {
+    while (entryIndex == page.entries().size() && page.hasMore()) {
+      page = HadoopErrors.call(() -> client.listDirectory(path, page.nextStartAfter(), 0));
+      entryIndex = 0;
+    }
+    return entryIndex < page.entries().size();
+  }
+
+  @Override
+  public FileStatus next() throws IOException {
+    if (!hasNext()) {
+      throw new NoSuchElementException("the listing of " + path + " has ended");
+    }
+    return Conversions.convertStatus(fileSystemUri, page.entries().get(entryIndex++));
+  }
+}
