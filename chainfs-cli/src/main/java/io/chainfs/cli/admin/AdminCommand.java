@@ -1,0 +1,20 @@
+package io.chainfs.cli.admin;
+
+import picocli.CommandLine.Command;
+
+/** The parent of the operators' commands. */
+@Command(
+    name = "admin",
+    description = "Inspect and operate a cluster.",
+    subcommands = {
+      StatusCommand.class,
+      NodesCommand.class,
+      OpenFilesCommand.class,
+      RecoveriesCommand.class,
+      DecommissionCommand.class,
+      MembersCommand.class,
+      ReplaceMemberCommand.class,
+      BackupCommand.class
+    },
+    footer = "  chainfs admin nodes")
+public final class AdminCommand {}

@@ -1,0 +1,105 @@
+package io.chainfs.cli.admin;
+
+import io.chainfs.cli.client.ClientCommand;
+import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.support.IoConsumer;
+import io.chainfs.cli.support.OutputOptions;
+import io.chainfs.client.ChainFsAdmin;
+import io.chainfs.client.LengthMode;
+import io.chainfs.protocol.message.BlockProblem;
+import io.chainfs.protocol.message.CheckFileResponse;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The {@code fsck} command. */
+@Command(
+    name = "fsck",
+    description = "List missing, corrupt and under-replicated blocks, and exit 1 if any exist.",
+    footer = "  chainfs fsck /logs --json")
+public final class FsckCommand extends ClientCommand {
+  private static final String MISSING = "missing";
+  private static final String CORRUPT = "corrupt";
+  private static final String UNDER_REPLICATED = "under-replicated";
+
+  record Problem(
+      String path,
+      long blockId,
+      int blockIndex,
+      String kind,
+      int liveReplicaCount,
+      int corruptReplicaCount) {
+    String formatLine() {
+      return "%s: block %d (ID %d) is %s: %d live and %d corrupt replicas"
+          .formatted(path, blockIndex, blockId, kind, liveReplicaCount, corruptReplicaCount);
+    }
+  }
+
+  @Parameters(arity = "0..1", paramLabel = "PATH", description = "Default: /.")
+  String path = "/";
+
+  @Mixin OutputOptions output;
+
+  private final Map<String, Long> blockCountsByProblem = new HashMap<>();
+  private long fileCount;
+  private long blockCount;
+
+  @Override
+  protected void runCommand() throws IOException {
+    output.printEntries("problems", Problem::formatLine, this::checkTree);
+  }
+
+  private Map<String, Object> checkTree(IoConsumer<Problem> printer) throws IOException {
+    RemotePath root = parsePath(path);
+    root.visitTree(
+        LengthMode.SEALED,
+        status -> {
+          if (!status.directory()) {
+            checkFile(root.client().getAdmin(), status.path(), printer);
+          }
+        });
+    long missingCount = blockCountsByProblem.getOrDefault(MISSING, 0L);
+    long corruptCount = blockCountsByProblem.getOrDefault(CORRUPT, 0L);
+    long underReplicatedCount = blockCountsByProblem.getOrDefault(UNDER_REPLICATED, 0L);
+    output.printTextLine(
+        "%d files, %d blocks: %d missing, %d corrupt, %d under-replicated"
+            .formatted(fileCount, blockCount, missingCount, corruptCount, underReplicatedCount));
+    return Map.of(
+        "healthy", blockCountsByProblem.isEmpty(),
+        "file_count", fileCount,
+        "block_count", blockCount,
+        "missing_block_count", missingCount,
+        "corrupt_block_count", corruptCount,
+        "under_replicated_block_count", underReplicatedCount);
+  }
+
+  private void checkFile(ChainFsAdmin admin, String file, IoConsumer<Problem> printer)
+      throws IOException {
+    CheckFileResponse response = admin.checkFile(file);
+    fileCount++;
+    blockCount += response.getCheckedBlockCount();
+    for (BlockProblem problem : response.getProblemsList()) {
+      String kind = classifyProblem(problem);
+      blockCountsByProblem.merge(kind, 1L, Long::sum);
+      markFailed();
+      printer.accept(
+          new Problem(
+              file,
+              problem.getBlockId(),
+              problem.getBlockIndex(),
+              kind,
+              problem.getLiveReplicaCount(),
+              problem.getCorruptReplicaCount()));
+    }
+  }
+
+  private static String classifyProblem(BlockProblem problem) {
+    if (problem.getLiveReplicaCount() == 0) {
+      return MISSING;
+    }
+    return problem.getCorruptReplicaCount() > 0 ? CORRUPT : UNDER_REPLICATED;
+  }
+}

@@ -1,0 +1,50 @@
+package io.chainfs.cli.admin;
+
+import io.chainfs.cli.client.ClientCommand;
+import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.support.OutputOptions;
+import io.chainfs.client.FileStatus;
+import io.chainfs.client.LeaseRecoveryStatus;
+import io.chainfs.client.LengthMode;
+import io.chainfs.transport.config.Setting;
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code recover-lease} command. */
+@Command(
+    name = "recover-lease",
+    description = "Fence a file's writer and close the file with every flushed byte.",
+    footer = "  chainfs recover-lease /logs/journal")
+public final class RecoverLeaseCommand extends ClientCommand {
+  private static final Setting<Duration> TIMEOUT = Setting.ofDuration("--timeout", "60s", "");
+
+  @Parameters(paramLabel = "PATH", description = "The file.")
+  String path;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description =
+          "How long to wait. The recovery continues afterward. Default: ${DEFAULT-VALUE}.")
+  String timeout = TIMEOUT.defaultText();
+
+  @Mixin OutputOptions output;
+
+  @Override
+  protected void runCommand() throws IOException {
+    RemotePath file = parsePath(path);
+    LeaseRecoveryStatus recovery = file.client().recoverLease(file.path(), TIMEOUT.parse(timeout));
+    if (!recovery.closed()) {
+      throw new IOException(
+          "the recovery of %s is still pending after %s: %s"
+              .formatted(file, timeout, recovery.pendingReason()));
+    }
+    FileStatus status = file.client().getStatus(file.path(), LengthMode.SEALED);
+    output.printReport(
+        status, writer -> writer.println("Closed with " + status.length() + " bytes"));
+  }
+}

@@ -1,0 +1,157 @@
+package io.chainfs.cli.cluster;
+
+import com.google.protobuf.MessageLite;
+import io.chainfs.cli.server.ServerRole;
+import io.chainfs.cli.support.Polling;
+import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.ClusterSummary;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.protocol.message.ProbeStreamRequest;
+import io.chainfs.protocol.message.ReadReplicaRequest;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.netty.NettyTransport;
+import io.chainfs.transport.rpc.RpcClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks the nodes of a local cluster for their state, with blocking calls. */
+final class ClusterProbe implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterProbe.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration WRITABLE_TIMEOUT = Duration.ofSeconds(20);
+
+  private final LocalCluster cluster;
+  private final NettyTransport transport;
+  private final EventLoop eventLoop;
+  private final RpcClient rpcClient;
+
+  ClusterProbe(LocalCluster cluster) {
+    this.cluster = cluster;
+    transport = NettyTransport.create("probe", 1, 0, error -> LOGGER.error("Probe failed", error));
+    Network network = transport.createNetwork(cluster.getNodes().get(0).getSettings());
+    eventLoop = network.getEventLoop();
+    rpcClient = new RpcClient(network);
+  }
+
+  /** Returns the member that claims leadership in the highest term. */
+  Optional<LocalNode> findLeader(List<LocalNode> members) {
+    List<Map.Entry<LocalNode, CompletableFuture<MemberStatus>>> calls =
+        members.stream().map(member -> Map.entry(member, getMemberStatus(member))).toList();
+    return calls.stream()
+        .filter(call -> call.getValue().join().getLeader())
+        .max(Comparator.comparingLong(call -> call.getValue().join().getTerm()))
+        .map(Map.Entry::getKey);
+  }
+
+  void awaitListening(LocalNode node) throws IOException {
+    awaitNode(node, List.of(), "listening", () -> isListening(node));
+  }
+
+  /** Fails early if {@code node} or one of its {@code dependencies} exits. */
+  void awaitReady(LocalNode node, List<LocalNode> dependencies) throws IOException {
+    awaitNode(node, dependencies, "ready", () -> isReady(node));
+  }
+
+  /** Waits for all storage nodes to enter placement, which full or decommissioned ones never do. */
+  void awaitWritable() throws IOException {
+    int nodeCount = cluster.getNodes(ServerRole.STORAGE).size();
+    if (Polling.waitUntil(WRITABLE_TIMEOUT, () -> countWritableNodes() >= nodeCount)) {
+      return;
+    }
+    int writableNodeCount = countWritableNodes();
+    if (writableNodeCount < Limits.REPLICA_COUNT) {
+      throw new IOException(
+          "the cluster runs at %s, but only %d storage nodes accept writes; see 'chainfs admin nodes'"
+              .formatted(cluster.getUri(), writableNodeCount));
+    }
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private static void awaitNode(
+      LocalNode node, List<LocalNode> dependencies, String state, Polling.Condition condition)
+      throws IOException {
+    Polling.Condition guardedCondition =
+        () -> {
+          node.checkRunning();
+          for (LocalNode dependency : dependencies) {
+            dependency.checkRunning();
+          }
+          return condition.isSatisfied();
+        };
+    if (!Polling.waitUntil(START_TIMEOUT, guardedCondition)) {
+      throw new IOException(
+          "%s is not %s after %d s; see %s"
+              .formatted(node, state, START_TIMEOUT.toSeconds(), node.getLogFile()));
+    }
+  }
+
+  private boolean isListening(LocalNode node) {
+    return isAnswered(
+        node.getRole() == ServerRole.METADATA
+            ? call(node, GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance())
+            : call(node, StorageMethods.PROBE_STREAM, ProbeStreamRequest.getDefaultInstance()));
+  }
+
+  private boolean isReady(LocalNode node) {
+    if (node.getRole() == ServerRole.METADATA) {
+      MemberStatus status = getMemberStatus(node).join();
+      return status.getVoting() && !status.getLeaderAddress().isEmpty();
+    }
+    // Until it has registered, a storage node refuses every read with UNAVAILABLE.
+    return isAnswered(
+        call(node, StorageMethods.READ_REPLICA, ReadReplicaRequest.getDefaultInstance()));
+  }
+
+  private int countWritableNodes() {
+    return findLeader(cluster.getNodes(ServerRole.METADATA))
+        .map(leader -> call(leader, AdminMethods.GET_CLUSTER_SUMMARY, Empty.getDefaultInstance()))
+        .map(call -> call.exceptionally(error -> ClusterSummary.getDefaultInstance()).join())
+        .map(ClusterSummary::getWritableNodeCount)
+        .orElse(0);
+  }
+
+  /** Yields the default status if the member does not answer. */
+  private CompletableFuture<MemberStatus> getMemberStatus(LocalNode member) {
+    return call(member, GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance())
+        .exceptionally(error -> MemberStatus.getDefaultInstance());
+  }
+
+  private static boolean isAnswered(CompletableFuture<?> call) {
+    return call.handle((response, error) -> error == null || !isUnavailable(error)).join();
+  }
+
+  private static boolean isUnavailable(Throwable error) {
+    ErrorCode code = ChainFsException.from(error).getCode();
+    return code == ErrorCode.UNAVAILABLE || code == ErrorCode.TIMEOUT;
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      LocalNode node, RpcMethod<Q, R> method, Q request) {
+    String address = node.getSettings().get(TransportSettings.LISTEN_ADDRESS);
+    return CompletableFuture.supplyAsync(
+            () -> rpcClient.call(address, method, request, CALL_TIMEOUT), eventLoop)
+        .thenCompose(Function.identity());
+  }
+}

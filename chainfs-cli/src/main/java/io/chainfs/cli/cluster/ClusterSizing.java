@@ -1,0 +1,163 @@
+package io.chainfs.cli.cluster;
+
+import static io.chainfs.metadata.log.GroupSettings.CACHE_SIZE;
+import static io.chainfs.storage.node.NodeSettings.TRANSFER_BUFFER_SIZE;
+import static io.chainfs.storage.store.StoreSettings.BUFFER_SIZE;
+import static io.chainfs.storage.store.StoreSettings.DISK_THREADS;
+import static io.chainfs.storage.store.StoreSettings.JOURNAL_SIZE;
+import static io.chainfs.storage.store.StoreSettings.RESERVED_SIZE;
+import static io.chainfs.transport.TransportSettings.BULK_THREADS;
+import static io.chainfs.transport.config.Units.formatSize;
+
+import io.chainfs.transport.config.Settings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Divides one host among the processes of a local cluster. */
+record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
+  private static final long MIB = 1 << 20;
+
+  /** The rest of the memory is left to clients and the page cache. */
+  private static final double MEMORY_FRACTION = 0.85;
+
+  // Resident memory besides heap and buffers: JVM, classes, compiled code, stacks and RocksDB.
+  private static final long STORAGE_OVERHEAD_BYTES = 60 * MIB;
+  private static final long METADATA_OVERHEAD_BYTES = 192 * MIB;
+
+  // Threads besides those that settings control.
+  private static final int STORAGE_BASE_THREAD_COUNT = 21;
+  private static final int METADATA_THREAD_COUNT = 128;
+
+  private static final int OVERSUBSCRIBED_PROCESSES_PER_CORE = 4;
+
+  /** The host's write rate, and so the useful total journal size, grows with its cores. */
+  private static final long JOURNAL_BYTES_PER_CORE = 128 * MIB;
+
+  /**
+   * Sizes the nodes of a new cluster.
+   *
+   * @throws IOException with the required and available amounts if the cluster cannot fit
+   */
+  static ClusterSizing compute(ClusterSpec spec, HostResources host) throws IOException {
+    int processCount = spec.storageNodeCount() + spec.metadataNodeCount();
+    boolean oversubscribed = processCount > OVERSUBSCRIBED_PROCESSES_PER_CORE * host.coreCount();
+    long memoryBytes = (long) (host.memoryBytes() * MEMORY_FRACTION);
+    NodeSizing metadata = sizeMetadataNode(host, memoryBytes);
+    long storageMemoryBytes = memoryBytes - spec.metadataNodeCount() * metadata.memoryBytes();
+    NodeSizing storage =
+        sizeStorageNode(spec, host, storageMemoryBytes / spec.storageNodeCount(), oversubscribed);
+
+    ClusterSizing sizing = new ClusterSizing(metadata, storage);
+    long diskBytes =
+        spec.metadataNodeCount() * metadata.diskBytes()
+            + spec.storageNodeCount() * storage.diskBytes()
+            + Settings.of(spec.settings()).get(RESERVED_SIZE);
+    sizing.checkFit(host, spec.metadataNodeCount(), spec.storageNodeCount(), diskBytes);
+    return sizing;
+  }
+
+  /** Throws unless {@code host} can run that many more nodes and has {@code diskBytes} free. */
+  void checkFit(HostResources host, int metadataNodeCount, int storageNodeCount, long diskBytes)
+      throws IOException {
+    long memoryBytes =
+        metadataNodeCount * metadata.memoryBytes() + storageNodeCount * storage.memoryBytes();
+    int threadCount =
+        metadataNodeCount * metadata.threadCount() + storageNodeCount * storage.threadCount();
+    List<String> shortages = new ArrayList<>();
+    if (memoryBytes > host.memoryBytes()) {
+      shortages.add(
+          "%s of memory (%s available)"
+              .formatted(formatSize(memoryBytes), formatSize(host.memoryBytes())));
+    }
+    if (threadCount > host.threadCount()) {
+      shortages.add("%d threads (%d available)".formatted(threadCount, host.threadCount()));
+    }
+    if (diskBytes > host.diskBytes()) {
+      shortages.add(
+          "%s of disk space (%s available)"
+              .formatted(formatSize(diskBytes), formatSize(host.diskBytes())));
+    }
+    if (!shortages.isEmpty()) {
+      throw new IOException(
+          "%d storage and %d metadata nodes do not fit on this host: they need %s"
+              .formatted(storageNodeCount, metadataNodeCount, String.join(" and ", shortages)));
+    }
+  }
+
+  private static NodeSizing sizeMetadataNode(HostResources host, long clusterMemoryBytes) {
+    long heapBytes = clampToMebibytes(clusterMemoryBytes / 64, 128 * MIB, 2048 * MIB);
+    List<String> jvmOptions = new ArrayList<>(List.of("-Xmx" + heapBytes / MIB + "m"));
+    if (host.coreCount() <= 2) {
+      jvmOptions.addAll(List.of("-XX:+UseSerialGC", "-Xms64m", "-XX:TieredStopAtLevel=1"));
+    } else {
+      // The collector, gRPC and Ratis derive their thread counts from the processor count.
+      jvmOptions.add("-XX:ActiveProcessorCount=" + Math.min(host.coreCount(), 8));
+    }
+    long cacheBytes = heapBytes / 2;
+    return new NodeSizing(
+        METADATA_OVERHEAD_BYTES + heapBytes + cacheBytes,
+        METADATA_THREAD_COUNT,
+        128 * MIB,
+        jvmOptions,
+        Map.of(CACHE_SIZE.key(), cacheBytes / MIB + "MiB"));
+  }
+
+  private static NodeSizing sizeStorageNode(
+      ClusterSpec spec, HostResources host, long memoryBytes, boolean oversubscribed) {
+    long allocatableBytes = memoryBytes - STORAGE_OVERHEAD_BYTES;
+    long totalJournalBytes =
+        Math.min(host.diskBytes() / 4, host.coreCount() * JOURNAL_BYTES_PER_CORE);
+    long journalBytes =
+        clampToMebibytes(
+            Long.highestOneBit(totalJournalBytes / spec.storageNodeCount()),
+            4 * MIB,
+            JOURNAL_SIZE.defaultValue());
+    long bufferBytes = clampToMebibytes(allocatableBytes / 8, 2 * MIB, BUFFER_SIZE.defaultValue());
+    Map<String, String> settings = new TreeMap<>();
+    settings.put(JOURNAL_SIZE.key(), journalBytes / MIB + "MiB");
+    settings.put(BUFFER_SIZE.key(), bufferBytes / MIB + "MiB");
+    settings.put(
+        TRANSFER_BUFFER_SIZE.key(),
+        Math.min(2 * bufferBytes, TRANSFER_BUFFER_SIZE.defaultValue()) / MIB + "MiB");
+    if (oversubscribed) {
+      settings.put(DISK_THREADS.key(), "1");
+      settings.put(BULK_THREADS.key(), "1");
+    }
+
+    Settings effective = Settings.of(settings).withOverrides(spec.settings());
+    long heapBytes = clampToMebibytes(allocatableBytes / 2, 32 * MIB, 1024 * MIB);
+    // Bulk writes use up to half of the buffer size in addition.
+    long directBytes = effective.get(BUFFER_SIZE) * 3 / 2;
+    return new NodeSizing(
+        STORAGE_OVERHEAD_BYTES + heapBytes + directBytes,
+        STORAGE_BASE_THREAD_COUNT + 2 * effective.get(DISK_THREADS) + effective.get(BULK_THREADS),
+        effective.get(JOURNAL_SIZE) + 4 * MIB,
+        createStorageJvmOptions(heapBytes, directBytes, oversubscribed),
+        settings);
+  }
+
+  private static List<String> createStorageJvmOptions(
+      long heapBytes, long directBytes, boolean oversubscribed) {
+    long youngBytes = Math.min(heapBytes / 4, 64 * MIB);
+    List<String> options = new ArrayList<>();
+    // The live heap is small, so the collector without threads also has the shortest pauses.
+    options.add("-XX:+UseSerialGC");
+    options.add("-Xmx" + heapBytes / MIB + "m");
+    options.add("-Xms" + 2 * youngBytes / MIB + "m");
+    options.add("-Xmn" + youngBytes / MIB + "m");
+    // The default is the heap size. This limit leaves room for socket and read buffers.
+    options.add("-XX:MaxDirectMemorySize=" + (4 * directBytes / MIB + 512) + "m");
+    if (oversubscribed) {
+      // Optimizing the same code in every process costs more CPU time and memory than it saves.
+      options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1"));
+    }
+    return options;
+  }
+
+  private static long clampToMebibytes(long byteCount, long minimum, long maximum) {
+    return Math.max(minimum, Math.min(maximum, byteCount)) / MIB * MIB;
+  }
+}

@@ -1,0 +1,214 @@
+package io.chainfs.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.chainfs.cli.Main;
+import io.chainfs.cli.server.ServerRole;
+import io.chainfs.cli.support.Polling;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.Settings;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One server process of a {@link LocalCluster}. Its state is in files, so any process can control a
+ * node that another one started. Thread-safe.
+ */
+public final class LocalNode {
+  static final String DATA_DIRECTORY_NAME = "data";
+  static final Duration STOP_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final List<String> COMMON_JVM_OPTIONS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "-Dsun.misc.unsafe.memory.access=allow",
+          "-XX:+ExitOnOutOfMemoryError",
+          // Write-back of the memory-mapped counter file can stall a safepoint on a busy disk.
+          "-XX:+PerfDisableSharedMem");
+
+  private final String name;
+  private final ServerRole role;
+  private final Path directory;
+  private final Settings settings;
+  private final List<String> jvmOptions;
+  private final Path configurationFile;
+  private final Path processFile;
+  private final Path consoleFile;
+
+  LocalNode(
+      String name, ServerRole role, Path directory, Settings settings, List<String> jvmOptions) {
+    this.name = name;
+    this.role = role;
+    this.directory = directory;
+    this.settings = settings;
+    this.jvmOptions = jvmOptions;
+    this.configurationFile = directory.resolve("node.properties");
+    this.processFile = directory.resolve("process");
+    this.consoleFile = directory.resolve("console.log");
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public ServerRole getRole() {
+    return role;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  /** Returns the {@code host:port} under which peers and block locations know this node. */
+  public String getAddress() {
+    return TransportSettings.getAdvertisedAddress(settings);
+  }
+
+  public String getHttpAddress() {
+    return settings.get(TransportSettings.HTTP_ADDRESS);
+  }
+
+  /** Returns the directory that holds all durable state of the server, and nothing else. */
+  public Path getDataDirectory() {
+    return directory.resolve(DATA_DIRECTORY_NAME);
+  }
+
+  public Path getLogFile() {
+    return role.getLogFile(directory);
+  }
+
+  /** Returns the PID if the process exists. A paused process exists. */
+  public Optional<Long> findPid() throws IOException {
+    return ProcessIdentity.findRecorded(processFile).map(ProcessIdentity::pid);
+  }
+
+  public boolean isRunning() throws IOException {
+    return findPid().isPresent();
+  }
+
+  /** Sends SIGKILL, if the node is running, and waits for the process to exit. */
+  public synchronized void kill() throws IOException {
+    requestKill();
+    awaitExit();
+  }
+
+  /** Sends SIGTERM, if the node is running, and waits for the process to drain and exit. */
+  public void terminate() throws IOException {
+    requestTermination();
+    awaitExit();
+  }
+
+  /** Sends SIGSTOP. */
+  public void pause() throws IOException {
+    sendSignal("STOP");
+  }
+
+  /** Sends SIGCONT. */
+  public void resume() throws IOException {
+    sendSignal("CONT");
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  /**
+   * Starts the process unless it is running.
+   *
+   * @param temporary whether the process exits when this JVM does
+   */
+  synchronized void start(boolean temporary) throws IOException {
+    if (isRunning()) {
+      return;
+    }
+    Files.createDirectories(directory);
+    settings.store(configurationFile);
+    ProcessBuilder builder =
+        new ProcessBuilder(createCommand(temporary))
+            .redirectErrorStream(true)
+            .redirectOutput(consoleFile.toFile());
+    // Each glibc arena retains freed memory, and the default is eight arenas per core.
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    Optional<ProcessIdentity> identity = ProcessIdentity.find(builder.start().pid());
+    if (identity.isPresent()) {
+      identity.get().writeRecord(processFile);
+    }
+    checkRunning();
+  }
+
+  /** Throws an exception that quotes the process's error message if it has exited. */
+  void checkRunning() throws IOException {
+    if (isRunning()) {
+      return;
+    }
+    String output =
+        Files.exists(consoleFile) ? new String(Files.readAllBytes(consoleFile), UTF_8) : "";
+    // Indented lines are stack frames.
+    String lastMessage =
+        output
+            .lines()
+            .filter(line -> !line.isEmpty() && !Character.isWhitespace(line.charAt(0)))
+            .reduce("no output", (previous, next) -> next);
+    throw new IOException(
+        "%s is not running (logs in %s): %s".formatted(name, directory, lastMessage));
+  }
+
+  void requestKill() throws IOException {
+    findPid().flatMap(ProcessHandle::of).ifPresent(ProcessHandle::destroyForcibly);
+  }
+
+  void requestTermination() throws IOException {
+    findPid().flatMap(ProcessHandle::of).ifPresent(ProcessHandle::destroy);
+  }
+
+  void awaitExit() throws IOException {
+    if (!Polling.waitUntil(STOP_TIMEOUT, () -> !isRunning())) {
+      throw new IOException(
+          "%s did not exit within %d s".formatted(name, STOP_TIMEOUT.toSeconds()));
+    }
+  }
+
+  private List<String> createCommand(boolean temporary) {
+    List<String> command = new ArrayList<>();
+    // In its own session, the node does not receive the terminal's SIGINT or SIGHUP.
+    command.add("setsid");
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(COMMON_JVM_OPTIONS);
+    command.addAll(jvmOptions);
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("-XX:SharedArchiveFile="))
+        .forEach(command::add);
+    String userOptions = System.getenv("CHAINFS_" + role + "_OPTS");
+    if (userOptions != null && !userOptions.isBlank()) {
+      command.addAll(List.of(userOptions.strip().split("\\s+", -1)));
+    }
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    command.add(role.getCommandName());
+    command.add("--config=" + configurationFile);
+    command.add("--log-directory=" + directory);
+    if (temporary) {
+      command.add("--exit-on-eof");
+    }
+    return command;
+  }
+
+  private void sendSignal(String signal) throws IOException {
+    long pid = findPid().orElseThrow(() -> new IOException(name + " is not running"));
+    // The shell's built-in exists even where procps is not installed.
+    Process process =
+        new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + pid)
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException("cannot send SIG%s to %s: %s".formatted(signal, name, output));
+    }
+  }
+}

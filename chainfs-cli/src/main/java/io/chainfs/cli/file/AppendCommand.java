@@ -1,0 +1,74 @@
+package io.chainfs.cli.file;
+
+import io.chainfs.cli.client.ClientCommand;
+import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.support.Cleanup;
+import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.client.error.PathNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The {@code append} command. */
+@Command(
+    name = "append",
+    description = "Append to a file, and flush as data arrives. Creates an absent file.",
+    footer = {
+      "  journalctl -f | chainfs append - /logs/journal",
+      "  chainfs append part-1 part-2 /data/all"
+    })
+public final class AppendCommand extends ClientCommand {
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "[LOCAL...] PATH",
+      hideParamSyntax = true,
+      description = "The sources and the destination. - or no source is standard input.")
+  List<String> arguments;
+
+  @Override
+  protected void runCommand() throws IOException {
+    int sourceCount = arguments.size() - 1;
+    List<String> sources =
+        sourceCount == 0 ? List.of(Streams.STANDARD_STREAM) : arguments.subList(0, sourceCount);
+    // An append cannot be undone, so a mistyped source must fail before the first byte.
+    for (String source : sources) {
+      if (!source.equals(Streams.STANDARD_STREAM)
+          && (!Files.isReadable(Path.of(source)) || Files.isDirectory(Path.of(source)))) {
+        throw new IOException(source + " is not a readable file");
+      }
+    }
+    ChainFsOutputStream output = openOrCreate(parsePath(arguments.get(sourceCount)));
+    // Closing after a signal releases the lease for the next writer.
+    try (Cleanup unused = Cleanup.register(output)) {
+      for (String source : sources) {
+        appendSource(source, output);
+      }
+    }
+  }
+
+  private static ChainFsOutputStream openOrCreate(RemotePath file) throws IOException {
+    try {
+      return file.client().append(file.path());
+    } catch (PathNotFoundException e) {
+      return file.client().create(file.path());
+    }
+  }
+
+  private static void appendSource(String source, ChainFsOutputStream output) throws IOException {
+    try (InputStream input = Streams.openLocalInput(source)) {
+      Streams.copy(
+          input,
+          output,
+          byteCount -> {
+            if (input.available() == 0) {
+              // If the flush fails, so does the next write or the close.
+              output.flushAsync();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.chainfs.cli.file;
+
+import io.chainfs.cli.client.ClientCommand;
+import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.support.IoConsumer;
+import io.chainfs.cli.support.OutputOptions;
+import io.chainfs.client.FileStatus;
+import io.chainfs.client.LengthMode;
+import java.io.IOException;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code du} command. */
+@Command(
+    name = "du",
+    description = "Sum the file lengths under each entry of a directory, before replication.",
+    footer = "  chainfs du -sh /logs /data")
+public final class DiskUsageCommand extends ClientCommand {
+  record Usage(String path, long length, long fileCount) {}
+
+  @Parameters(arity = "0..*", paramLabel = "PATH", defaultValue = "/", description = "Default: /.")
+  List<String> paths;
+
+  @Option(
+      names = {"-s", "--summarize"},
+      description = "Print only the total of each argument.")
+  boolean summarize;
+
+  @Mixin SizeFormatOption sizeFormat;
+  @Mixin OutputOptions output;
+
+  @Override
+  protected void runCommand() throws IOException {
+    output.printEntries(
+        "entries",
+        this::formatUsage,
+        printer -> {
+          LongSummaryStatistics total = new LongSummaryStatistics();
+          forEachPath(
+              paths,
+              path ->
+                  total.combine(
+                      sumLengths(
+                          path, path.client().getStatus(path.path()), summarize ? 0 : 1, printer)));
+          return Map.of("length", total.getSum(), "file_count", total.getCount());
+        });
+  }
+
+  /** Also prints the sums of {@code path} and of {@code printedDepth} levels below it. */
+  private static LongSummaryStatistics sumLengths(
+      RemotePath path, FileStatus status, int printedDepth, IoConsumer<Usage> printer)
+      throws IOException {
+    LongSummaryStatistics lengths = new LongSummaryStatistics();
+    if (status.directory()) {
+      path.visitEntries(
+          LengthMode.FLUSHED,
+          entry ->
+              lengths.combine(
+                  sumLengths(path.resolve(entry.getName()), entry, printedDepth - 1, printer)));
+    } else {
+      lengths.accept(status.length());
+    }
+    if (printedDepth >= 0) {
+      printer.accept(new Usage(path.path(), lengths.getSum(), lengths.getCount()));
+    }
+    return lengths;
+  }
+
+  private String formatUsage(Usage usage) {
+    return "%-14s %s".formatted(sizeFormat.formatSize(usage.length()), usage.path());
+  }
+}

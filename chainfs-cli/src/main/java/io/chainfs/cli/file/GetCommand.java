@@ -1,0 +1,123 @@
+package io.chainfs.cli.file;
+
+import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.support.Cleanup;
+import io.chainfs.cli.support.IoConsumer;
+import io.chainfs.client.LengthMode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The {@code get} command. */
+@Command(
+    name = "get",
+    description = "Download files and directories.",
+    footer = {"  chainfs get /data/events.parquet .", "  chainfs get /src.tar - | tar -x"})
+public final class GetCommand extends TransferCommand {
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "PATH... LOCAL",
+      hideParamSyntax = true,
+      description =
+          "The sources and the destination, with - for standard output. A single argument is downloaded to the working directory.")
+  List<String> arguments;
+
+  @Override
+  void measureSources(ProgressBar progress) throws IOException {
+    for (String source : getSources()) {
+      parsePath(source).visitTree(LengthMode.FLUSHED, status -> progress.addFile(status.length()));
+    }
+  }
+
+  @Override
+  boolean writesStandardOutput() {
+    return getDestination().equals(Streams.STANDARD_STREAM);
+  }
+
+  @Override
+  void submitTransfers(TransferQueue queue) throws IOException {
+    if (writesStandardOutput()) {
+      forEachPath(getSources(), CatCommand::printFile);
+      return;
+    }
+    Path destination = Path.of(getDestination());
+    if (getDestination().endsWith("/") && !Files.isDirectory(destination)) {
+      Files.createDirectories(destination);
+    }
+    boolean intoDirectory = Files.isDirectory(destination);
+    if (getSources().size() > 1 && !intoDirectory) {
+      throw new NotDirectoryException(destination.toString());
+    }
+    Path parent = destination.getParent();
+    if (parent != null && !Files.isDirectory(parent)) {
+      throw new NotDirectoryException(parent.toString());
+    }
+    forEachPath(
+        getSources(),
+        source ->
+            submitTree(
+                source,
+                intoDirectory ? destination.resolve(source.getName()) : destination,
+                queue));
+  }
+
+  private List<String> getSources() {
+    return arguments.subList(0, Math.max(1, arguments.size() - 1));
+  }
+
+  private String getDestination() {
+    return arguments.size() == 1 ? "." : arguments.get(arguments.size() - 1);
+  }
+
+  private void submitTree(RemotePath root, Path destination, TransferQueue queue)
+      throws IOException {
+    root.visitTree(
+        LengthMode.SEALED,
+        status -> {
+          Path localPath =
+              Path.of(destination.toString(), status.path().substring(root.path().length()));
+          if (!status.directory()) {
+            RemotePath source = new RemotePath(root.client(), status.path());
+            queue.submit(listener -> downloadFile(source, localPath, listener));
+          } else if (!Files.isDirectory(localPath)) {
+            Files.createDirectory(localPath);
+          }
+        });
+  }
+
+  private void downloadFile(RemotePath source, Path destination, IoConsumer<Integer> listener)
+      throws IOException {
+    if (Files.exists(destination) && !Files.isRegularFile(destination)) {
+      // A rename would replace a device or a pipe instead of writing to it.
+      copyContent(source, destination, listener);
+      return;
+    }
+    if (!overwrite && Files.exists(destination)) {
+      throw createExistsError(destination);
+    }
+    Path temporaryFile = destination.resolveSibling(createTemporaryName());
+    try (Cleanup unused = Cleanup.register(() -> Files.deleteIfExists(temporaryFile))) {
+      copyContent(source, temporaryFile, listener);
+      if (overwrite) {
+        Files.move(temporaryFile, destination, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        Files.move(temporaryFile, destination);
+      }
+    }
+  }
+
+  private static void copyContent(RemotePath source, Path file, IoConsumer<Integer> listener)
+      throws IOException {
+    try (InputStream input = source.client().open(source.path());
+        OutputStream output = Files.newOutputStream(file)) {
+      Streams.copy(input, output, listener);
+    }
+  }
+}

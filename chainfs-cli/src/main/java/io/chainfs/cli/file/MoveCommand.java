@@ -1,0 +1,57 @@
+package io.chainfs.cli.file;
+
+import io.chainfs.cli.client.ClientCommand;
+import io.chainfs.cli.client.RemotePath;
+import java.io.IOException;
+import java.nio.file.NotDirectoryException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code mv} command. */
+@Command(
+    name = "mv",
+    description = "Rename files and directories atomically.",
+    footer = "  chainfs mv /staging/job-7 /data/")
+public final class MoveCommand extends ClientCommand {
+  @Parameters(
+      arity = "2..*",
+      paramLabel = "SOURCE... DESTINATION",
+      hideParamSyntax = true,
+      description = "The destination is the new path or an existing directory.")
+  List<String> arguments;
+
+  @Option(
+      names = {"-f", "--force"},
+      description = "Replace a closed file or an empty directory.")
+  boolean overwrite;
+
+  @Override
+  protected void runCommand() throws IOException {
+    List<String> sources = arguments.subList(0, arguments.size() - 1);
+    String destinationArgument = arguments.get(sources.size());
+    RemotePath destination = parsePath(destinationArgument);
+    boolean intoDirectory = destination.isDirectory();
+    if (!intoDirectory && (sources.size() > 1 || destinationArgument.endsWith("/"))) {
+      throw new NotDirectoryException(destination.path());
+    }
+    forEachPath(
+        sources,
+        source ->
+            movePath(source, intoDirectory ? destination.resolve(source.getName()) : destination));
+  }
+
+  private void movePath(RemotePath source, RemotePath destination) throws IOException {
+    // Two URIs can name different members of one cluster.
+    if (source.client() != destination.client()
+        && !getClusterId(source).equals(getClusterId(destination))) {
+      throw new IOException("cannot move " + source + " to another cluster");
+    }
+    source.client().rename(source.path(), destination.path(), overwrite);
+  }
+
+  private static String getClusterId(RemotePath path) throws IOException {
+    return path.client().getAdmin().getClusterSummary().getClusterId();
+  }
+}

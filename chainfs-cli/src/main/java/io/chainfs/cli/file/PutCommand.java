@@ -1,0 +1,161 @@
+package io.chainfs.cli.file;
+
+import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.support.Cleanup;
+import io.chainfs.cli.support.IoConsumer;
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.CreateOptions;
+import io.chainfs.transport.config.Setting;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code put} command. */
+@Command(
+    name = "put",
+    description = "Upload files and directories. A file appears only when it is complete.",
+    footer = {
+      "  chainfs put events.parquet /data/events.parquet",
+      "  chainfs put logs/ report.txt /archive/",
+      "  tar -c src | chainfs put - chainfs://host:7400/src.tar"
+    })
+public final class PutCommand extends TransferCommand {
+  private static final Setting<Long> BLOCK_SIZE = Setting.ofSize("--block-size", "0", "");
+
+  @Parameters(
+      arity = "2..*",
+      paramLabel = "LOCAL... PATH",
+      hideParamSyntax = true,
+      description = "The sources, with - for standard input, and the destination.")
+  List<String> arguments;
+
+  @Option(
+      names = "--block-size",
+      paramLabel = "SIZE",
+      description = "Default: the cluster's block.size.")
+  String blockSize = BLOCK_SIZE.defaultText();
+
+  private CreateOptions createOptions = CreateOptions.DEFAULT;
+
+  @Override
+  void measureSources(ProgressBar progress) throws IOException {
+    for (String source : getSources()) {
+      if (source.equals(Streams.STANDARD_STREAM)) {
+        progress.addFile(ProgressBar.UNKNOWN_LENGTH);
+        continue;
+      }
+      try (Stream<Path> paths = Files.walk(Path.of(source), FileVisitOption.FOLLOW_LINKS)) {
+        paths
+            .filter(Files::isRegularFile)
+            .forEach(file -> progress.addFile(file.toFile().length()));
+      }
+    }
+  }
+
+  @Override
+  void submitTransfers(TransferQueue queue) throws IOException {
+    createOptions = createOptions.withBlockSize(BLOCK_SIZE.parse(blockSize));
+    String destinationArgument = arguments.get(arguments.size() - 1);
+    RemotePath destination = parsePath(destinationArgument);
+    List<String> sources = getSources();
+    if (sources.contains("")) {
+      throw createUsageError("the source path is empty");
+    }
+    boolean intoDirectory = destination.isDirectory() || destinationArgument.endsWith("/");
+    if (sources.size() > 1 && !intoDirectory) {
+      throw new NotDirectoryException(destination.path());
+    }
+    if (sources.contains(Streams.STANDARD_STREAM)) {
+      if (intoDirectory) {
+        throw new IOException(
+            "standard input needs a file name, but " + destination + " is a directory");
+      }
+      queue.submit(listener -> uploadFile(Streams.STANDARD_STREAM, destination, listener));
+      return;
+    }
+    for (String source : sources) {
+      String name =
+          Objects.toString(Path.of(source).toAbsolutePath().normalize().getFileName(), "");
+      submitTree(Path.of(source), intoDirectory ? destination.resolve(name) : destination, queue);
+    }
+  }
+
+  private List<String> getSources() {
+    return arguments.subList(0, arguments.size() - 1);
+  }
+
+  private void submitTree(Path root, RemotePath destination, TransferQueue queue)
+      throws IOException {
+    Files.walkFileTree(
+        root,
+        Set.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
+              throws IOException {
+            destination.client().createDirectories(mapPath(directory).path());
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
+            // A pipe or device is read only if it is named explicitly.
+            if (!attributes.isRegularFile() && !file.equals(root)) {
+              return visitFileFailed(file, new IOException(file + " is not a regular file"));
+            }
+            queue.submit(listener -> uploadFile(file.toString(), mapPath(file), listener));
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException error) {
+            queue.reportError(error);
+            return FileVisitResult.CONTINUE;
+          }
+
+          private RemotePath mapPath(Path localPath) {
+            return destination.resolve(root.relativize(localPath).toString());
+          }
+        });
+  }
+
+  private void uploadFile(String source, RemotePath destination, IoConsumer<Integer> listener)
+      throws IOException {
+    // The rename checks this too, but only after the whole upload.
+    if (!overwrite && destination.findStatus().isPresent()) {
+      throw createExistsError(destination);
+    }
+    ChainFsClient client = destination.client();
+    RemotePath temporaryFile = destination.getParent().resolve(createTemporaryName());
+    try (InputStream input = Streams.openLocalInput(source);
+        Cleanup cleanup = Cleanup.register(() -> deleteIfExists(temporaryFile))) {
+      try (OutputStream output = client.create(temporaryFile.path(), createOptions)) {
+        Streams.copy(input, output, listener);
+      }
+      client.rename(temporaryFile.path(), destination.path(), overwrite);
+      cleanup.cancel();
+    }
+  }
+
+  private static void deleteIfExists(RemotePath file) throws IOException {
+    if (file.findStatus().isPresent()) {
+      file.client().delete(file.path());
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.chainfs.cli.file;
+
+import io.chainfs.cli.support.IoConsumer;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** Copies bytes between local and remote streams. */
+final class Streams {
+  /** The argument that selects standard input or standard output. */
+  static final String STANDARD_STREAM = "-";
+
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  private Streams() {}
+
+  /** Unlike {@link System#out}, the result reports write errors. The caller must not close it. */
+  static OutputStream getStandardOutput() {
+    return new FileOutputStream(FileDescriptor.out);
+  }
+
+  static InputStream openLocalInput(String argument) throws IOException {
+    // Unlike a channel's stream, FileInputStream implements available() for pipes.
+    return argument.equals(STANDARD_STREAM)
+        ? new FileInputStream(FileDescriptor.in)
+        : new FileInputStream(argument);
+  }
+
+  static void copy(InputStream input, OutputStream output) throws IOException {
+    copy(input, output, byteCount -> {});
+  }
+
+  /** Copies until EOF, and passes the byte count of each completed write to {@code listener}. */
+  static void copy(InputStream input, OutputStream output, IoConsumer<Integer> listener)
+      throws IOException {
+    byte[] buffer = new byte[BUFFER_BYTES];
+    for (int byteCount = input.read(buffer); byteCount >= 0; byteCount = input.read(buffer)) {
+      output.write(buffer, 0, byteCount);
+      listener.accept(byteCount);
+    }
+  }
+}

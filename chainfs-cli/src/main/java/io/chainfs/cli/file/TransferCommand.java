@@ -1,0 +1,74 @@
+package io.chainfs.cli.file;
+
+import io.chainfs.cli.client.ClientCommand;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import picocli.CommandLine.Option;
+
+/** The options and the execution that {@code put} and {@code get} share. */
+abstract class TransferCommand extends ClientCommand {
+  @Option(
+      names = {"-f", "--force"},
+      description = "Replace existing files.")
+  boolean overwrite;
+
+  @Option(
+      names = {"-r", "-R", "--recursive"},
+      description = "No effect: directories are always copied recursively.")
+  boolean recursive;
+
+  @Option(
+      names = {"-q", "--quiet"},
+      description = "Show no progress on a terminal.")
+  boolean quiet;
+
+  /** Adds the length of every source file to {@code progress}. */
+  abstract void measureSources(ProgressBar progress) throws IOException;
+
+  abstract void submitTransfers(TransferQueue queue) throws IOException;
+
+  boolean writesStandardOutput() {
+    return false;
+  }
+
+  @Override
+  protected final void runCommand() throws IOException {
+    boolean showProgress = !quiet && !writesStandardOutput() && isErrorOutputTerminal();
+    ProgressBar progress =
+        new ProgressBar(
+            showProgress ? getErrorWriter() : new PrintWriter(Writer.nullWriter()),
+            System::nanoTime);
+    if (showProgress) {
+      try {
+        measureSources(progress);
+      } catch (IOException | UncheckedIOException e) {
+        // The transfer encounters and reports the same error.
+        progress.addFile(ProgressBar.UNKNOWN_LENGTH);
+      }
+    }
+    try (TransferQueue queue = new TransferQueue(progress, this::reportError)) {
+      submitTransfers(queue);
+    }
+  }
+
+  /** Returns the name under which a file is written until it is complete. */
+  static String createTemporaryName() {
+    return ".chainfs-" + UUID.randomUUID() + ".partial";
+  }
+
+  static IOException createExistsError(Object destination) {
+    return new IOException(destination + " already exists; use --force to replace it");
+  }
+
+  /** {@link System#console} describes only standard input and output. */
+  private static boolean isErrorOutputTerminal() throws IOException {
+    Path link = Path.of("/proc/self/fd/2");
+    return Files.isSymbolicLink(link)
+        && Files.readSymbolicLink(link).toString().matches("/dev/(pts/|tty).*");
+  }
+}

@@ -1,0 +1,59 @@
+package io.chainfs.cli.server;
+
+import io.chainfs.cli.support.Cleanup;
+import io.chainfs.metadata.server.MetadataBackup;
+import io.chainfs.metadata.server.MetadataServer;
+import io.chainfs.transport.config.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+
+/** The {@code metadata} command. */
+@Command(
+    name = "metadata",
+    description = "Run one metadata member in the foreground.",
+    footer = {
+      "  chainfs metadata --config metadata.properties --format",
+      "  chainfs metadata --config metadata.properties"
+    })
+public final class MetadataCommand extends ServerCommand {
+  @Option(
+      names = "--format",
+      description =
+          "Initialize the directory as a member of a new cluster, then exit. Never use it for"
+              + " a member of an existing cluster.")
+  boolean format;
+
+  @Option(
+      names = "--restore",
+      paramLabel = "DIRECTORY",
+      description = "Initialize the directory from the output of 'admin backup', then exit.")
+  @Nullable Path backupDirectory;
+
+  public MetadataCommand() {
+    super(ServerRole.METADATA);
+  }
+
+  @Override
+  void runServer(Settings settings) throws IOException, InterruptedException {
+    if (backupDirectory != null) {
+      if (format) {
+        throw new ParameterException(
+            spec.commandLine(), "--format and --restore are mutually exclusive");
+      }
+      MetadataBackup.restore(settings, backupDirectory);
+      return;
+    }
+    if (format) {
+      MetadataServer.format(settings);
+      return;
+    }
+    MetadataServer server = MetadataServer.start(settings);
+    try (Cleanup unused = Cleanup.register(server::close)) {
+      server.awaitTermination();
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.chainfs.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.chainfs.cli.cluster.LocalCluster;
+import io.chainfs.cli.cluster.TemporaryCluster;
+import io.chainfs.cli.testing.ClusterFixture;
+import io.chainfs.cli.testing.CommandRunner;
+import io.chainfs.cli.testing.CommandRunner.Result;
+import io.chainfs.client.ChainFsClient;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminCommandsIT {
+  @RegisterExtension
+  static final ClusterFixture CLUSTER = new ClusterFixture(4, 1, Map.of("repair.delay", "10min"));
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private final CommandRunner runner =
+      new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()));
+
+  @Test
+  void fsckFailsWhileReplicaIsUnreachable() throws IOException {
+    String address = createFile("/checked").get(0);
+    assertThat(runner.expectJson("fsck", "/checked").get("block_count").asInt()).isEqualTo(1);
+
+    CLUSTER.getNodeByAddress(address).kill();
+
+    Result result =
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () -> runner.runCommand("fsck", "/checked", "--json"), run -> run.exitCode() == 1);
+    assertThat(CommandRunner.parseJson(result.output()).findValuesAsText("kind"))
+        .containsExactly("under-replicated");
+    assertThat(runner.expectJson("admin", "nodes").findValuesAsText("state"))
+        .hasSize(4)
+        .containsOnlyOnce("unreachable");
+  }
+
+  @Test
+  void decommissionWaitsUntilReplicasHaveMoved() throws IOException {
+    String address = createFile("/moved").get(0);
+
+    runner.expectSuccess("admin", "decommission", "--wait", address);
+
+    assertThat(runner.expectJson("stat", "--blocks", "/moved").at("/blocks/0/addresses"))
+        .extracting(JsonNode::asText)
+        .hasSize(3)
+        .doesNotContain(address);
+    assertThat(
+            runner.expectJson("admin", "decommission", "--cancel", address).get("state").asText())
+        .isEqualTo("healthy");
+  }
+
+  @Test
+  void reportsOpenFilesAndMembers() throws IOException {
+    try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri());
+        OutputStream unused = client.create("/open")) {
+      assertThat(runner.expectJson("admin", "open-files").findValuesAsText("path"))
+          .containsExactly("/open");
+      assertThat(runner.expectJson("admin", "recoveries").get("recoveries")).isEmpty();
+      assertThat(runner.expectJson("admin", "status").get("open_file_count").asInt()).isEqualTo(1);
+      assertThat(runner.expectJson("admin", "members").findValuesAsText("role"))
+          .containsExactly("leader");
+    }
+  }
+
+  @Test
+  void backupRestoresLostMetadata(@TempDir Path backupDirectory) throws IOException {
+    createFile("/saved");
+    runner.expectSuccess("admin", "backup", backupDirectory);
+    LocalCluster cluster = CLUSTER.getCluster();
+    Path dataDirectory = cluster.getNode("metadata-0").getDataDirectory();
+    cluster.kill();
+    TemporaryCluster.deleteRecursively(dataDirectory);
+
+    runner.expectSuccess(
+        "metadata",
+        "--config",
+        dataDirectory.resolveSibling("node.properties"),
+        "--restore",
+        backupDirectory);
+    cluster.start();
+
+    assertThat(runner.expectSuccess("cat", "/saved")).isEqualTo("x");
+  }
+
+  /** Creates a file with one block and returns the addresses of its replicas. */
+  private static List<String> createFile(String path) throws IOException {
+    try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri())) {
+      try (OutputStream output = client.create(path)) {
+        output.write('x');
+      }
+      return client.getBlockLocations(path).get(0).addresses();
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package io.chainfs.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.chainfs.cli.testing.ClusterFixture;
+import io.chainfs.cli.testing.CommandRunner;
+import io.chainfs.cli.testing.CommandRunner.Execution;
+import io.chainfs.cli.testing.CommandRunner.Result;
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.FileStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileCommandsIT {
+  @RegisterExtension
+  static final ClusterFixture CLUSTER = new ClusterFixture(3, 1, Map.of("block.size", "1MiB"));
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private final CommandRunner runner =
+      new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()));
+  private ChainFsClient client;
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void connectClient() throws IOException {
+    client = ChainFsClient.connect(CLUSTER.getUri());
+  }
+
+  @AfterEach
+  void closeClient() {
+    client.close();
+  }
+
+  @Test
+  void directoryTreeSurvivesRoundTrip() throws IOException {
+    byte[] content = new byte[(3 << 20) + 17];
+    new Random(1).nextBytes(content);
+    Path source = directory.resolve("source");
+    Files.createDirectories(source.resolve("a b/empty"));
+    Files.write(source.resolve("a b/@large %20*.bin"), content);
+    Files.createFile(source.resolve("line\nbreak"));
+    Path copy = directory.resolve("copy");
+
+    runner.expectSuccess("put", "-r", source, "/tree/");
+    runner.expectSuccess("get", "-r", "/tree/source", copy);
+
+    assertThat(copy.toFile().list()).containsExactlyInAnyOrder("a b", "line\nbreak");
+    assertThat(copy.resolve("a b/@large %20*.bin")).hasBinaryContent(content);
+    assertThat(copy.resolve("a b/empty")).isEmptyDirectory();
+    assertThat(runner.expectSuccess("ls", "-Rh", "/tree"))
+        .hasLineCount(5)
+        .contains("3.0 MiB", "/tree/source/line\\x0abreak");
+    assertThat(runner.expectJson("du", "/tree").get("length").asLong()).isEqualTo(content.length);
+  }
+
+  @Test
+  void nonAsciiNamesSurviveRoundTripWithoutLocale() throws IOException {
+    writeFile("/names/données-日本語", "content");
+
+    runner.expectSuccess("get", "/names", directory);
+    runner.expectSuccess("put", directory.resolve("names"), "/names-copy");
+
+    assertThat(runner.expectJson("ls", "/names-copy").findValuesAsText("path"))
+        .containsExactly("/names-copy/données-日本語");
+  }
+
+  @Test
+  void existingFileIsReplacedOnlyWithForce() throws IOException {
+    writeFile("/existing", "remote");
+    Path localFile = Files.writeString(directory.resolve("existing"), "local");
+
+    assertThat(runner.expectError(1, "put", localFile, "/")).contains("/existing already exists");
+    assertThat(runner.expectError(1, "get", "/existing", directory)).contains("already exists");
+    assertThat(readFile("/existing")).isEqualTo("remote");
+
+    runner.expectSuccess("put", "-f", localFile, "/");
+    assertThat(readFile("/existing")).isEqualTo("local");
+  }
+
+  @Test
+  void interruptedPutLeavesNoFile() throws IOException {
+    client.createDirectories("/interrupted");
+    try (Execution put = runner.startCommand("put", "-", "/interrupted/file")) {
+      put.writeInput("partial");
+      await().atMost(TIMEOUT).until(() -> !client.listDirectory("/interrupted").isEmpty());
+      assertThat(client.listDirectory("/interrupted").get(0).getName()).endsWith(".partial");
+
+      put.process().toHandle().destroy();
+      put.process().onExit().join();
+    }
+
+    assertThat(client.listDirectory("/interrupted")).isEmpty();
+  }
+
+  @Test
+  void tailFollowsPipedAppendsOfSuccessiveWriters() throws IOException {
+    writeFile("/followed", "0\n1\n");
+    try (Execution tail = runner.startCommand("tail", "-f", "-n", "1", "/followed")) {
+      String expected = "1\n";
+      await().atMost(TIMEOUT).until(tail::readOutput, expected::equals);
+      for (String line : List.of("2\n", "3\n")) {
+        try (Execution append = runner.startCommand("append", "-", "/followed")) {
+          append.writeInput(line);
+          expected += line;
+          await().atMost(TIMEOUT).until(tail::readOutput, expected::equals);
+          assertThat(append.awaitResult().exitCode()).isZero();
+        }
+      }
+    }
+  }
+
+  @Test
+  void tailCountsLinesAcrossScanBuffers() throws IOException {
+    String lastLines = "x".repeat(200_000) + "\nunterminated";
+    writeFile("/lines", "first\n" + lastLines);
+
+    assertThat(runner.expectSuccess("tail", "-n", "2", "/lines")).isEqualTo(lastLines);
+    assertThat(runner.expectSuccess("tail", "-c", "5", "/lines")).isEqualTo("nated");
+  }
+
+  @Test
+  void recoverLeaseKeepsTheBytesOfKilledAppend() throws IOException {
+    writeFile("/abandoned", "");
+    try (Execution append = runner.startCommand("append", "/abandoned")) {
+      append.writeInput("flushed");
+      await().atMost(TIMEOUT).until(() -> readFile("/abandoned"), "flushed"::equals);
+    }
+    assertThat(runner.expectError(1, "append", "/abandoned")).contains("/abandoned");
+
+    assertThat(runner.expectJson("recover-lease", "/abandoned").get("length").asLong())
+        .isEqualTo(7);
+
+    assertThat(client.getStatus("/abandoned").open()).isFalse();
+  }
+
+  @Test
+  void errorForOnePathDoesNotStopTheOthers() throws IOException {
+    writeFile("/present", "content");
+
+    Result result = runner.runCommand("cat", "/absent", "/present");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).isEqualTo("content");
+    assertThat(result.errorOutput()).contains("/absent").hasLineCount(1);
+  }
+
+  @Test
+  void namespaceCommandsFollowCoreutilsConventions() throws IOException {
+    writeFile("/moved", "content");
+    runner.expectError(1, "mkdir", "/parent/child");
+    runner.expectSuccess("mkdir", "-p", "/parent/child");
+    runner.expectSuccess("mv", "/moved", "/parent/child/");
+    runner.expectSuccess("chmod", "-R", "750", "/parent");
+    runner.expectSuccess("chown", ":analysts", "/parent/child/moved");
+
+    FileStatus status = client.getStatus("/parent/child/moved");
+    assertThat(status.mode()).isEqualTo(0750);
+    assertThat(status.group()).isEqualTo("analysts");
+
+    runner.expectError(1, "rm", "/parent");
+    runner.expectSuccess("rm", "-rf", "/parent", "/absent");
+    assertThat(client.listDirectory("/")).extracting(FileStatus::getName).doesNotContain("parent");
+  }
+
+  private void writeFile(String path, String content) throws IOException {
+    try (OutputStream output = client.create(path)) {
+      output.write(content.getBytes(UTF_8));
+    }
+  }
+
+  private String readFile(String path) throws IOException {
+    try (InputStream input = client.open(path)) {
+      return new String(input.readAllBytes(), UTF_8);
+    }
+  }
+}
