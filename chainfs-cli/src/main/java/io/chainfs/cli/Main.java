@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.bench.BenchCommand;
 import io.chainfs.bench.chaos.ChaosCommand;
+import io.chainfs.bench.chaos.ChaosCommand;
 import io.chainfs.cli.admin.AdminCommand;
 import io.chainfs.cli.admin.FsckCommand;
 import io.chainfs.cli.admin.RecoverLeaseCommand;
@@ -139,6 +140,7 @@ public final class Main {
     factories.put("fsck", FsckCommand::new);
     factories.put("admin", AdminCommand::new);
     factories.put("bench", () -> new BenchCommand(new LocalClusterLauncher()));
+    factories.put("chaos", () -> new ChaosCommand(new LocalClusterLauncher()));
     factories.put("chaos", () -> new ChaosCommand(new LocalClusterLauncher()));
     return factories;
   }
