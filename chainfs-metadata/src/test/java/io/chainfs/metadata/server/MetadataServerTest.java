@@ -1,0 +1,329 @@
+package io.chainfs.metadata.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.log.MemberAddresses;
+import io.chainfs.metadata.log.Tasks;
+import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.Role;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.HeartbeatRequest;
+import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.RegisterNodeRequest;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.netty.Addresses;
+import io.chainfs.transport.netty.TlsContext;
+import io.chainfs.transport.rpc.RpcClient;
+import io.chainfs.transport.rpc.RpcServer;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class MetadataServerTest {
+  private static final NodeLoad NODE_LOAD =
+      NodeLoad.newBuilder().setCapacityBytes(1L << 40).setAvailableBytes(1L << 40).build();
+
+  @TempDir Path directory;
+  private final List<MetadataServer> servers = new ArrayList<>();
+  private final List<String> storageAddresses =
+      Stream.generate(MemberAddresses::findFreeAddress).limit(3).toList();
+  private ServerFixture fixture;
+  private long witnessedIndex;
+  private long bootId;
+
+  @AfterEach
+  void closeAll() {
+    stopServers();
+    fixture.close();
+  }
+
+  @Test
+  void identifiersAreNotReissuedAfterTheLossOfAllUnsyncedState() throws IOException {
+    startGroup(1);
+    Path image = directory.resolve("image");
+    Pipeline first = createFile("/first");
+    // The working store is never synced, and the other files are synced before the response.
+    copyDirectory(
+        fixture.getDirectory(0),
+        image,
+        path -> !path.toString().matches(".*/(working-store|checkpoint).*"));
+    stopServers();
+    FileUtils.deleteFully(fixture.getDirectory(0));
+    Files.move(image, fixture.getDirectory(0));
+    startServers();
+
+    assertIdentifiersIncrease(first, createFile("/second"));
+    assertThat(fixture.listRoot()).containsExactly("/first", "/second");
+  }
+
+  @Test
+  void restoredGroupAcceptsNewerWitnessesAndReissuesNoIdentifier() throws IOException {
+    startGroup(3);
+    createFile("/before");
+    Path backup = downloadBackup();
+    Pipeline previous = createFile("/after");
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      stopServers();
+      restoreGroup(backup);
+      assertThat(fixture.listRoot()).containsExactly("/before");
+      Pipeline current = createFile("/after");
+      assertIdentifiersIncrease(previous, current);
+      previous = current;
+    }
+  }
+
+  @Test
+  void groupIsRestoredFromTheLogOfItsOnlySurvivor() throws IOException {
+    startGroup(3);
+    fixture.createDirectory("/logged");
+    Path survivor = directory.resolve("survivor");
+    copyDirectory(fixture.getDirectory(fixture.awaitLeader()), survivor, path -> true);
+    stopServers();
+
+    restoreGroup(survivor);
+
+    assertThat(fixture.listRoot()).containsExactly("/logged");
+  }
+
+  @Test
+  void damagedOrIncompleteBackupIsRefused() throws IOException {
+    startGroup(1);
+    fixture.createDirectory("/directory");
+    Path backup = downloadBackup();
+    assertThatThrownBy(this::downloadBackup).hasMessageContaining("is not empty");
+    stopServers();
+    assertRestoreFails(backup, "is already formatted");
+    FileUtils.deleteFully(fixture.getDirectory(0));
+
+    Path table =
+        DurableFiles.listDirectory(backup).stream()
+            .filter(file -> file.toString().endsWith(".sst"))
+            .findFirst()
+            .orElseThrow();
+    byte[] content = Files.readAllBytes(table);
+    content[10] ^= 1;
+    Files.write(table, content);
+    assertRestoreFails(backup, "checksum mismatch");
+    Files.delete(table);
+    assertRestoreFails(backup, "is missing");
+    assertRestoreFails(directory.resolve("absent"), "is not a complete backup");
+    assertThatThrownBy(this::startServers).hasMessageContaining("is not formatted");
+  }
+
+  @Test
+  void fatalErrorTerminatesTheServer() throws IOException {
+    startGroup(1);
+    witnessedIndex = 1_000_000;
+
+    fixture.callMember(0, MembershipMethods.REGISTER_NODE, createRegistration(0));
+
+    assertThatThrownBy(servers.get(0)::awaitTermination)
+        .hasMessageContaining("has witnessed log index 1000000");
+  }
+
+  @Test
+  void httpEndpointServesReadinessMetricsAndTheStatusPage() throws IOException {
+    String httpAddress = MemberAddresses.findFreeAddress();
+    startGroup(1, Map.of("http.address", httpAddress));
+
+    assertThat(fetchPage(httpAddress, "/ready")).isNotEmpty();
+    assertThat(fetchPage(httpAddress, "/metrics")).contains("chainfs_raft_voting 1");
+    assertThat(fetchPage(httpAddress, "/")).contains("ChainFS");
+  }
+
+  @Test
+  void raftPortRequiresANodeCertificate() throws Exception {
+    X509Bundle authority =
+        new CertificateBuilder()
+            .subject("CN=authority")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    fixture = new ServerFixture(directory, 3);
+    formatAndStart(issueCertificate("CN=metadata,OU=node", authority));
+    Network network =
+        fixture.createNetwork(Settings.of(issueCertificate("CN=operator,OU=admin", authority)));
+    MetadataBackup.download(network, fixture.getAddresses(), directory.resolve("backup"));
+
+    String raftAddress =
+        "127.0.0.1:" + (Addresses.parse(fixture.getAddresses().get(0)).getPort() + 1);
+    RpcClient client = new RpcClient(network);
+    for (int methodId = 450; methodId <= 456; methodId++) {
+      RpcMethod<Empty, Empty> method =
+          new RpcMethod<>(methodId, "Raft", Role.USER, Empty.parser(), Empty.parser());
+      assertThatThrownBy(
+              () ->
+                  Tasks.await(
+                      Tasks.startCall(
+                          network.getEventLoop(),
+                          () ->
+                              client.call(
+                                  raftAddress,
+                                  method,
+                                  Empty.getDefaultInstance(),
+                                  Duration.ofSeconds(60)))))
+          .hasMessageContaining("requires role=NODE");
+    }
+  }
+
+  private void startGroup(int memberCount) throws IOException {
+    startGroup(memberCount, Map.of());
+  }
+
+  private void startGroup(int memberCount, Map<String, String> overrides) throws IOException {
+    fixture = new ServerFixture(directory, memberCount);
+    Network storageNetwork = fixture.createNetwork(Settings.empty());
+    RpcServer storageServer = new RpcServer(storageNetwork.getEventLoop());
+    storageServer.register(
+        StorageMethods.CHECK_READY,
+        (peer, request) -> CompletableFuture.completedFuture(Empty.getDefaultInstance()));
+    for (String address : storageAddresses) {
+      storageNetwork.listen(address, storageServer::accept);
+    }
+    formatAndStart(overrides);
+    fixture.awaitLeader();
+  }
+
+  private void formatAndStart(Map<String, String> overrides) throws IOException {
+    for (int index = 0; index < fixture.getAddresses().size(); index++) {
+      MetadataServer.format(fixture.getSettings(index));
+      servers.add(MetadataServer.start(fixture.getSettings(index).withOverrides(overrides)));
+    }
+  }
+
+  private void startServers() throws IOException {
+    for (int index = 0; index < fixture.getAddresses().size(); index++) {
+      servers.add(MetadataServer.start(fixture.getSettings(index)));
+    }
+  }
+
+  private void stopServers() {
+    servers.forEach(MetadataServer::close);
+    servers.clear();
+  }
+
+  private void restoreGroup(Path source) throws IOException {
+    for (int index = 0; index < 3; index++) {
+      FileUtils.deleteFully(fixture.getDirectory(index));
+    }
+    MetadataServer.format(fixture.getSettings(0));
+    MetadataServer.format(fixture.getSettings(1));
+    MetadataBackup.restore(fixture.getSettings(2), source);
+    startServers();
+  }
+
+  private Path downloadBackup() throws IOException {
+    Path backup = directory.resolve("backup");
+    MetadataBackup.download(
+        fixture.createNetwork(Settings.empty()), fixture.getAddresses(), backup);
+    return backup;
+  }
+
+  /** Registers three storage nodes, and returns the first pipeline of a new file. */
+  private Pipeline createFile(String path) throws IOException {
+    for (int index = 0; index < storageAddresses.size(); index++) {
+      long logIndex =
+          fixture
+              .callLeader(MembershipMethods.REGISTER_NODE, createRegistration(index))
+              .getAuthority()
+              .getLogIndex();
+      assertThat(logIndex).isGreaterThanOrEqualTo(witnessedIndex);
+      witnessedIndex = logIndex;
+      fixture.callLeader(
+          MembershipMethods.HEARTBEAT,
+          HeartbeatRequest.newBuilder()
+              .setClusterId("test-cluster")
+              .setStorageId(index + 1L)
+              .setBootId(bootId)
+              .setLoad(NODE_LOAD)
+              .build());
+    }
+    return fixture
+        .mutate(
+            NamespaceMethods.CREATE,
+            call -> CreateRequest.newBuilder().setCall(call).setPath(path).build())
+        .getPipeline();
+  }
+
+  private RegisterNodeRequest createRegistration(int nodeIndex) {
+    return RegisterNodeRequest.newBuilder()
+        .setClusterId("test-cluster")
+        .setStorageId(nodeIndex + 1L)
+        .setBootId(++bootId)
+        .setAddress(storageAddresses.get(nodeIndex))
+        .setHost("host-" + nodeIndex)
+        .setWitnessedLogIndex(witnessedIndex)
+        .setLoad(NODE_LOAD)
+        .build();
+  }
+
+  private void assertRestoreFails(Path source, String expectedMessage) {
+    assertThatThrownBy(() -> MetadataBackup.restore(fixture.getSettings(0), source))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private static void assertIdentifiersIncrease(Pipeline earlier, Pipeline later) {
+    assertThat(earlier.getMembersList()).hasSize(3);
+    assertThat(later.getBlockId()).isGreaterThan(earlier.getBlockId());
+    assertThat(later.getStamp()).isGreaterThan(earlier.getStamp());
+    for (ReplicaLocation member : earlier.getMembersList()) {
+      assertThat(later.getMembersList())
+          .allMatch(other -> other.getReplicaId() > member.getReplicaId());
+    }
+  }
+
+  private Map<String, String> issueCertificate(String subject, X509Bundle authority)
+      throws Exception {
+    X509Bundle bundle = new CertificateBuilder().subject(subject).buildIssuedBy(authority);
+    Path tlsDirectory = Files.createTempDirectory(directory, "tls");
+    Files.writeString(tlsDirectory.resolve(TlsContext.CA_FILE), authority.getCertificatePEM());
+    Files.writeString(
+        tlsDirectory.resolve(TlsContext.CERTIFICATE_FILE), bundle.getCertificatePEM());
+    Files.writeString(tlsDirectory.resolve(TlsContext.KEY_FILE), bundle.getPrivateKeyPEM());
+    return Map.of("tls.directory", tlsDirectory.toString());
+  }
+
+  private static String fetchPage(String address, String path) throws IOException {
+    try (InputStream input = URI.create("http://" + address + path).toURL().openStream()) {
+      return new String(input.readAllBytes(), UTF_8);
+    }
+  }
+
+  private static void copyDirectory(Path source, Path target, Predicate<Path> filter)
+      throws IOException {
+    Files.copy(source, target);
+    for (Path entry : DurableFiles.listDirectory(source)) {
+      if (filter.test(entry)) {
+        copyDirectory(entry, target.resolve(entry.getFileName()), filter);
+      }
+    }
+  }
+}
