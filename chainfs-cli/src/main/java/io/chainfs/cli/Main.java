@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.bench.BenchCommand;
 import io.chainfs.bench.chaos.ChaosCommand;
-import io.chainfs.bench.chaos.ChaosCommand;
 import io.chainfs.cli.admin.AdminCommand;
 import io.chainfs.cli.admin.FsckCommand;
 import io.chainfs.cli.admin.RecoverLeaseCommand;
+import io.chainfs.cli.certs.CertificatesCommand;
 import io.chainfs.cli.cluster.ClusterCommand;
 import io.chainfs.cli.cluster.LocalClusterLauncher;
 import io.chainfs.cli.file.AppendCommand;
@@ -139,6 +139,7 @@ public final class Main {
     factories.put("recover-lease", RecoverLeaseCommand::new);
     factories.put("fsck", FsckCommand::new);
     factories.put("admin", AdminCommand::new);
+    factories.put("certs", CertificatesCommand::new);
     factories.put("bench", () -> new BenchCommand(new LocalClusterLauncher()));
     factories.put("chaos", () -> new ChaosCommand(new LocalClusterLauncher()));
     factories.put("chaos", () -> new ChaosCommand(new LocalClusterLauncher()));

@@ -52,12 +52,16 @@ public final class ClusterCommand {
         description = "A setting for all nodes or for one. It persists across restarts.")
     Map<String, String> settings = new LinkedHashMap<>();
 
+    @Option(names = "--tls", description = "Create a CA in DIRECTORY/tls and require mutual TLS.")
+    boolean tls;
+
     ClusterSpec createSpec(ClusterSpec defaults) {
       return new ClusterSpec(
           storageNodeCount.orElse(defaults.storageNodeCount()),
           metadataNodeCount.orElse(defaults.metadataNodeCount()),
           basePort,
-          settings);
+          settings,
+          tls || defaults.tls());
     }
   }
 

@@ -84,6 +84,11 @@ final class ClusterLayout {
     values.put(TransportSettings.LISTEN_ADDRESS.key(), formatAddress(port));
     values.put(TransportSettings.HTTP_ADDRESS.key(), formatAddress(httpPort));
     values.put(TransportSettings.METADATA_ADDRESSES.key(), formatMetadataAddresses());
+    if (spec.tls()) {
+      values.put(
+          TransportSettings.TLS_DIRECTORY.key(),
+          new ClusterCertificates(directory).getNodeDirectory(name).toString());
+    }
     if (metadata) {
       values.putAll(LOCAL_METADATA_DEFAULTS);
       values.put(GroupSettings.CLUSTER_ID.key(), manifest.clusterId());

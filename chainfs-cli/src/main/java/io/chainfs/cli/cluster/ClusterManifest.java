@@ -45,6 +45,9 @@ record ClusterManifest(
           "the existing cluster has %d storage nodes, %d metadata nodes and base port %d, which cannot change"
               .formatted(spec.storageNodeCount(), spec.metadataNodeCount(), spec.basePort()));
     }
+    if (request.tls() != spec.tls()) {
+      throw new IOException("the existing cluster has tls=" + spec.tls() + ", which cannot change");
+    }
     return new ClusterManifest(
         formatVersion, clusterId, spec.withSettings(request.settings()), sizing);
   }

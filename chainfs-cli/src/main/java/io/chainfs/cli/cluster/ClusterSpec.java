@@ -13,9 +13,14 @@ import java.util.TreeMap;
  * @param basePort the first port of the cluster's range, or {@link #ANY_PORT}
  * @param settings values for every node that declares the key; a key of the form {@code
  *     storage-2:node.rack} applies to one node
+ * @param tls whether the cluster has its own CA and requires mutual TLS
  */
 public record ClusterSpec(
-    int storageNodeCount, int metadataNodeCount, int basePort, Map<String, String> settings) {
+    int storageNodeCount,
+    int metadataNodeCount,
+    int basePort,
+    Map<String, String> settings,
+    boolean tls) {
   /** Selects a free port range. */
   public static final int ANY_PORT = 0;
 
@@ -42,15 +47,21 @@ public record ClusterSpec(
     settings = Collections.unmodifiableMap(new TreeMap<>(settings));
   }
 
+  /** Describes a cluster without TLS. */
+  public ClusterSpec(
+      int storageNodeCount, int metadataNodeCount, int basePort, Map<String, String> settings) {
+    this(storageNodeCount, metadataNodeCount, basePort, settings, false);
+  }
+
   /** Returns a copy in which {@code overrides} replace existing settings. */
   public ClusterSpec withSettings(Map<String, String> overrides) {
     Map<String, String> merged = new TreeMap<>(settings);
     merged.putAll(overrides);
-    return new ClusterSpec(storageNodeCount, metadataNodeCount, basePort, merged);
+    return new ClusterSpec(storageNodeCount, metadataNodeCount, basePort, merged, tls);
   }
 
   public ClusterSpec withBasePort(int port) {
-    return new ClusterSpec(storageNodeCount, metadataNodeCount, port, settings);
+    return new ClusterSpec(storageNodeCount, metadataNodeCount, port, settings, tls);
   }
 
   int countPorts() {

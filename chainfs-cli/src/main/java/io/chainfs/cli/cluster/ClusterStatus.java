@@ -5,13 +5,17 @@ import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.support.Table;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The report of {@code cluster status}. */
-record ClusterStatus(String uri, List<NodeStatus> nodes) {
+record ClusterStatus(
+    String uri,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clientConfig,
+    List<NodeStatus> nodes) {
   record NodeStatus(
       String name,
       String role,
@@ -40,7 +44,10 @@ record ClusterStatus(String uri, List<NodeStatus> nodes) {
               pid.isPresent(),
               node.getRole() == ServerRole.METADATA ? leader.equals(Optional.of(node)) : null));
     }
-    return new ClusterStatus(cluster.getUri().toString(), nodes);
+    return new ClusterStatus(
+        cluster.getUri().toString(),
+        cluster.getClientConfigurationFile().map(Path::toString).orElse(null),
+        nodes);
   }
 
   void printText(PrintWriter output) {
@@ -57,5 +64,8 @@ record ClusterStatus(String uri, List<NodeStatus> nodes) {
     table.print(output);
     output.println();
     output.println("export CHAINFS_URI=" + uri);
+    if (clientConfig != null) {
+      output.println("export CHAINFS_CONFIG='" + clientConfig.replace("'", "'\\''") + "'");
+    }
   }
 }

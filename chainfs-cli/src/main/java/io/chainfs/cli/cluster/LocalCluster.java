@@ -66,6 +66,9 @@ public final class LocalCluster {
       LocalCluster cluster = new LocalCluster(directory, manifest, temporary);
       // Only a new cluster is formatted. A member that loses its disk later must catch up instead.
       if (existing.isEmpty()) {
+        if (spec.tls()) {
+          new ClusterCertificates(cluster.directory).issueCertificates(cluster.nodes);
+        }
         for (LocalNode node : cluster.getNodes(ServerRole.METADATA)) {
           MetadataServer.format(node.getSettings());
         }
@@ -77,6 +80,13 @@ public final class LocalCluster {
 
   public Path getDirectory() {
     return directory;
+  }
+
+  /** Returns the file with the client settings of an administrator, if the cluster uses TLS. */
+  public Optional<Path> getClientConfigurationFile() {
+    return manifest.spec().tls()
+        ? Optional.of(new ClusterCertificates(directory).getClientConfigurationFile())
+        : Optional.empty();
   }
 
   /** Returns the URI of the first running metadata member, or of the first member if none runs. */

@@ -14,6 +14,7 @@ import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
 import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.util.Duration;
 import ch.qos.logback.core.util.FileSize;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,7 +57,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
       // Logback does not throw if it cannot open the file.
       Files.createDirectories(logFile.toAbsolutePath().getParent());
       Files.write(logFile, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-      replaceAppender(context, createFileAppender(context, logFile));
+      redirectToFile(context, logFile, FileSize.valueOf(MAX_FILE_SIZE));
     }
   }
 
@@ -71,8 +72,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
         .setLevel(Level.toLevel(System.getenv("CHAINFS_LOG_LEVEL"), defaultLevel));
   }
 
-  private static RollingFileAppender<ILoggingEvent> createFileAppender(
-      LoggerContext context, Path logFile) {
+  static void redirectToFile(LoggerContext context, Path logFile, FileSize maxFileSize) {
     RollingFileAppender<ILoggingEvent> appender = new RollingFileAppender<>();
     appender.setFile(logFile.toString());
 
@@ -86,10 +86,12 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
     SizeBasedTriggeringPolicy<ILoggingEvent> triggeringPolicy = new SizeBasedTriggeringPolicy<>();
     triggeringPolicy.setContext(context);
-    triggeringPolicy.setMaxFileSize(FileSize.valueOf(MAX_FILE_SIZE));
+    triggeringPolicy.setMaxFileSize(maxFileSize);
+    // By default, Logback checks the size only once a minute.
+    triggeringPolicy.setCheckIncrement(new Duration(0));
     triggeringPolicy.start();
     appender.setTriggeringPolicy(triggeringPolicy);
-    return appender;
+    replaceAppender(context, appender);
   }
 
   private static void replaceAppender(

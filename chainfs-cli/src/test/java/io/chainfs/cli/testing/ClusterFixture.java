@@ -35,9 +35,14 @@ public final class ClusterFixture
   private TemporaryCluster temporaryCluster;
 
   public ClusterFixture(int storageNodeCount, int metadataNodeCount, Map<String, String> settings) {
+    this(storageNodeCount, metadataNodeCount, settings, /* tls= */ false);
+  }
+
+  public ClusterFixture(
+      int storageNodeCount, int metadataNodeCount, Map<String, String> settings, boolean tls) {
     Map<String, String> defaults = Map.of("storage.journal.size", "8MiB");
     spec =
-        new ClusterSpec(storageNodeCount, metadataNodeCount, ClusterSpec.ANY_PORT, defaults)
+        new ClusterSpec(storageNodeCount, metadataNodeCount, ClusterSpec.ANY_PORT, defaults, tls)
             .withSettings(settings);
   }
 

@@ -1,0 +1,172 @@
+package io.chainfs.cli.certs;
+
+import io.chainfs.protocol.Role;
+import io.chainfs.transport.netty.TlsContext;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.UUID;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** A cluster's CA. Its directory also holds the issued certificates, under {@code ROLE/NAME}. */
+public final class CertificateAuthority {
+  static final String KEY_FILE = "ca-key.pem";
+
+  /**
+   * The JDK verifies the CA's signature on the event loop during a handshake, and does so much
+   * faster for RSA than for ECDSA. See journal/tls.md.
+   */
+  private static final String SIGNATURE_ALGORITHM = "SHA256withRSA";
+
+  private static final int RSA_KEY_BITS = 3072;
+  private static final int EC_KEY_BITS = 256;
+  private static final int SERIAL_NUMBER_BITS = 128;
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
+
+  private final Path directory;
+  private final X509CertificateHolder certificate;
+  private final PrivateKey key;
+
+  private CertificateAuthority(Path directory, X509CertificateHolder certificate, PrivateKey key) {
+    this.directory = directory;
+    this.certificate = certificate;
+    this.key = key;
+  }
+
+  /** Creates a CA, unless {@code directory} holds a CA's certificate or key. */
+  public static CertificateAuthority create(Path directory, Duration validity) throws IOException {
+    Path certificateFile = directory.resolve(TlsContext.CA_FILE);
+    Path keyFile = directory.resolve(KEY_FILE);
+    if (Files.exists(certificateFile) || Files.exists(keyFile)) {
+      throw new IOException(directory + " already holds a CA, which is never overwritten");
+    }
+    try {
+      KeyPair keys = generateKeys("RSA", RSA_KEY_BITS);
+      X500Name subject = new X500Name("CN=ChainFS CA " + UUID.randomUUID());
+      X509CertificateHolder certificate =
+          createBuilder(subject, subject, keys.getPublic(), Instant.now().plus(validity))
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+              .build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(keys.getPrivate()));
+      Files.createDirectories(directory);
+      // Exclusive creation lets only one of several concurrent commands continue.
+      Files.createFile(keyFile);
+      PemFiles.writeKey(keyFile, keys.getPrivate());
+      PemFiles.writeCertificate(certificateFile, certificate);
+      return new CertificateAuthority(directory, certificate, keys.getPrivate());
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("cannot create a CA: " + e.getMessage(), e);
+    }
+  }
+
+  public static CertificateAuthority open(Path directory) throws IOException {
+    Path keyFile = directory.resolve(KEY_FILE);
+    if (Files.notExists(keyFile)) {
+      throw new IOException(keyFile + " does not exist; 'chainfs certs ca' creates a CA");
+    }
+    return new CertificateAuthority(
+        directory,
+        PemFiles.readObject(directory.resolve(TlsContext.CA_FILE), X509CertificateHolder.class),
+        new JcaPEMKeyConverter().getPrivateKey(PemFiles.readObject(keyFile, PrivateKeyInfo.class)));
+  }
+
+  /** Returns the value of {@code tls.directory} for one identity. */
+  public static Path getTlsDirectory(Path authorityDirectory, Role role, String name) {
+    return authorityDirectory.resolve(CertificateRequest.formatRole(role)).resolve(name);
+  }
+
+  /**
+   * Creates or replaces the key and certificate of an identity, and returns their directory. The
+   * certificate expires no later than the CA.
+   */
+  public Path issueCertificate(CertificateRequest request) throws IOException {
+    Instant authorityExpiry = certificate.getNotAfter().toInstant();
+    if (authorityExpiry.isBefore(Instant.now())) {
+      throw new IOException("the CA in %s expired at %s".formatted(directory, authorityExpiry));
+    }
+    Instant requestedExpiry = Instant.now().plus(request.validity());
+    Instant expiry = requestedExpiry.isBefore(authorityExpiry) ? requestedExpiry : authorityExpiry;
+    try {
+      KeyPair keys = generateKeys("EC", EC_KEY_BITS);
+      X509CertificateHolder issued = signRequest(request, keys.getPublic(), expiry);
+      Path tlsDirectory = getTlsDirectory(directory, request.role(), request.name());
+      Files.createDirectories(tlsDirectory);
+      PemFiles.writeCertificate(tlsDirectory.resolve(TlsContext.CA_FILE), certificate);
+      PemFiles.writeKey(tlsDirectory.resolve(TlsContext.KEY_FILE), keys.getPrivate());
+      PemFiles.writeCertificate(tlsDirectory.resolve(TlsContext.CERTIFICATE_FILE), issued);
+      return tlsDirectory;
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("cannot issue a certificate: " + e.getMessage(), e);
+    }
+  }
+
+  private X509CertificateHolder signRequest(
+      CertificateRequest request, PublicKey publicKey, Instant expiry)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    KeyPurposeId[] purposes =
+        request.role() == Role.NODE
+            ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
+            : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
+    X509v3CertificateBuilder builder =
+        createBuilder(certificate.getSubject(), request.createSubject(), publicKey, expiry)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                new JcaX509ExtensionUtils()
+                    .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
+    if (!request.hosts().isEmpty()) {
+      builder.addExtension(
+          Extension.subjectAlternativeName, false, request.createAlternativeNames());
+    }
+    return builder.build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(key));
+  }
+
+  private static X509v3CertificateBuilder createBuilder(
+      X500Name issuer, X500Name subject, PublicKey publicKey, Instant expiry)
+      throws IOException, GeneralSecurityException {
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(SERIAL_NUMBER_BITS, new SecureRandom()),
+            Date.from(Instant.now().minus(MAX_CLOCK_SKEW)),
+            Date.from(expiry),
+            subject,
+            publicKey)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
+  }
+
+  private static KeyPair generateKeys(String algorithm, int keyBits)
+      throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+    generator.initialize(keyBits);
+    return generator.generateKeyPair();
+  }
+}

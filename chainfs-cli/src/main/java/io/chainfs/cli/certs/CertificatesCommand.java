@@ -1,0 +1,136 @@
+package io.chainfs.cli.certs;
+
+import io.chainfs.cli.support.OutputOptions;
+import io.chainfs.cli.support.TerminalText;
+import io.chainfs.protocol.Role;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code certs} commands. */
+@Command(
+    name = "certs",
+    description = "Create a cluster's CA and its node, admin and user certificates.",
+    footer = {
+      "  chainfs certs ca -d ~/chainfs-ca",
+      "  chainfs certs node storage-0.example.com -d ~/chainfs-ca",
+      "  chainfs certs user ingest --group logs -d ~/chainfs-ca"
+    })
+public final class CertificatesCommand {
+  private static final Setting<Duration> VALIDITY =
+      Setting.ofDuration("--validity", "730d", "The lifetime of a certificate.")
+          .withRange("1s", "36500d");
+
+  static final class DirectoryOption {
+    @Option(
+        names = {"-d", "--directory"},
+        required = true,
+        paramLabel = "DIRECTORY",
+        description = "The CA's directory. Certificates are written to DIRECTORY/ROLE/NAME.")
+    Path path;
+  }
+
+  static final class IssueOptions {
+    @Mixin DirectoryOption directory;
+    @Mixin OutputOptions output;
+
+    @Parameters(paramLabel = "NAME", description = "The host name or user name.")
+    String name;
+
+    @Option(
+        names = "--validity",
+        paramLabel = "DURATION",
+        description = "Default: ${DEFAULT-VALUE}, or until the CA expires.")
+    String validity = VALIDITY.defaultText();
+
+    @Option(
+        names = {"-f", "--force"},
+        description = "Replace the files of an existing certificate.")
+    boolean force;
+
+    void issueCertificate(Role role, List<String> groups, List<String> hosts) throws IOException {
+      CertificateRequest request =
+          new CertificateRequest(role, name, groups, hosts, VALIDITY.parse(validity));
+      Path tlsDirectory =
+          CertificateAuthority.getTlsDirectory(directory.path.toAbsolutePath(), role, name);
+      if (!force && Files.exists(tlsDirectory)) {
+        throw new IOException(tlsDirectory + " already exists; --force replaces its files");
+      }
+      CertificateAuthority.open(directory.path).issueCertificate(request);
+      String property = TransportSettings.TLS_DIRECTORY + "=" + tlsDirectory;
+      output.printReport(
+          Map.of("tls_directory", tlsDirectory.toString()),
+          writer -> writer.println(TerminalText.escape(property)));
+    }
+  }
+
+  @Command(
+      name = "ca",
+      description = "Create the CA. An existing one is never overwritten.",
+      footer = "  chainfs certs ca -d ~/chainfs-ca")
+  void createAuthority(
+      @Mixin DirectoryOption directory,
+      @Option(
+              names = "--validity",
+              paramLabel = "DURATION",
+              defaultValue = "3650d",
+              description = "Default: ${DEFAULT-VALUE}.")
+          String validity)
+      throws IOException {
+    CertificateAuthority.create(directory.path, VALIDITY.parse(validity));
+  }
+
+  @Command(
+      name = "node",
+      description = "Issue a certificate for a metadata member or a storage node.",
+      footer = "  chainfs certs node storage-0.example.com --host 192.0.2.10 -d ~/chainfs-ca")
+  void issueNodeCertificate(
+      @Mixin IssueOptions options,
+      @Option(
+              names = "--host",
+              paramLabel = "HOST",
+              split = ",",
+              description = "A DNS name or IP address, besides NAME, that HTTPS clients use.")
+          @Nullable List<String> additionalHosts)
+      throws IOException {
+    List<String> hosts = new ArrayList<>(List.of(options.name));
+    hosts.addAll(Objects.requireNonNullElse(additionalHosts, List.of()));
+    options.issueCertificate(Role.NODE, List.of(), hosts);
+  }
+
+  @Command(
+      name = "admin",
+      description = "Issue a certificate with access to all files and the admin commands.",
+      footer = "  chainfs certs admin operator -d ~/chainfs-ca")
+  void issueAdminCertificate(@Mixin IssueOptions options) throws IOException {
+    options.issueCertificate(Role.ADMIN, List.of(), List.of());
+  }
+
+  @Command(
+      name = "user",
+      description = "Issue a certificate that is subject to file permissions.",
+      footer = "  chainfs certs user ingest --group logs,analytics --validity 90d -d ~/chainfs-ca")
+  void issueUserCertificate(
+      @Mixin IssueOptions options,
+      @Option(
+              names = "--group",
+              paramLabel = "GROUP",
+              split = ",",
+              description = "A group of the user.")
+          @Nullable List<String> groups)
+      throws IOException {
+    options.issueCertificate(Role.USER, Objects.requireNonNullElse(groups, List.of()), List.of());
+  }
+}

@@ -1,0 +1,36 @@
+# Certificates and the TLS path
+
+## Key types
+
+Handshakes run on the event loop that also serves flushes, and they are frequent: an idle RPC
+connection closes after 4 s, and a writer renews its lease every 15 s. BoringSSL does the key exchange
+and the operations on the peers' keys, but Netty passes the certificate chain to the JDK's trust
+manager, so the JDK verifies the CA's signature.
+
+CPU time per verification on JDK 17.0.15, in four rounds of 500 on a busy host:
+
+| CA key | Time |
+|---|---|
+| ECDSA P-256 | 1,453 to 1,709 µs |
+| RSA 3072 | 117 to 172 µs |
+
+The CA therefore has an RSA key. The peers have P-256 keys, because they sign in every handshake, and
+RSA is slow at signing. The JDK caches the result for recently seen certificates, so the choice matters
+only with many distinct identities or after a restart. Whole handshakes were not timed.
+
+Bouncy Castle encodes the certificates. The JDK has no public API for that, `keytool` exports no PEM
+keys, and `netty-pkitesting` is meant for tests.
+
+## Copies
+
+From reading the code; not measured. Sending encrypts from the shared payload buffer into records of
+16 KiB. Receiving decrypts into a buffer that `SslHandler` allocates, and a frame that spans several
+reads is then copied once into its own buffer. Without TLS, the socket fills that buffer directly.
+Avoiding the copy requires driving `SSLEngine` without `SslHandler`, which is not worth its risk before
+a profile shows the copy. TLS reads are also limited to Netty's default of 64 KiB.
+
+## HTTP roles
+
+At first, any certificate could read every HTTP path. The status page names files in recovery, whatever
+their directories' modes, so it now needs the role `admin`. Requiring that for `/metrics` too would put
+a key with access to all files on the monitoring server.
