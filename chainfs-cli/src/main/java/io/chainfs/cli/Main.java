@@ -142,7 +142,6 @@ public final class Main {
     factories.put("certs", CertificatesCommand::new);
     factories.put("bench", () -> new BenchCommand(new LocalClusterLauncher()));
     factories.put("chaos", () -> new ChaosCommand(new LocalClusterLauncher()));
-    factories.put("chaos", () -> new ChaosCommand(new LocalClusterLauncher()));
     return factories;
   }
 
