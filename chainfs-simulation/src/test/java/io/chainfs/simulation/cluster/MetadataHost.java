@@ -1,5 +1,8 @@
 package io.chainfs.simulation.cluster;
 
+import java.util.concurrent.CompletableFuture;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.leader.LeaderFactory;
 import io.chainfs.metadata.log.ReplicatedLog;
@@ -61,6 +64,9 @@ public final class MetadataHost extends SimulatedHost {
             new LeaderFactory(settings, meters),
             process.getEventLoop().getRandom())
         .start();
-    process.listen(getAddress(), server::accept);
+    server.register(GroupMethods.GET_MEMBER_STATUS, (peer, request) -> CompletableFuture.completedFuture(describeMember(log)));
+process.listen(getAddress(), server::accept);
   }
+
+private MemberStatus describeMember(ReplicatedLog log) { return MemberStatus.newBuilder().setAddress(getAddress()).setLeaderAddress(log.getLeaderAddress()).addAllMemberAddresses(log.getMemberAddresses()).build(); }
 }

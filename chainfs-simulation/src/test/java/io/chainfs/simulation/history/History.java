@@ -25,7 +25,10 @@ public final class History {
     return files.stream().filter(file -> !file.isDeletionRequested()).toList();
   }
 
-  public void addWriter(WriterRecord writer) {
+  /** Returns the files that may still exist, because their deletion may have failed. */
+public List<FileRecord> listDeletedFiles() { return files.stream().filter(FileRecord::isDeletionRequested).toList(); }
+
+public void addWriter(WriterRecord writer) {
     FileRecord file = writer.getFile();
     if (file.getWriters().isEmpty()) {
       files.add(file);

@@ -34,7 +34,7 @@ final class SimulatedConnection implements Connection {
   private final boolean accepted;
   private final Queue<ByteBuf> queuedFrames = new ArrayDeque<>(2);
 
-  /** The unanswered requests of both ends by call ID, so that a response can name its request. */
+  /** The requests by call ID, shared by both ends, so that a response can name its request. */
   private final Map<Long, SimulatedFrame> requests;
 
   private SimulatedProcess process;

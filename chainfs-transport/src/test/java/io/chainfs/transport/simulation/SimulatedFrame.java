@@ -20,7 +20,7 @@ public final class SimulatedFrame {
   private final long sentNanos;
   private final RpcFrame rpcFrame;
 
-  /** This frame if it is a request, or the request that it is the first response to. */
+  /** This frame if it is a request, or the request that it answers. */
   private final SimulatedFrame request;
 
   private byte[] bytes;
@@ -38,7 +38,7 @@ public final class SimulatedFrame {
       request = this;
       sender.getRequests().put(rpcFrame.callId(), this);
     } else {
-      request = sender.getRequests().remove(rpcFrame.callId());
+      request = sender.getRequests().get(rpcFrame.callId());
     }
   }
 
@@ -143,7 +143,6 @@ public final class SimulatedFrame {
   /** Answers this request in place of the server, which still receives it unless it is dropped. */
   public void forgeResponse(MessageLite message) {
     forgeReply(encodeRpcFrame(FrameType.RESPONSE, RpcFrame.STATUS_OK, message));
-    sender.getRequests().put(rpcFrame.callId(), this);
   }
 
   /** Resets the connection, which discards this frame and all others in transit. */
