@@ -67,6 +67,7 @@ public final class Workload implements AutoCloseable {
     for (int index = 0; index < options.namespaceGroupCount; index++) {
       startNamespaceGroup();
     }
+    context.establishConnections();
   }
 
   /**

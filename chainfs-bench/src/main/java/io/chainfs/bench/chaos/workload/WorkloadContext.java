@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
 /** What the tasks of a workload share: clients, threads and the stop signal. Thread-safe. */
 final class WorkloadContext implements AutoCloseable {
   private static final long RETRY_DELAY_MILLIS = 200;
+  private static final int SETUP_THREAD_COUNT = 64;
 
   private final String uri;
   private final Map<String, String> clientSettings;
@@ -57,6 +58,12 @@ final class WorkloadContext implements AutoCloseable {
 
   RecordingClient connectRecordingClient() throws IOException {
     return new RecordingClient(connectClient(), recorder);
+  }
+
+  /** A client that has never reached a member fails early, because its address may be wrong. */
+  void establishConnections() throws IOException, InterruptedException {
+    Tasks.runSetup(
+        clients.size(), SETUP_THREAD_COUNT, index -> clients.get(index).getStatus(runDirectory));
   }
 
   String createUniquePath(String prefix) {
