@@ -39,7 +39,7 @@ public final class Workload implements AutoCloseable {
     files = new FilePool(context);
   }
 
-  public void startClients() throws IOException {
+  public void startClients() throws IOException, InterruptedException {
     for (int index = 0; index < options.logWriterCount; index += LOG_WRITERS_PER_PACER) {
       startLogWriters(Math.min(LOG_WRITERS_PER_PACER, options.logWriterCount - index));
     }
