@@ -60,7 +60,8 @@ record RecoveryPathCounter(Coverage coverage) implements HistoryListener {
     countIf(code == ErrorCode.LEASE_LOST, RecoveryPath.REVOKED_WRITER_REFUSED);
     countIf(code == ErrorCode.INSUFFICIENT_NODES, RecoveryPath.PIPELINE_WAITED_FOR_NODES);
     countIf(
-        code == ErrorCode.STALE_STAMP && frame.isResponse(NamespaceMethods.COMMIT),
+        (code == ErrorCode.STALE_STAMP || code == ErrorCode.STALE_REPLICA)
+            && frame.isResponse(NamespaceMethods.COMMIT),
         RecoveryPath.PIPELINE_COMMIT_REFUSED);
     countIf(
         code != ErrorCode.UNAVAILABLE && frame.isResponse(StorageMethods.FENCE_REPLICA),

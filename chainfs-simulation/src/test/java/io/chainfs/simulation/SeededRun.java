@@ -49,9 +49,11 @@ public final class SeededRun {
     FaultInjector faults =
         new FaultInjector(cluster, workload.getNamespaceClients(), sampler, history, coverage);
 
-    simulation.runFor(sampler.chooseMillis(100, 1500));
-    for (int burstCount = sampler.chooseInt(1, 5); burstCount > 0; burstCount--) {
-      faults.runBurst();
+    simulation.runFor(sampler.chooseMillis(100, 1000));
+    for (int burstCount = sampler.chooseInt(1, 4); burstCount > 0; burstCount--) {
+      Duration quietPeriod = faults.runBurst();
+      workload.suspend(quietPeriod);
+      simulation.runFor(quietPeriod);
     }
     LOG.info("{} Faults have stopped", Duration.ofNanos(simulation.nanoTime()));
 
@@ -87,7 +89,7 @@ public final class SeededRun {
             .setSeparateDataDiskCount(sampler.choose(List.of(0, 0, 1, 2)))
             .set("lease.timeout", leaseTimeout.toSeconds() + "s")
             .set("repair.delay", sampler.choose(List.of("1s", "5s")))
-            .set("storage.journal.size", sampler.choose(List.of("64KiB", "256KiB")))
+            .set("storage.journal.size", sampler.choose(List.of("64KiB", "128KiB", "256KiB")))
             .set("storage.scrub.delay", sampler.choose(List.of("5s", "600s")))
             .set("client.write.window.size", sampler.choose(List.of("64KiB", "32MiB")));
     bug.configureCluster(options);

@@ -1,8 +1,5 @@
 package io.chainfs.simulation.cluster;
 
-import java.util.concurrent.CompletableFuture;
-import io.chainfs.protocol.GroupMethods;
-import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.leader.LeaderFactory;
 import io.chainfs.metadata.log.ReplicatedLog;
@@ -10,6 +7,8 @@ import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.service.MetadataService;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.StateView;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.RpcServer;
@@ -17,6 +16,7 @@ import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** A production metadata service on a simulated log and an in-memory store. */
 public final class MetadataHost extends SimulatedHost {
@@ -64,9 +64,17 @@ public final class MetadataHost extends SimulatedHost {
             new LeaderFactory(settings, meters),
             process.getEventLoop().getRandom())
         .start();
-    server.register(GroupMethods.GET_MEMBER_STATUS, (peer, request) -> CompletableFuture.completedFuture(describeMember(log)));
-process.listen(getAddress(), server::accept);
+    server.register(
+        GroupMethods.GET_MEMBER_STATUS,
+        (peer, request) -> CompletableFuture.completedFuture(describeMember(log)));
+    process.listen(getAddress(), server::accept);
   }
 
-private MemberStatus describeMember(ReplicatedLog log) { return MemberStatus.newBuilder().setAddress(getAddress()).setLeaderAddress(log.getLeaderAddress()).addAllMemberAddresses(log.getMemberAddresses()).build(); }
+  private MemberStatus describeMember(ReplicatedLog log) {
+    return MemberStatus.newBuilder()
+        .setAddress(getAddress())
+        .setLeaderAddress(log.getLeaderAddress())
+        .addAllMemberAddresses(log.getMemberAddresses())
+        .build();
+  }
 }

@@ -57,11 +57,11 @@ public final class FaultInjector {
     simulation.getNetwork().addInterceptor(this::checkTriggers);
   }
 
-  /** Runs the simulation through one burst and the quiet period after it. */
-  public void runBurst() {
+  /** Runs the simulation through one burst, and returns the quiet period that must follow. */
+  public Duration runBurst() {
     Duration duration = budget.chooseBurstDuration(sampler);
     burstEndNanos = simulation.nanoTime() + duration.toNanos();
-    for (int count = sampler.chooseInt(1, 12); count > 0; count--) {
+    for (int count = sampler.chooseInt(1, 24); count > 0; count--) {
       Predicate<SimulatedFrame> step = ProtocolStep.chooseStep(sampler);
       simulation.schedule(
           sampler.chooseMillis(1, (int) duration.toMillis() / 2), () -> triggers.add(step));
@@ -69,7 +69,7 @@ public final class FaultInjector {
     injectFault(sampler.choose(cluster.listHosts()), sampler.choose(cluster.listHosts()));
     simulation.runFor(duration);
     triggers.clear();
-    simulation.runFor(budget.chooseQuietPeriod(sampler));
+    return budget.chooseQuietPeriod(sampler);
   }
 
   private void checkTriggers(SimulatedFrame frame) {

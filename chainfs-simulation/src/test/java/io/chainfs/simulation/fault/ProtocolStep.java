@@ -5,7 +5,9 @@ import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.simulation.Sampler;
+import io.chainfs.simulation.cluster.Frames;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.util.List;
 import java.util.function.Predicate;
@@ -34,9 +36,25 @@ final class ProtocolStep {
   private static final List<Byte> CHAIN_FRAME_TYPES =
       List.of(FrameType.OPEN_STREAM, FrameType.PACKET, FrameType.ACK, FrameType.STREAM_ERROR);
 
+  /** Steps that occur only after an earlier fault. */
+  private static final List<Predicate<SimulatedFrame>> RECOVERY_STEPS =
+      List.of(
+          frame ->
+              frame.getType() == FrameType.OPEN_STREAM
+                  && Frames.parseControlMessage(frame, OpenStream.parser()).getStartLength() > 0,
+          frame ->
+              frame.isRequest(StorageMethods.READ_REPLICA)
+                  && frame.getSource().startsWith("storage"),
+          frame ->
+              frame.isRequest(NamespaceMethods.ALLOCATE_PIPELINE)
+                  && frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE).getAckedLength() > 0);
+
   private ProtocolStep() {}
 
   static Predicate<SimulatedFrame> chooseStep(Sampler sampler) {
+    if (sampler.chooseBoolean(0.25)) {
+      return sampler.choose(RECOVERY_STEPS);
+    }
     if (sampler.chooseBoolean(0.3)) {
       byte type = sampler.choose(CHAIN_FRAME_TYPES);
       return frame -> frame.getType() == type;

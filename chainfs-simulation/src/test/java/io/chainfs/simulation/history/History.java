@@ -26,9 +26,11 @@ public final class History {
   }
 
   /** Returns the files that may still exist, because their deletion may have failed. */
-public List<FileRecord> listDeletedFiles() { return files.stream().filter(FileRecord::isDeletionRequested).toList(); }
+  public List<FileRecord> listDeletedFiles() {
+    return files.stream().filter(FileRecord::isDeletionRequested).toList();
+  }
 
-public void addWriter(WriterRecord writer) {
+  public void addWriter(WriterRecord writer) {
     FileRecord file = writer.getFile();
     if (file.getWriters().isEmpty()) {
       files.add(file);

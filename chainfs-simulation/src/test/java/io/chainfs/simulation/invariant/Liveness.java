@@ -74,8 +74,10 @@ public final class Liveness {
 
   /** Recovers, extends and reads every file, and waits until the replicas match what was read. */
   public void verifyFiles() {
-    for (FileRecord file : history.listDeletedFiles()) { client.getClient().delete(file.getPath(), /* recursive= */ false); }
-Map<FileRecord, byte[]> contents = new LinkedHashMap<>();
+    for (FileRecord file : history.listDeletedFiles()) {
+      client.getClient().delete(file.getPath(), /* recursive= */ false);
+    }
+    Map<FileRecord, byte[]> contents = new LinkedHashMap<>();
     for (FileRecord file : history.listExistingFiles()) {
       file.recordRecoveryRequest();
       awaitCall("lease recovery of " + file, client.recoverLease(file.getPath()));

@@ -59,7 +59,9 @@ abstract class Actor {
   }
 
   CompletableFuture<Void> sleepMillis(int minimum, int maximum) {
-    return process.getEventLoop().sleep(sampler.chooseMillis(minimum, maximum));
+    return process
+        .getEventLoop()
+        .sleep(sampler.chooseMillis(minimum, maximum).plus(workload.getRemainingSuspension()));
   }
 
   /** Prefers recent files, so that readers and competing writers meet the running writers. */

@@ -7,6 +7,7 @@ import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.history.History;
 import io.chainfs.transport.simulation.Simulation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -22,6 +23,7 @@ public final class Workload {
   private final List<Actor> actors = new ArrayList<>();
   private final List<ClientHost> namespaceClients;
   private int fileCount;
+  private long suspensionEndNanos;
   private boolean stopping;
 
   public Workload(SimulatedCluster cluster, Sampler sampler, History history) {
@@ -49,6 +51,15 @@ public final class Workload {
   /** Returns the clients that must not crash, because each lost result doubles the P7 search. */
   public List<ClientHost> getNamespaceClients() {
     return namespaceClients;
+  }
+
+  /** Delays new calls, so that CPU time goes to the periods with faults. Files stay open. */
+  public void suspend(Duration duration) {
+    suspensionEndNanos = simulation.nanoTime() + duration.toNanos();
+  }
+
+  Duration getRemainingSuspension() {
+    return Duration.ofNanos(Math.max(0, suspensionEndNanos - simulation.nanoTime()));
   }
 
   /** Lets each actor finish its session. */

@@ -12,7 +12,7 @@ final class WriterActor extends Actor {
   private static final int MAX_FILE_COUNT = 8;
   private static final int BULK_RECORD_BYTES = 1_100_000;
   private static final int BULK_BLOCK_BYTES = 600 << 10;
-  private static final List<Integer> BLOCK_SIZES = List.of(4096, 10_000, 64 << 10, 1 << 20);
+  private static final List<Integer> BLOCK_SIZES = List.of(4096, 10_000, 30_000, 64 << 10, 1 << 20);
 
   private final Supplier<String> pathGenerator;
 
@@ -70,7 +70,7 @@ final class WriterActor extends Actor {
 
   private CompletableFuture<Void> writeLog(RecordedWriter writer) {
     return writeRecords(
-        writer, sampler.chooseLogUniform(1, 200) - 1, sampler.chooseLogUniform(100, 20_000));
+        writer, sampler.chooseLogUniform(1, 200) - 1, sampler.chooseLogUniform(100, 16_000));
   }
 
   private CompletableFuture<Void> writeRecords(
