@@ -6,6 +6,7 @@ import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.fault.FaultInjector;
 import io.chainfs.simulation.history.History;
 import io.chainfs.simulation.history.HistoryListener;
+import io.chainfs.simulation.invariant.CleanShutdown;
 import io.chainfs.simulation.invariant.Durability;
 import io.chainfs.simulation.invariant.LinearizableNamespace;
 import io.chainfs.simulation.invariant.Liveness;
@@ -64,6 +65,7 @@ public final class SeededRun {
       liveness.awaitLeaseExpiry();
     }
     liveness.verifyFiles();
+    new CleanShutdown(cluster).verifyShutdown();
     history.publish(HistoryListener::onRunFinished);
     simulation.runFor(Duration.ZERO);
     for (Counter counter : cluster.getMeters().get("chainfs.leader.events").counters()) {
@@ -87,6 +89,11 @@ public final class SeededRun {
         new ClusterOptions()
             .setStorageNodeCount(sampler.chooseInt(3, 7))
             .setSeparateDataDiskCount(sampler.choose(List.of(0, 0, 1, 2)))
+            .setMetadataMemberCount(sampler.chooseBoolean(0.9) ? 3 : 5)
+            .set("metadata.cache.records", sampler.choose(List.of("8", "1000")))
+            .set("placement.policy", sampler.choose(List.of("copyset", "random")))
+            .set("rebalance.threshold.percent", "1")
+            .set("storage.transfer.buffer.size", sampler.choose(List.of("64KiB", "32MiB")))
             .set("lease.timeout", leaseTimeout.toSeconds() + "s")
             .set("repair.delay", sampler.choose(List.of("1s", "5s")))
             .set("storage.journal.size", sampler.choose(List.of("64KiB", "128KiB", "256KiB")))

@@ -14,6 +14,9 @@ import java.util.function.BiConsumer;
 
 /** Slow, full and failing disks on any host, and the loss of synced data within the budget. */
 final class DiskFaults {
+  /** Holds all data of a run, but is utilized enough to start the rebalancer. */
+  private static final long SMALL_DISK_BYTES = 12 << 20;
+
   private final SimulatedCluster cluster;
   private final Sampler sampler;
   private final FaultBudget budget;
@@ -49,6 +52,13 @@ final class DiskFaults {
             "full disk",
             1,
             injection -> toggleDisk(injection, chooseHost(injection), SimulatedDisk::setFull)),
+        new Fault(
+            "small disk",
+            1,
+            injection ->
+                chooseHost(injection)
+                    .getDisks()
+                    .forEach(disk -> disk.setCapacityBytes(SMALL_DISK_BYTES))),
         new Fault("failed sync", 3, this::failSync),
         new Fault(
             "failed disk",

@@ -1,10 +1,13 @@
 package io.chainfs.simulation.fault;
 
+import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.simulation.Sampler;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.SimulatedHost;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.transport.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,14 +40,24 @@ record ProcessFaults(
         new Fault("pause", 6, this::pauseHost),
         new Fault("drain", 3, this::drainHost),
         new Fault("leader change", 4, injection -> cluster.changeLeader()),
-        new Fault(
-            "clock jump",
-            1,
-            injection ->
-                injection
-                    .host()
-                    .getProcess()
-                    .jumpClock(Duration.ofMinutes(sampler.chooseInt(-3000, 3000)))));
+        new Fault("decommission", 1, this::decommissionHost),
+        new Fault("clock jump", 1, this::jumpClock));
+  }
+
+  private void decommissionHost(Injection injection) {
+    DecommissionNodeRequest request =
+        DecommissionNodeRequest.newBuilder()
+            .setNode(injection.chooseTarget(cluster.getStorageHosts(), sampler).getAddress())
+            .build();
+    cluster.getDefaultClient().getClient().call(AdminMethods.DECOMMISSION_NODE, request);
+    injection.addRevert(supervisor::cancelDecommissions);
+  }
+
+  private void jumpClock(Injection injection) {
+    SimulatedProcess process = injection.host().getProcess();
+    Duration offset = Duration.ofMinutes(sampler.chooseInt(-3000, 3000));
+    process.jumpClock(offset);
+    injection.addRevert(() -> process.jumpClock(offset.negated()));
   }
 
   private void cutPowerOfManyHosts(Injection injection) {

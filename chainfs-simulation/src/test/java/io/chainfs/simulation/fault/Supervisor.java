@@ -1,5 +1,8 @@
 package io.chainfs.simulation.fault;
 
+import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.SimulatedHost;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -10,6 +13,7 @@ import java.util.Set;
 /** The service manager and the operator: they restart the hosts that faults have stopped. */
 final class Supervisor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(300);
+  private static final Duration CANCEL_INTERVAL = Duration.ofSeconds(3);
 
   private final SimulatedCluster cluster;
   private final FaultBudget budget;
@@ -30,6 +34,24 @@ final class Supervisor {
   /** The host's identity files may be corrupt. If it refuses to start, its disks are emptied. */
   void allowWipe(StorageHost host) {
     wipeCandidates.add(host);
+  }
+
+  /** Repeats forever, because a delayed request can decommission a node again. */
+  void cancelDecommissions() {
+    for (NodeRecord node : cluster.getMetadataHosts().get(0).readState().getNodes()) {
+      if (node.getDecommissioning()) {
+        cluster
+            .getDefaultClient()
+            .getClient()
+            .call(
+                AdminMethods.DECOMMISSION_NODE,
+                DecommissionNodeRequest.newBuilder()
+                    .setNode(Long.toString(node.getStorageId()))
+                    .setCancel(true)
+                    .build());
+      }
+    }
+    cluster.getSimulation().schedule(CANCEL_INTERVAL, this::cancelDecommissions);
   }
 
   private void restartExitedNodes() {

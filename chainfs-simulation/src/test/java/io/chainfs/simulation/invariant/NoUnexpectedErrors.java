@@ -19,11 +19,7 @@ public final class NoUnexpectedErrors implements HistoryListener {
   private static final Set<ErrorCode> WRITER_ERRORS =
       EnumSet.of(ErrorCode.LEASE_LOST, ErrorCode.NO_SPACE);
   private static final Set<ErrorCode> USAGE_ERRORS =
-      EnumSet.of(
-          ErrorCode.INTERNAL,
-          ErrorCode.INVALID_ARGUMENT,
-          ErrorCode.LIMIT_EXCEEDED,
-          ErrorCode.PERMISSION_DENIED);
+      EnumSet.of(ErrorCode.INTERNAL, ErrorCode.INVALID_ARGUMENT, ErrorCode.LIMIT_EXCEEDED);
 
   @Override
   public void onWriterFailed(WriterRecord writer, ChainFsException error) {
@@ -34,7 +30,8 @@ public final class NoUnexpectedErrors implements HistoryListener {
 
   @Override
   public void onCallFailed(FileRecord file, ChainFsException error) {
-    if (USAGE_ERRORS.contains(error.getCode())) {
+    // A node refuses tokens during a clock jump, but the client must not pass that on.
+    if (USAGE_ERRORS.contains(error.getCode()) || error.getCode() == ErrorCode.PERMISSION_DENIED) {
       throw createViolation(file, error);
     }
   }

@@ -1,11 +1,13 @@
 package io.chainfs.simulation.workload;
 
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.simulation.Sampler;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.history.History;
+import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ public final class Workload {
   private final SimulatedCluster cluster;
   private final List<Actor> actors = new ArrayList<>();
   private final List<ClientHost> namespaceClients;
+  private final PeerIdentity identity;
   private int fileCount;
   private long suspensionEndNanos;
   private boolean stopping;
@@ -42,10 +45,16 @@ public final class Workload {
                         .setCall(call)
                         .setPath(NamespaceActor.DIRECTORY)
                         .build()));
-    startClients("writer", sampler.chooseInt(1, 4), WriterActor::new);
-    startClients("reader", sampler.chooseInt(1, 2), ReaderActor::new);
+    // Storage nodes check the block tokens of every role but NODE.
+    identity =
+        sampler.chooseBoolean(0.3)
+            ? new PeerIdentity("application", List.of(), Role.ADMIN, true)
+            : PeerIdentity.createUnauthenticated("application");
+    startClients(
+        "writer", sampler.chooseInt(1, 3), sampler.choose(List.of(1, 1, 2)), WriterActor::new);
+    startClients("reader", sampler.chooseInt(1, 2), 1, ReaderActor::new);
     namespaceClients =
-        startClients("namespace", sampler.choose(List.of(0, 2, 3)), NamespaceActor::new);
+        startClients("namespace", sampler.choose(List.of(0, 2, 3)), 1, NamespaceActor::new);
   }
 
   /** Returns the clients that must not crash, because each lost result doubles the P7 search. */
@@ -76,11 +85,14 @@ public final class Workload {
   }
 
   String generatePath() {
-    return "/logs/" + fileCount++;
+    return "/logs/" + fileCount++ + "/log";
   }
 
   private List<ClientHost> startClients(
-      String role, int count, BiFunction<Workload, ClientHost, Actor> actorFactory) {
+      String role,
+      int count,
+      int actorsPerClient,
+      BiFunction<Workload, ClientHost, Actor> actorFactory) {
     List<ClientHost> clients =
         IntStream.range(0, count)
             .mapToObj(index -> cluster.startClient(role + "-" + index))
@@ -88,9 +100,12 @@ public final class Workload {
     for (ClientHost client : clients) {
       client.runAtEachStart(
           () -> {
-            Actor actor = actorFactory.apply(this, client);
-            actors.add(actor);
-            actor.runSessions();
+            client.getProcess().setIdentity(identity);
+            for (int index = 0; index < actorsPerClient; index++) {
+              Actor actor = actorFactory.apply(this, client);
+              actors.add(actor);
+              actor.runSessions();
+            }
           });
     }
     return clients;

@@ -59,7 +59,9 @@ final class WriterActor extends Actor {
 
   private CompletableFuture<?> deleteFile(FileRecord file) {
     file.recordDeletionRequest();
-    return host.getClient().delete(file.getPath(), /* recursive= */ false);
+    String path = file.getPath();
+    String parent = path.substring(0, path.lastIndexOf('/'));
+    return host.getClient().delete(sampler.choose(List.of(path, parent)), /* recursive= */ true);
   }
 
   private CompletableFuture<RecordedWriter> recordWriter(
