@@ -42,3 +42,18 @@ folios from preallocation. That was wrong: the size of the preallocating writes 
 them inside Ratis, and a bare ring of 14 threads took 2.0 ms per turn on that host. A confirmation
 crosses twice. The next gain is therefore fewer wake-ups, starting with an appender that is driven by
 the Raft event loop. It was not built, because entries are batches and no flush waits for a commit.
+
+## Failover
+
+A Ratis follower checks for silence only once per timeout, so detection takes up to twice the maximum
+timeout. Timeouts of 500 to 700 ms keep that below 2 s; other values were not measured. With three
+processes on an overloaded host (load up to 85), the next mutation returned:
+
+| Signal to the leader | Trials | Minimum | Maximum |
+|---|---|---|---|
+| SIGKILL | 6 | 0.84 s | 1.62 s |
+| SIGSTOP | 8 | 0.75 s | 1.66 s |
+
+Single checks on a local cluster: six servers and 64 client threads confined to 2 cores caused no
+election in 36 s; a leader paused for 66 s returned as a follower; and an `EIO` injected into the
+leader's `fdatasync` with `strace` stopped the process, which then restarted normally.

@@ -10,9 +10,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Selects loopback addresses for members, which need two consecutive ports. */
 public final class MemberAddresses {
-  /** Below the ephemeral range, so that no connection takes the port of a stopped member. */
+  /** Outside the ranges of ephemeral ports and local clusters, so that a port stays free. */
   private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(24_000, 32_000));
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(61_000, 64_500));
 
   private MemberAddresses() {}
 

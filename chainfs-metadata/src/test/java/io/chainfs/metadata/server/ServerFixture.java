@@ -43,7 +43,7 @@ final class ServerFixture implements AutoCloseable {
   ServerFixture(Path directory, int memberCount) {
     this.directory = directory;
     addresses = Stream.generate(MemberAddresses::findFreeAddress).limit(memberCount).toList();
-    channel = new MetadataChannel(network.getEventLoop(), rpcClient, addresses);
+    channel = new MetadataChannel(network.getEventLoop(), new RpcClient(network), addresses);
   }
 
   List<String> getAddresses() {
