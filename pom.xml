@@ -344,6 +344,7 @@
         <configuration>
           <systemPropertyVariables>
             <logback.configurationFile>${test.logback.file}</logback.configurationFile>
+            <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
           </systemPropertyVariables>
         </configuration>
         <executions>

@@ -48,7 +48,7 @@ import picocli.CommandLine.ScopeType;
     description = "A distributed file system with durable low-latency flushes.",
     footer = {
       "  chainfs demo",
-      "  chainfs cluster start --directory /tmp/chainfs --base-port 7400",
+      "  chainfs cluster start --directory /var/tmp/chainfs --base-port 7400",
       "  export CHAINFS_URI=chainfs://127.0.0.1:7400",
       "  chainfs put README.md /README.md"
     })

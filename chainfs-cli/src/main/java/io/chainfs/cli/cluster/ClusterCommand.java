@@ -16,8 +16,8 @@ import picocli.CommandLine.Parameters;
     name = "cluster",
     description = "Run a cluster on this machine, with one process per node.",
     footer = {
-      "  chainfs cluster start --directory /tmp/chainfs",
-      "  chainfs cluster stop --directory /tmp/chainfs"
+      "  chainfs cluster start --directory /var/tmp/chainfs",
+      "  chainfs cluster stop --directory /var/tmp/chainfs"
     })
 public final class ClusterCommand {
   static final class DirectoryOption {
@@ -69,9 +69,9 @@ public final class ClusterCommand {
       name = "start",
       description = "Create or restart a cluster, and wait until it accepts writes.",
       footer = {
-        "  chainfs cluster start -d /tmp/chainfs --storage-nodes 12",
-        "  chainfs cluster start -d /tmp/chainfs --set block.size=128MiB",
-        "  chainfs cluster start -d /tmp/chainfs --set storage-0:node.rack=rack-1"
+        "  chainfs cluster start -d /var/tmp/chainfs --storage-nodes 12",
+        "  chainfs cluster start -d /var/tmp/chainfs --set block.size=128MiB",
+        "  chainfs cluster start -d /var/tmp/chainfs --set storage-0:node.rack=rack-1"
       })
   void startCluster(
       @Mixin DirectoryOption directory, @Mixin SpecOptions options, @Mixin OutputOptions output)
@@ -87,7 +87,7 @@ public final class ClusterCommand {
   @Command(
       name = "status",
       description = "List the nodes and the cluster's URI.",
-      footer = "  chainfs cluster status -d /tmp/chainfs --json")
+      footer = "  chainfs cluster status -d /var/tmp/chainfs --json")
   void printStatus(@Mixin DirectoryOption directory, @Mixin OutputOptions output)
       throws IOException {
     ClusterStatus status = ClusterStatus.collect(LocalCluster.open(directory.path));
@@ -97,7 +97,7 @@ public final class ClusterCommand {
   @Command(
       name = "start-node",
       description = "Start one stopped node, without waiting for a quorum.",
-      footer = "  chainfs cluster start-node storage-2 -d /tmp/chainfs")
+      footer = "  chainfs cluster start-node storage-2 -d /var/tmp/chainfs")
   void startNode(
       @Parameters(paramLabel = "NAME", description = "The node.") String name,
       @Mixin DirectoryOption directory)
@@ -111,7 +111,7 @@ public final class ClusterCommand {
   @Command(
       name = "stop-node",
       description = "Drain and stop one node.",
-      footer = "  chainfs cluster stop-node storage-2 --kill -d /tmp/chainfs")
+      footer = "  chainfs cluster stop-node storage-2 --kill -d /var/tmp/chainfs")
   void stopNode(
       @Parameters(paramLabel = "NAME", description = "The node.") String name,
       @Option(names = "--kill", description = "Send SIGKILL instead of SIGTERM.") boolean kill,
@@ -128,7 +128,7 @@ public final class ClusterCommand {
   @Command(
       name = "stop",
       description = "Stop all nodes. The data stays.",
-      footer = "  chainfs cluster stop -d /tmp/chainfs")
+      footer = "  chainfs cluster stop -d /var/tmp/chainfs")
   void stopCluster(@Mixin DirectoryOption directory) throws IOException {
     LocalCluster.open(directory.path).stop();
   }

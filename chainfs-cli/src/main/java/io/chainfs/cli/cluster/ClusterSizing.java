@@ -143,7 +143,7 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
       long heapBytes, long directBytes, boolean oversubscribed) {
     long youngBytes = Math.min(heapBytes / 4, 64 * MIB);
     List<String> options = new ArrayList<>();
-    // The live heap is small, so the collector without threads also has the shortest pauses.
+    // This collector needs no threads, and its pauses stay short because the live heap is small.
     options.add("-XX:+UseSerialGC");
     options.add("-Xmx" + heapBytes / MIB + "m");
     options.add("-Xms" + 2 * youngBytes / MIB + "m");
@@ -151,7 +151,7 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     // The default is the heap size. This limit leaves room for socket and read buffers.
     options.add("-XX:MaxDirectMemorySize=" + (4 * directBytes / MIB + 512) + "m");
     if (oversubscribed) {
-      // Optimizing the same code in every process costs more CPU time and memory than it saves.
+      // Otherwise every process spends CPU time and memory on optimizing the same code.
       options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1"));
     }
     return options;

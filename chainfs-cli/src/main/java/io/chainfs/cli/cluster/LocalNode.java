@@ -29,6 +29,10 @@ public final class LocalNode {
           "--enable-native-access=ALL-UNNAMED",
           "-Dsun.misc.unsafe.memory.access=allow",
           "-XX:+ExitOnOutOfMemoryError",
+          // A class archive at a randomized address is copied instead of shared.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:ArchiveRelocationMode=0",
+          "-Xlog:cds*=off",
           // Write-back of the memory-mapped counter file can stall a safepoint on a busy disk.
           "-XX:+PerfDisableSharedMem");
 

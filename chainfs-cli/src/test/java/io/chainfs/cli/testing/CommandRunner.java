@@ -71,6 +71,7 @@ public final class CommandRunner {
             .redirectError(errorFile.toFile());
     builder.environment().keySet().retainAll(List.of("PATH", "HOME"));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("CHAINFS_CLASS_ARCHIVE", "create");
     builder.environment().putAll(environment);
     return new Execution(builder.start(), outputFile, errorFile);
   }
@@ -122,5 +123,7 @@ public final class CommandRunner {
     String errorOutput = new String(tar.getErrorStream().readAllBytes(), UTF_8);
     assertThat(tar.onExit().join().exitValue()).as(errorOutput).isZero();
     installed = true;
+    // The first command also creates the class archive, and says so on standard error.
+    new CommandRunner(Map.of()).expectSuccess("--version");
   }
 }

@@ -1,0 +1,81 @@
+package io.chainfs.cli;
+
+import io.chainfs.cli.cluster.ClusterSpec;
+import io.chainfs.cli.cluster.LocalCluster;
+import io.chainfs.cli.cluster.LocalNode;
+import io.chainfs.cli.server.ServerRole;
+import io.chainfs.cli.support.Logging;
+import io.chainfs.metadata.server.MetadataServer;
+import io.chainfs.protocol.Limits;
+import io.chainfs.storage.server.StorageServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ExitCode;
+
+/**
+ * Loads the classes that servers and commands use, by running them all in one JVM. {@code
+ * bin/chainfs} records those classes in a class data sharing archive.
+ */
+public final class ClassArchiveTraining {
+  private static final ClusterSpec SPEC =
+      new ClusterSpec(
+          Limits.REPLICA_COUNT,
+          1,
+          ClusterSpec.ANY_PORT,
+          Map.of(
+              "block.size",
+              "1MiB",
+              "storage.journal.size",
+              "4MiB",
+              "storage.reserved.size",
+              "0",
+              "metadata.election.timeout",
+              "100ms"));
+
+  private ClassArchiveTraining() {}
+
+  /** The argument is an empty directory, which the caller deletes. */
+  public static void main(String[] arguments) {
+    int exitCode = ExitCode.OK;
+    try {
+      runWorkload(Path.of(arguments[0]));
+    } catch (IOException | RuntimeException e) {
+      LoggerFactory.getLogger(ClassArchiveTraining.class).error("The training run failed", e);
+      exitCode = ExitCode.SOFTWARE;
+    }
+    // This also stops the servers.
+    System.exit(exitCode);
+  }
+
+  private static void runWorkload(Path directory) throws IOException {
+    LocalCluster cluster = LocalCluster.prepare(directory, SPEC, /* temporary= */ true);
+    Logging.configureServer(directory.resolve("training.log"));
+    MetadataServer.start(cluster.getNodes(ServerRole.METADATA).get(0).getSettings());
+    for (LocalNode node : cluster.getNodes(ServerRole.STORAGE)) {
+      StorageServer.start(node.getSettings());
+    }
+    Path localFile = Files.write(directory.resolve("source"), new byte[(1 << 20) + 1]);
+    String remoteFile = cluster.getUri() + "/file";
+    runCommand("append", localFile.toString(), remoteFile);
+    runCommand("get", "--force", remoteFile, localFile.toString());
+    runCommand("ls", cluster.getUri().toString());
+    runCommand("stat", "--json", remoteFile);
+    runCommand("storage", "--print-config");
+    runCommand("--help");
+  }
+
+  private static void runCommand(String... arguments) throws IOException {
+    int exitCode =
+        Main.createCommandLine(arguments[0])
+            .setOut(new PrintWriter(Writer.nullWriter()))
+            .execute(arguments);
+    if (exitCode != ExitCode.OK) {
+      throw new IOException(arguments[0] + " exited with status " + exitCode);
+    }
+  }
+}
