@@ -6,10 +6,12 @@ import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.History;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.journal.JournalFile;
+import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Slow, full and failing disks on any host, and the loss of synced data within the budget. */
@@ -67,7 +69,8 @@ final class DiskFaults {
                 toggleDisk(injection, chooseDamagedHost(injection), SimulatedDisk::setFailed)),
         new Fault("wiped disk", 2, this::wipeDisks),
         new Fault("destroyed host", 1, this::destroyHost),
-        new Fault("disk rollback", 5, this::scheduleRollback),
+        new Fault("disk rollback", 4, this::scheduleRollback),
+        new Fault("disk rollback during an outage", 4, this::scheduleRollbackAndOutage),
         new Fault("damaged replica file", 4, this::damageReplicaFiles),
         new Fault("damaged journal", 2, this::damageJournal));
   }
@@ -114,9 +117,31 @@ final class DiskFaults {
     }
   }
 
-  /** Takes an image now, or keeps an older one, and restores it when the fault ends. */
   private void scheduleRollback(Injection injection) {
     StorageHost host = chooseDamagedHost(injection);
+    chooseImage(host).ifPresent(image -> injection.addRevert(() -> rollBack(host, image)));
+  }
+
+  /** The old disk answers readers and fences alone, and no writer is left to correct it. */
+  private void scheduleRollbackAndOutage(Injection injection) {
+    StorageHost host = chooseDamagedHost(injection);
+    Simulation simulation = cluster.getSimulation();
+    chooseImage(host)
+        .ifPresent(
+            image ->
+                simulation.schedule(
+                    injection.maxDuration().dividedBy(sampler.chooseInt(2, 10)),
+                    () -> {
+                      cluster.getStorageHosts().forEach(StorageHost::crash);
+                      supervisor.restartClients();
+                      rollBack(host, image);
+                    }));
+    simulation.schedule(
+        injection.maxDuration(), () -> cluster.getStorageHosts().forEach(supervisor::startHost));
+  }
+
+  /** Takes an image now, or returns an older one. */
+  private Optional<Image> chooseImage(StorageHost host) {
     if (host.isReady() && (!images.containsKey(host) || sampler.chooseBoolean(0.7))) {
       // One batch may be on the disk without the store knowing it yet.
       images.put(
@@ -126,10 +151,7 @@ final class DiskFaults {
               host.getStore().getStorageId(),
               host.getStore().getDurableSequence() + 1));
     }
-    Image image = images.get(host);
-    if (image != null) {
-      injection.addRevert(() -> rollBack(host, image));
-    }
+    return Optional.ofNullable(images.get(host));
   }
 
   private void rollBack(StorageHost host, Image image) {

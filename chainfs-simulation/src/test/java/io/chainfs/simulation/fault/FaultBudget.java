@@ -2,6 +2,7 @@ package io.chainfs.simulation.fault;
 
 import io.chainfs.protocol.Limits;
 import io.chainfs.simulation.Sampler;
+import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedHost;
 import io.chainfs.simulation.cluster.StorageHost;
 import java.time.Duration;
@@ -19,10 +20,12 @@ import java.util.Set;
 final class FaultBudget {
   private final List<StorageHost> damageableHosts;
   private final Set<SimulatedHost> destroyedHosts = new HashSet<>();
+  private final List<ClientHost> crashExemptClients;
   private final int spareHostCount;
   private final boolean longOutagesAllowed;
 
-  FaultBudget(List<StorageHost> hosts, Sampler sampler) {
+  FaultBudget(List<StorageHost> hosts, List<ClientHost> crashExemptClients, Sampler sampler) {
+    this.crashExemptClients = crashExemptClients;
     damageableHosts = List.of(sampler.choose(hosts), sampler.choose(hosts));
     spareHostCount = hosts.size() - Limits.REPLICA_COUNT;
     longOutagesAllowed = sampler.chooseBoolean(0.3);
@@ -30,6 +33,10 @@ final class FaultBudget {
 
   List<StorageHost> getDamageableHosts() {
     return damageableHosts;
+  }
+
+  boolean allowsCrash(SimulatedHost host) {
+    return !crashExemptClients.contains(host);
   }
 
   boolean allowsUnrecordedLoss() {

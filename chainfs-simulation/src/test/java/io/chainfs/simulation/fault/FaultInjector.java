@@ -42,12 +42,11 @@ public final class FaultInjector {
     this.simulation = cluster.getSimulation();
     this.sampler = sampler;
     this.coverage = coverage;
-    budget = new FaultBudget(cluster.getStorageHosts(), sampler);
+    budget = new FaultBudget(cluster.getStorageHosts(), crashExemptClients, sampler);
     Supervisor supervisor = new Supervisor(cluster, budget);
     List<Fault> faults =
-        new ArrayList<>(
-            new ProcessFaults(cluster, crashExemptClients, sampler, supervisor).listFaults());
-    faults.addAll(new NetworkFaults(simulation, sampler).listFaults());
+        new ArrayList<>(new ProcessFaults(cluster, budget, sampler, supervisor).listFaults());
+    faults.addAll(new NetworkFaults(cluster, simulation, sampler).listFaults());
     faults.addAll(new DiskFaults(cluster, sampler, budget, supervisor, history).listFaults());
     while (weightedFaults.isEmpty()) {
       for (Fault fault : sampler.chooseSubset(faults, sampler.choose(List.of(0.15, 0.4, 1.0)))) {
@@ -97,12 +96,13 @@ public final class FaultInjector {
         host,
         peer);
     coverage.count("fault: " + fault.name());
-    Injection injection = new Injection(host, peer, new ArrayList<>());
+    Injection injection =
+        new Injection(host, peer, Duration.ofMillis(remainingMillis), new ArrayList<>());
     fault.action().accept(injection);
     for (Runnable revert : injection.reverts()) {
       Duration delay =
           sampler.chooseBoolean(0.5)
-              ? Duration.ofMillis(remainingMillis)
+              ? injection.maxDuration()
               : sampler.chooseMillis(1, remainingMillis);
       simulation.schedule(
           delay,

@@ -2,6 +2,7 @@ package io.chainfs.simulation.fault;
 
 import io.chainfs.simulation.Sampler;
 import io.chainfs.simulation.cluster.SimulatedHost;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -9,9 +10,11 @@ import java.util.List;
  *
  * @param host the preferred target
  * @param peer a host with which {@code host} communicates
+ * @param maxDuration the time until the burst ends
  * @param reverts the tasks that end the fault, to which the fault adds
  */
-record Injection(SimulatedHost host, SimulatedHost peer, List<Runnable> reverts) {
+record Injection(
+    SimulatedHost host, SimulatedHost peer, Duration maxDuration, List<Runnable> reverts) {
   void addRevert(Runnable revert) {
     reverts.add(revert);
   }

@@ -2,6 +2,8 @@ package io.chainfs.simulation.fault;
 
 import io.chainfs.protocol.FrameType;
 import io.chainfs.simulation.Sampler;
+import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.cluster.SimulatedHost;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import io.chainfs.transport.simulation.SimulatedNetwork;
 import io.chainfs.transport.simulation.Simulation;
@@ -10,11 +12,12 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Partitions, slow links, resets, and corrupt, delayed, duplicated and lost messages. */
-record NetworkFaults(Simulation simulation, Sampler sampler) {
+record NetworkFaults(SimulatedCluster cluster, Simulation simulation, Sampler sampler) {
   List<Fault> listFaults() {
     return List.of(
         new Fault(
             "isolated host", 4, injection -> blockBothWays(injection, SimulatedNetwork.ANY_HOST)),
+        new Fault("network split", 4, this::splitNetwork),
         new Fault(
             "broken link", 3, injection -> blockBothWays(injection, injection.peer().getName())),
         new Fault("one-way partition", 4, this::blockOneWay),
@@ -35,6 +38,21 @@ record NetworkFaults(Simulation simulation, Sampler sampler) {
             injection -> interceptFrames(injection, 0.5, this::duplicateRequest)),
         new Fault(
             "lost response", 3, injection -> interceptFrames(injection, 0.2, this::dropResponse)));
+  }
+
+  /** An immediate election leaves a deposed leader that its side's clients still reach. */
+  private void splitNetwork(Injection injection) {
+    List<SimulatedHost> firstSide = sampler.chooseSubset(cluster.listHosts(), 0.5);
+    for (SimulatedHost source : cluster.listHosts()) {
+      for (SimulatedHost destination : cluster.listHosts()) {
+        if (firstSide.contains(source) != firstSide.contains(destination)) {
+          blockLink(injection, source.getName(), destination.getName());
+        }
+      }
+    }
+    if (sampler.chooseBoolean(0.7)) {
+      cluster.changeLeader();
+    }
   }
 
   private void blockBothWays(Injection injection, String peerName) {

@@ -3,7 +3,6 @@ package io.chainfs.simulation.fault;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.simulation.Sampler;
-import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.SimulatedHost;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -14,10 +13,7 @@ import java.util.function.Consumer;
 
 /** Crashes, power losses, pauses, drains, leader changes and clock jumps. */
 record ProcessFaults(
-    SimulatedCluster cluster,
-    List<ClientHost> crashExemptClients,
-    Sampler sampler,
-    Supervisor supervisor) {
+    SimulatedCluster cluster, FaultBudget budget, Sampler sampler, Supervisor supervisor) {
   List<Fault> listFaults() {
     return List.of(
         new Fault(
@@ -70,7 +66,7 @@ record ProcessFaults(
   private void stopHosts(
       Injection injection, List<SimulatedHost> hosts, Consumer<SimulatedHost> stop) {
     for (SimulatedHost host : hosts) {
-      if (!crashExemptClients.contains(host)) {
+      if (budget.allowsCrash(host)) {
         stop.accept(host);
         injection.addRevert(() -> supervisor.startHost(host));
       }

@@ -3,6 +3,7 @@ package io.chainfs.simulation.fault;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
+import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.SimulatedHost;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -29,6 +30,10 @@ final class Supervisor {
     if (!budget.isDestroyed(host)) {
       host.start();
     }
+  }
+
+  void restartClients() {
+    cluster.getClientHosts().stream().filter(budget::allowsCrash).forEach(ClientHost::restart);
   }
 
   /** The host's identity files may be corrupt. If it refuses to start, its disks are emptied. */

@@ -3,7 +3,6 @@ package io.chainfs.transport.simulation;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,7 +39,7 @@ public final class SimulatedNetwork {
   private final RandomGenerator random;
   private final Map<String, Binding> bindings = new HashMap<>();
   private final Set<String> unpoweredHosts = new HashSet<>();
-  private final List<Link> blockedLinks = new ArrayList<>();
+  private final Map<Link, Integer> blockCounts = new HashMap<>();
   private final Map<Link, Duration> extraDelays = new LinkedHashMap<>();
   private final Set<SimulatedPipe> stalledPipes = new LinkedHashSet<>();
   private final CRC32C trafficChecksum = new CRC32C();
@@ -54,12 +53,13 @@ public final class SimulatedNetwork {
 
   /** Stalls traffic from {@code source} to {@code destination}. As with TCP, none of it is lost. */
   public void block(String source, String destination) {
-    blockedLinks.add(new Link(source, destination));
+    blockCounts.merge(new Link(source, destination), 1, Integer::sum);
   }
 
   /** Reverts one call of {@link #block} with the same arguments. */
   public void unblock(String source, String destination) {
-    blockedLinks.remove(new Link(source, destination));
+    blockCounts.computeIfPresent(
+        new Link(source, destination), (link, count) -> count == 1 ? null : count - 1);
     retransmit();
   }
 
@@ -80,18 +80,19 @@ public final class SimulatedNetwork {
 
   /** Ends all partitions and added delays. */
   public void heal() {
-    blockedLinks.clear();
+    blockCounts.clear();
     extraDelays.clear();
     retransmit();
   }
 
   public boolean isReachable(String source, String destination) {
-    for (Link link : blockedLinks) {
-      if (link.matches(source, destination)) {
-        return false;
-      }
-    }
-    return !unpoweredHosts.contains(destination);
+    boolean blocked =
+        !blockCounts.isEmpty()
+            && !source.equals(destination)
+            && (blockCounts.containsKey(new Link(source, destination))
+                || blockCounts.containsKey(new Link(source, ANY_HOST))
+                || blockCounts.containsKey(new Link(ANY_HOST, destination)));
+    return !blocked && !unpoweredHosts.contains(destination);
   }
 
   /** Shows {@code interceptor} every frame as it is sent. The returned task removes it. */
