@@ -29,6 +29,13 @@ reads is then copied once into its own buffer. Without TLS, the socket fills tha
 Avoiding the copy requires driving `SSLEngine` without `SslHandler`, which is not worth its risk before
 a profile shows the copy. TLS reads are also limited to Netty's default of 64 KiB.
 
+## Handshake errors
+
+A failed handshake was first `PERMISSION_DENIED`, which callers treat as final. One metadata member with
+an expired certificate would have ended every writer and stopped every storage node that contacted it.
+It is now `UNAVAILABLE`, so callers try the other members. The cost is that a misconfigured client
+reports its error after 3 s instead of at once.
+
 ## HTTP roles
 
 At first, any certificate could read every HTTP path. The status page names files in recovery, whatever

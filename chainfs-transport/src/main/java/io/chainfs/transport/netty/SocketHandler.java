@@ -18,14 +18,13 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,7 +168,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
         TlsContext.getPeerIdentity(context.pipeline().get(SslHandler.class).engine().getSession());
     if (!accepted && peer.role() != Role.NODE) {
       throw new ChainFsException(
-          ErrorCode.PERMISSION_DENIED,
+          ErrorCode.UNAVAILABLE,
           "the server's certificate has role=%s, expected NODE".formatted(peer.role()));
     }
     runOnConnectionLoop(
@@ -277,11 +276,13 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     if (error instanceof ChainFsException coded) {
       return coded;
     }
-    if (error instanceof SSLHandshakeException
-        && !(error instanceof SslHandshakeTimeoutException)) {
+    if (error instanceof SSLException) {
+      // Not PERMISSION_DENIED, which is final: one server's invalid certificate would then end
+      // writers and storage nodes that could use another server.
       return new ChainFsException(
-          ErrorCode.PERMISSION_DENIED,
-          "TLS handshake failed: " + (cause == null ? error : cause).getMessage(),
+          ErrorCode.UNAVAILABLE,
+          "TLS failed (both ends need a valid certificate of the same CA): "
+              + (cause == null ? error : cause).getMessage(),
           error);
     }
     return new ChainFsException(

@@ -76,7 +76,8 @@ class MutualTlsTest {
         awaitRefusal(
             issueCertificate("CN=a,OU=user", authority),
             startServer("CN=b,OU=node", createAuthority()));
-    assertThat(cause.getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(cause.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cause).hasMessageContaining("TLS failed");
   }
 
   @Test
