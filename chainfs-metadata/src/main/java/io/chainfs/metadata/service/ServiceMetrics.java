@@ -18,6 +18,10 @@ final class ServiceMetrics {
 
   ServiceMetrics(MeterRegistry registry) {
     this.registry = registry;
+    // An alert on a rate misses the first increment of a counter that did not exist before.
+    for (RequestClass requestClass : RequestClass.values()) {
+      getRejectionCounter(requestClass);
+    }
     applyTimer =
         Timer.builder("chainfs.metadata.entry.apply")
             .description("Time to apply a log entry")
@@ -43,11 +47,13 @@ final class ServiceMetrics {
 
   /** Counts a request that a full queue refuses, and returns its failed future. */
   <T> CompletableFuture<T> rejectRequest(RequestClass requestClass) {
-    registry
-        .counter("chainfs.metadata.requests.rejected", "class", requestClass.name())
-        .increment();
+    getRejectionCounter(requestClass).increment();
     return CompletableFuture.failedFuture(
         new ChainFsException(
             OVERLOADED, "the metadata queue of requestClass=" + requestClass + " is full"));
+  }
+
+  private Counter getRejectionCounter(RequestClass requestClass) {
+    return registry.counter("chainfs.metadata.requests.rejected", "class", requestClass.name());
   }
 }

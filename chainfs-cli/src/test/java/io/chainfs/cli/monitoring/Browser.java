@@ -1,0 +1,59 @@
+package io.chainfs.cli.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Headless Chromium: the executable in the system property {@code chainfs.browser}, or on PATH. */
+record Browser(Path executable) {
+  static Optional<Browser> find() {
+    String configuredPath = System.getProperty("chainfs.browser", "");
+    if (!configuredPath.isEmpty()) {
+      return Optional.of(new Browser(Path.of(configuredPath)));
+    }
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .flatMap(
+            directory ->
+                Stream.of("chromium", "google-chrome").map(name -> Path.of(directory, name)))
+        .filter(Files::isExecutable)
+        .findFirst()
+        .map(Browser::new);
+  }
+
+  /** Loads a page from 127.0.0.1, saves a screenshot, and returns the serialized DOM. */
+  String renderPage(String url, Path screenshotFile, Path workDirectory)
+      throws IOException, InterruptedException {
+    Path documentFile = workDirectory.resolve("document.html");
+    Path logFile = workDirectory.resolve("browser.log");
+    Process process =
+        new ProcessBuilder(
+                executable.toString(),
+                "--headless",
+                // Chromium requires this option under root, as in a CI container.
+                "--no-sandbox",
+                "--no-proxy-server",
+                "--disable-background-networking",
+                "--disable-dev-shm-usage",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                "--user-data-dir=" + workDirectory.resolve("profile"),
+                "--window-size=1280,900",
+                "--screenshot=" + screenshotFile.toAbsolutePath(),
+                "--dump-dom",
+                url)
+            .redirectOutput(documentFile.toFile())
+            .redirectError(logFile.toFile())
+            .start();
+    try {
+      int exitCode = process.waitFor();
+      assertThat(exitCode).as(Files.readString(logFile)).isZero();
+      return Files.readString(documentFile);
+    } finally {
+      process.destroy();
+    }
+  }
+}

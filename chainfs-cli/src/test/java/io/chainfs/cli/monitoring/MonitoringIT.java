@@ -1,0 +1,164 @@
+package io.chainfs.cli.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.chainfs.cli.cluster.LocalCluster;
+import io.chainfs.cli.cluster.LocalNode;
+import io.chainfs.cli.support.Polling;
+import io.chainfs.cli.testing.ClusterFixture;
+import io.chainfs.client.ChainFsClient;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The HTTP endpoints of real servers. */
+@Timeout(180)
+class MonitoringIT {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @RegisterExtension
+  static final ClusterFixture CLUSTER =
+      new ClusterFixture(4, 3, Map.of("storage-0:node.rack", "<u>rack"));
+
+  private final HttpClient httpClient = HttpClient.newHttpClient();
+  private final LocalCluster cluster = CLUSTER.getCluster();
+
+  @Test
+  void metricsReflectWrites() throws IOException {
+    try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri());
+        OutputStream output = client.create("/metrics")) {
+      output.write(new byte[100_000]);
+      output.flush();
+
+      for (String address : client.getBlockLocations("/metrics").get(0).addresses()) {
+        LocalNode node = CLUSTER.getNodeByAddress(address);
+        // A node updates this counter once per heartbeat.
+        awaitCondition(
+            "bytes received by " + node,
+            () -> readMetric(node, "chainfs_storage_received_bytes_total") >= 100_000);
+      }
+      LocalNode leader = cluster.findLeader().orElseThrow();
+      awaitCondition("an open file", () -> readMetric(leader, "chainfs_leader_open_files") >= 1);
+    }
+  }
+
+  @Test
+  void runbookNamesOnlyExportedMetrics() throws IOException {
+    String exported =
+        fetchPage(cluster.findLeader().orElseThrow(), "/metrics").body()
+            + fetchPage(cluster.getNode("storage-0"), "/metrics").body();
+
+    List<String> documentedNames =
+        Pattern.compile("chainfs_(leader|metadata|storage)_\\w+")
+            .matcher(Files.readString(Path.of("../docs/runbook.md")))
+            .results()
+            .map(MatchResult::group)
+            .toList();
+
+    assertThat(documentedNames)
+        .isNotEmpty()
+        .isSubsetOf(exported.lines().map(line -> line.split("[ {]", 2)[0]).distinct().toList());
+  }
+
+  @Test
+  void serversWithoutQuorumAreHealthyButNotReady() throws IOException {
+    for (LocalNode node : cluster.getNodes()) {
+      awaitReadiness(node);
+    }
+    cluster.kill();
+    List<LocalNode> nodes = List.of(cluster.getNode("metadata-0"), cluster.getNode("storage-0"));
+
+    for (LocalNode node : nodes) {
+      cluster.startNode(node);
+      cluster.awaitListening(node);
+      assertThat(fetchPage(node, "/health").statusCode()).as("%s", node).isEqualTo(200);
+      assertThat(fetchPage(node, "/ready").statusCode()).as("%s", node).isEqualTo(503);
+    }
+
+    cluster.start();
+    for (LocalNode node : nodes) {
+      awaitReadiness(node);
+    }
+  }
+
+  @Test
+  void browserShowsMarkupInNamesAsText(@TempDir Path workDirectory) throws Exception {
+    Optional<Browser> browser = Browser.find();
+    assumeTrue(browser.isPresent(), "no chromium on PATH; set -Dchainfs.browser=EXECUTABLE");
+    String path = "/<img src=x onerror=\"document.body.remove()\">&amp; é<script>";
+    String killedAddress;
+    try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri());
+        OutputStream output = client.create(path)) {
+      output.write(1);
+      output.flush();
+      killedAddress = client.getBlockLocations(path).get(0).addresses().get(0);
+      CLUSTER.getNodeByAddress(killedAddress).kill();
+      output.write(2);
+      output.flush();
+    }
+    LocalNode leader = cluster.findLeader().orElseThrow();
+    awaitCondition(
+        "an unreachable node",
+        () -> readMetric(leader, "chainfs_leader_nodes{state=\"unreachable\"}") == 1);
+
+    String document =
+        browser
+            .orElseThrow()
+            .renderPage(
+                "http://" + leader.getHttpAddress(),
+                Path.of("target/status-page.png"),
+                workDirectory);
+
+    assertThat(document)
+        .contains(
+            "<td>/&lt;img src=x onerror=\"document.body.remove()\"&gt;&amp;amp; é&lt;script&gt;</td>",
+            "&lt;u&gt;rack",
+            "title=\"" + killedAddress + ": unreachable",
+            "Repair backlog")
+        .doesNotContain("<img", "<script", "<u>", "<link", "://");
+  }
+
+  private void awaitReadiness(LocalNode node) throws IOException {
+    awaitCondition(node + " ready", () -> fetchPage(node, "/ready").statusCode() == 200);
+  }
+
+  private double readMetric(LocalNode node, String series) {
+    return fetchPage(node, "/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(series + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+        .findFirst()
+        .orElseThrow(() -> new AssertionError(node + " does not export " + series));
+  }
+
+  private HttpResponse<String> fetchPage(LocalNode node, String path) {
+    URI uri = URI.create("http://" + node.getHttpAddress() + path);
+    return httpClient
+        .sendAsync(
+            HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(),
+            HttpResponse.BodyHandlers.ofString())
+        .join();
+  }
+
+  private static void awaitCondition(String description, Polling.Condition condition)
+      throws IOException {
+    assertThat(Polling.waitUntil(TIMEOUT, condition)).as(description).isTrue();
+  }
+}

@@ -1,0 +1,246 @@
+package io.chainfs.cli.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.chainfs.cli.cluster.LocalNode;
+import io.chainfs.client.ChainFsAdmin;
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.error.PermissionDeniedException;
+import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.Role;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.GetReplicaLengthRequest;
+import io.chainfs.protocol.message.LocateBlocksRequest;
+import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.OpenStream;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.PrecopyReplicaRequest;
+import io.chainfs.protocol.message.ReadReplicaRequest;
+import io.chainfs.protocol.message.ReplicaLength;
+import io.chainfs.protocol.message.ReplicaLocation;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What an authenticated peer may do: roles, file permissions and block tokens. */
+class AuthorizationIT extends SecureClusterTestBase {
+  private static final byte[] CONTENT = createContent(10_000);
+
+  @Test
+  void adminCallsRequireAdminCertificate() throws IOException {
+    ChainFsClient user = connectClient(Role.USER, "admin", "admin");
+
+    for (RpcMethod<?, ?> method :
+        List.of(
+            AdminMethods.LIST_NODES,
+            AdminMethods.LIST_OPEN_FILES,
+            AdminMethods.DECOMMISSION_NODE,
+            GroupMethods.REPLACE_MEMBER,
+            GroupMethods.CREATE_BACKUP,
+            GroupMethods.READ_BACKUP,
+            GroupMethods.RELEASE_BACKUP)) {
+      assertRequiresRole(Role.ADMIN, user, getLeader().getAddress(), method.id());
+    }
+    assertThat(connectClient(Role.ADMIN, "operator").getAdmin().listNodes()).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"USER", "ADMIN"})
+  void registrationRaftAndReplicaCommandsRequireNodeCertificate(Role role) throws IOException {
+    ChainFsClient client = connectClient(role, "storage-0");
+    LocalNode leader = getLeader();
+    String storageAddress = CLUSTER.getCluster().getNode("storage-0").getAddress();
+
+    for (RpcMethod<?, ?> method :
+        List.of(MembershipMethods.REGISTER_NODE, MembershipMethods.HEARTBEAT)) {
+      assertRequiresRole(Role.NODE, client, leader.getAddress(), method.id());
+    }
+    // RequestVote to RejoinGroup, whose declarations are private to the metadata service.
+    for (int methodId = 450; methodId <= 456; methodId++) {
+      assertRequiresRole(Role.NODE, client, getRaftAddress(leader), methodId);
+    }
+    for (RpcMethod<?, ?> method :
+        List.of(
+            StorageMethods.FENCE_REPLICA,
+            StorageMethods.COPY_REPLICA,
+            StorageMethods.UPDATE_REPLICAS,
+            StorageMethods.LIST_REPLICAS)) {
+      assertRequiresRole(Role.NODE, client, storageAddress, method.id());
+    }
+  }
+
+  @Test
+  void statusPageRequiresAdminCertificateAndMetricsDoNot() throws Exception {
+    String address = getLeader().getHttpAddress();
+    TlsClients user = new TlsClients(issueCertificate(Role.USER, "prometheus"));
+    TlsClients admin = new TlsClients(issueCertificate(Role.ADMIN, "operator"));
+
+    assertThat(user.fetchPage(address, "/metrics").body())
+        .contains("chainfs_certificate_expiry_seconds");
+    assertThat(user.fetchPage(address, "/").statusCode()).isEqualTo(403);
+    assertThat(admin.fetchPage(address, "/").body()).contains("Storage nodes");
+  }
+
+  @Test
+  void modeDistinguishesOwnerGroupAndOthers() throws IOException {
+    String path = createDirectory(0755) + "/file";
+    ChainFsClient owner = connectClient(Role.USER, "ingest");
+    ChainFsClient groupMember = connectClient(Role.USER, "analyst", "staff", "logs");
+    ChainFsClient other = connectClient(Role.USER, "guest", "staff");
+    writeFile(owner, path, 0640, CONTENT);
+
+    assertContent(groupMember, path, CONTENT);
+    assertDenied("needs read access", () -> other.open(path));
+    assertDenied("needs read access", () -> other.getBlockLocations(path));
+    assertDenied("needs write access", () -> groupMember.append(path));
+    assertDenied("needs write access", () -> groupMember.create(path + "2"));
+    assertDenied("needs write access", () -> groupMember.rename(path, path + "2"));
+    assertDenied("needs write access", () -> groupMember.delete(path));
+    assertDenied("is not the owner", () -> groupMember.setMode(path, 0666));
+    assertDenied("needs role=ADMIN", () -> owner.setOwner(path, "guest", null));
+    assertDenied("is not a member", () -> owner.setOwner(path, null, "staff"));
+    try (OutputStream unused = owner.append(path)) {
+      assertDenied("needs write access", () -> groupMember.recoverLease(path));
+    }
+
+    owner.setMode(path, 0004);
+    assertContent(other, path, CONTENT);
+    assertDenied("needs read access", () -> owner.open(path));
+    owner.setMode(path, 0);
+    assertContent(connectClient(Role.ADMIN, "operator"), path, CONTENT);
+  }
+
+  @Test
+  void fileIdDoesNotBypassDirectoryPermissions() throws IOException {
+    String directory = createDirectory(0700);
+    String path = directory + "/confidential-name";
+    ChainFsClient owner = connectClient(Role.USER, "ingest");
+    ChainFsClient other = connectClient(Role.USER, "guest");
+    writeFile(owner, path, 0644, CONTENT);
+    LocateBlocksRequest request =
+        LocateBlocksRequest.newBuilder().setFileId(owner.getStatus(path).fileId()).build();
+
+    assertDenied("needs read access", () -> other.listDirectory(directory));
+    assertDenied("needs execute access", () -> other.open(path));
+    assertThatThrownBy(() -> other.getAdmin().callLeader(NamespaceMethods.LOCATE_BLOCKS, request))
+        .isInstanceOf(PermissionDeniedException.class)
+        .hasMessageNotContaining("confidential-name");
+  }
+
+  @Test
+  void readRequiresTokenOfThatBlock() throws IOException {
+    String directory = createDirectory(0755);
+    ChainFsClient owner = connectClient(Role.USER, "ingest");
+    ChainFsClient other = connectClient(Role.USER, "guest");
+    writeFile(owner, directory + "/private", 0600, CONTENT);
+    writeFile(owner, directory + "/public", 0644, CONTENT);
+    LocatedBlock block = locateFirstBlock(owner, directory + "/private");
+    LocatedBlock publicBlock = locateFirstBlock(other, directory + "/public");
+    ReplicaLocation replica = block.getReplicas(0);
+
+    assertThat(getReplicaLength(owner, replica, block).getLength()).isEqualTo(CONTENT.length);
+    for (ByteString token : List.of(ByteString.EMPTY, publicBlock.getToken())) {
+      LocatedBlock altered = block.toBuilder().setToken(token).build();
+      assertDenied("invalid block token", () -> readReplica(other, replica, altered));
+      assertDenied("invalid block token", () -> getReplicaLength(other, replica, altered));
+    }
+    assertThatThrownBy(() -> readReplica(other, replica, publicBlock))
+        .hasMessageContaining("is not a replica of blockId");
+  }
+
+  @Test
+  void writeRequiresTokenOfThatPipeline() throws IOException {
+    Path identity = issueCertificate(Role.USER, "ingest");
+    ChainFsAdmin client = connectClient(identity.toString()).getAdmin();
+    CreateRequest create =
+        CreateRequest.newBuilder()
+            .setCall(CallId.newBuilder().setClientId("token-test").setSequence(1))
+            .setPath(createDirectory(0755) + "/file")
+            .build();
+    Pipeline pipeline = client.callLeader(NamespaceMethods.CREATE, create).getPipeline();
+    String headAddress = pipeline.getMembers(0).getAddress();
+
+    try (FramePeer head = new FramePeer(new TlsClients(identity).openSocket(headAddress))) {
+      for (Pipeline.Builder altered :
+          List.of(
+              pipeline.toBuilder().clearToken(),
+              pipeline.toBuilder().setBlockId(pipeline.getBlockId() + 1),
+              pipeline.toBuilder().setStamp(pipeline.getStamp() + 1),
+              pipeline.toBuilder().setMembers(2, pipeline.getMembers(1)),
+              pipeline.toBuilder().addSources(pipeline.getMembers(1)))) {
+        head.sendOpenStream(OpenStream.newBuilder().setPipeline(altered).build());
+        assertThat(head.receiveStreamError()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+        PrecopyReplicaRequest precopy =
+            PrecopyReplicaRequest.newBuilder().setPipeline(altered).build();
+        assertDenied(
+            "invalid block token",
+            () ->
+                client.callServer(
+                    headAddress, StorageMethods.PRECOPY_REPLICA, precopy, CALL_TIMEOUT));
+      }
+      head.sendOpenStream(OpenStream.newBuilder().setPipeline(pipeline).build());
+      head.receiveFrame(FrameType.ACK);
+    }
+  }
+
+  /** An empty message is a valid encoding of every request type. */
+  private static void assertRequiresRole(
+      Role role, ChainFsClient client, String address, int methodId) {
+    RpcMethod<Empty, Empty> method =
+        new RpcMethod<>(methodId, "Method" + methodId, Role.USER, Empty.parser(), Empty.parser());
+    assertDenied(
+        "requires role=" + role,
+        () ->
+            client
+                .getAdmin()
+                .callServer(address, method, Empty.getDefaultInstance(), CALL_TIMEOUT));
+  }
+
+  private static LocatedBlock locateFirstBlock(ChainFsClient client, String path)
+      throws IOException {
+    LocateBlocksRequest request = LocateBlocksRequest.newBuilder().setPath(path).build();
+    return client.getAdmin().callLeader(NamespaceMethods.LOCATE_BLOCKS, request).getBlocks(0);
+  }
+
+  private static void readReplica(ChainFsClient client, ReplicaLocation replica, LocatedBlock block)
+      throws IOException {
+    ReadReplicaRequest request =
+        ReadReplicaRequest.newBuilder()
+            .setBlockId(block.getBlockId())
+            .setReplicaId(replica.getReplicaId())
+            .setToken(block.getToken())
+            .setLength(1)
+            .build();
+    client
+        .getAdmin()
+        .callServer(replica.getAddress(), StorageMethods.READ_REPLICA, request, CALL_TIMEOUT);
+  }
+
+  private static ReplicaLength getReplicaLength(
+      ChainFsClient client, ReplicaLocation replica, LocatedBlock block) throws IOException {
+    GetReplicaLengthRequest request =
+        GetReplicaLengthRequest.newBuilder()
+            .setBlockId(block.getBlockId())
+            .setReplicaId(replica.getReplicaId())
+            .setToken(block.getToken())
+            .build();
+    return client
+        .getAdmin()
+        .callServer(replica.getAddress(), StorageMethods.GET_REPLICA_LENGTH, request, CALL_TIMEOUT);
+  }
+}
