@@ -144,7 +144,12 @@ final class ClusterLeader implements Leader {
     } else {
       recoveryLog.recordCommit(block);
     }
-    replication.checkSealedBlock(block);
+    replication.checkBlock(block);
+  }
+
+  @Override
+  public void onReplicaInvalidated(BlockRecord block) {
+    replication.checkBlock(block);
   }
 
   @Override

@@ -46,7 +46,9 @@ final class ReplicaCommands {
         updated.addReplicas(replica.toBuilder().setState(REPLICA_INVALID));
       }
     }
-    tables.blocks.updateBlock(block.getSealed() ? escalateRepair(updated) : updated.build());
+    BlockRecord invalidated = block.getSealed() ? escalateRepair(updated) : updated.build();
+    tables.blocks.updateBlock(invalidated);
+    tables.notifications.add(listener -> listener.onReplicaInvalidated(invalidated));
   }
 
   /**

@@ -23,6 +23,9 @@ public interface StateListener {
   /** A writer or a lease recovery has sealed the block. */
   default void onBlockSealed(BlockRecord block) {}
 
+  /** A replica of the block has become invalid. */
+  default void onReplicaInvalidated(BlockRecord block) {}
+
   /** The node registered, was removed, or one of its flags changed. */
   default void onNodeChanged(long storageId) {}
 

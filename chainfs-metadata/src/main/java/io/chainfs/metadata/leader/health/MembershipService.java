@@ -122,8 +122,12 @@ public final class MembershipService {
     return response
         .setIntervalMillis(intervalMillis)
         .setLeavePipelines(
-            (node.isSlow() || node.isLeaving())
-                && registry.canFormChain(spare -> spare.isWritable(defaultBlockSize)));
+            (node.isSlow() || node.isLeaving()) && registry.canFormChain(this::isSpare));
+  }
+
+  /** A pending probe does not disqualify a node, because a drain ends as soon as none is spare. */
+  private boolean isSpare(Node node) {
+    return !node.isDegraded() && !node.isLeaving() && node.hasSpace(defaultBlockSize);
   }
 
   private CompletableFuture<Void> recordDamage(HeartbeatRequest request) {

@@ -28,6 +28,7 @@ public final class Node {
   Liveness liveness = Liveness.PRESUMED;
   String unreachableReason = "";
   long unreachableSinceMillis;
+  long registrationMillis;
   boolean heartbeatReceived;
   long heartbeatMillis;
   boolean draining;
@@ -128,6 +129,13 @@ public final class Node {
   /** Returns 0 for a reachable node. */
   public long getUnreachableMillis() {
     return isReachable() ? 0 : clockMillis.getAsLong() - unreachableSinceMillis;
+  }
+
+  /**
+   * Returns the time since the node's registration or this leader's election, whichever is later.
+   */
+  public long getUptimeMillis() {
+    return clockMillis.getAsLong() - registrationMillis;
   }
 
   public double getAdmissionProbability() {

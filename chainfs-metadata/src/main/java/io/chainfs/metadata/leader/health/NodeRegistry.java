@@ -149,6 +149,7 @@ public final class NodeRegistry {
     node.record = record;
     if (registered) {
       node.draining = false;
+      node.registrationMillis = runtime.getTimeMillis();
       notifyListeners(listener -> listener.onNodeRegistered(node));
     }
     notifyListeners(listener -> listener.onNodeUpdated(node));

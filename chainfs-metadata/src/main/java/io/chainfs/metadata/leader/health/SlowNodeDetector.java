@@ -23,15 +23,6 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
   /** With fewer busy nodes, one slow node can distort the medians. */
   private static final int MIN_BUSY_NODE_COUNT = 6;
 
-  // A score is time as an outlier in milliseconds, weighted by severity.
-  private static final double EVICTION_SCORE = 4000;
-  private static final double SEVERE_RATIO = 5;
-  private static final double SEVERE_WEIGHT = 4;
-  private static final double NORMAL_WEIGHT = -0.15;
-
-  /** Where the median node has a higher score, all nodes are intermittently slow. */
-  private static final double MAX_MEDIAN_SCORE = EVICTION_SCORE / 8;
-
   private static final long MIN_PROBATION_MILLIS = 10_000;
   private static final long MAX_PROBATION_MILLIS = 320_000;
   private static final long PROBATION_RESET_MILLIS = 600_000;
@@ -41,7 +32,7 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
   private static final class History {
     final Node node;
     boolean samplePending;
-    double score;
+    OutlierScore score = new OutlierScore();
 
     /** The time with normal samples that readmission requires; 0 before the first eviction. */
     long probationMillis;
@@ -87,6 +78,7 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
   }
 
   private void evaluateNodes() {
+    probes.removeExpiredAssignments();
     int intervalMillis = HeartbeatIntervals.getActiveMillis(registry.getNodes().size());
     long oldestSampleMillis =
         runtime.getTimeMillis() - (long) MAX_SAMPLE_AGE_INTERVALS * intervalMillis;
@@ -124,6 +116,9 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
     LatencyComparison comparison =
         new LatencyComparison(
             registry, reporters.stream().map(history -> history.node).toList(), floorMicros);
+    double backgroundRate =
+        OutlierScore.estimateBackgroundRate(
+            reporters.stream().map(history -> history.score).toList());
     List<Candidate> candidates = new ArrayList<>();
     for (History history : reporters) {
       Node node = history.node;
@@ -137,11 +132,10 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
       if (node.isSlow()) {
         updateProbation(history, excess != null, sampleMillis);
       } else if (excess == null || comparison.isSaturated()) {
-        history.score = Math.max(0, history.score + NORMAL_WEIGHT * sampleMillis);
+        history.score.addNormalSample(sampleMillis, backgroundRate);
       } else {
-        double weight = excess.getRatio() > SEVERE_RATIO ? SEVERE_WEIGHT : 1;
-        history.score = Math.min(EVICTION_SCORE, history.score + weight * sampleMillis);
-        if (history.score >= EVICTION_SCORE) {
+        history.score.addOutlierSample(sampleMillis, excess.getRatio(), backgroundRate);
+        if (history.score.isSignificant(backgroundRate)) {
           candidates.add(new Candidate(history, excess));
         }
       }
@@ -159,8 +153,8 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
     if (slowCount >= Math.max(1, registry.getNodes().size() * maxPercent / 100)) {
       return false;
     }
-    long outlierCount =
-        reporters.stream().filter(history -> history.score > MAX_MEDIAN_SCORE).count();
+    // If most scores are elevated, the whole cluster has just become noisy.
+    long outlierCount = reporters.stream().filter(history -> history.score.isElevated()).count();
     return 2 * outlierCount <= reporters.size()
         && registry.canFormChain(other -> !other.equals(node) && other.isHealthy());
   }
@@ -175,7 +169,7 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
             ? Math.min(MAX_PROBATION_MILLIS, 2 * history.probationMillis)
             : MIN_PROBATION_MILLIS;
     history.normalMillis = 0;
-    history.score = 0;
+    history.score = new OutlierScore();
     history.node.slowReason = candidate.excess().describe();
     runtime.countEvent(LeaderEvent.SLOW_NODE_EVICTED);
     logger.warn("Node {} is excluded as slow: {}", history.node, history.node.slowReason);

@@ -109,7 +109,11 @@ final class BlockFence {
     long nowMillis = runtime.getTimeMillis();
     Stream<Member> awaited = streamUnanswered().filter(member -> !member.hasRefused());
     if (answers.stream().allMatch(FencedReplica::restarted)) {
-      return awaited.allMatch(member -> nowMillis - member.sinceMillis >= ROLLBACK_WAIT_MILLIS);
+      // After a shared outage, the other members are likely to follow the first one that returns.
+      long uptimeMillis =
+          answers.stream().mapToLong(answer -> answer.node().getUptimeMillis()).max().orElseThrow();
+      return awaited.allMatch(
+          member -> Math.min(uptimeMillis, nowMillis - member.sinceMillis) >= ROLLBACK_WAIT_MILLIS);
     }
     return members.stream()
             .anyMatch(

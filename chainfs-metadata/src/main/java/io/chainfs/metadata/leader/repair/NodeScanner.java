@@ -100,8 +100,11 @@ final class NodeScanner implements NodeRegistry.Listener {
         });
   }
 
-  /** Queues a block that was still open when the scans of its failed members passed it. */
-  void checkSealedBlock(BlockRecord block) {
+  /**
+   * Takes a block that was sealed or lost a replica. The state machine has set its priority without
+   * knowing which members are unreachable.
+   */
+  void checkBlock(BlockRecord block) {
     for (ReplicaRecord replica : block.getReplicasList()) {
       Node node = registry.findNode(replica.getStorageId());
       if (node != null && !node.isReachable()) {
@@ -111,7 +114,7 @@ final class NodeScanner implements NodeRegistry.Listener {
                 runtime.handleResult(
                     queueIfUnderReplicated(block.getBlockId()),
                     queued -> {},
-                    error -> checkSealedBlock(block)));
+                    error -> checkBlock(block)));
         return;
       }
     }

@@ -30,8 +30,8 @@ public final class ReplicationManager {
     new NodeRemover(runtime, registry, updateSender).start();
   }
 
-  public void checkSealedBlock(BlockRecord block) {
-    scanner.checkSealedBlock(block);
+  public void checkBlock(BlockRecord block) {
+    scanner.checkBlock(block);
   }
 
   public void scheduleRepairs() {

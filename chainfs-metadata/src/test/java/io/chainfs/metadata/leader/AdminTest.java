@@ -1,0 +1,118 @@
+package io.chainfs.metadata.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.message.BlockProblem;
+import io.chainfs.protocol.message.CheckFileRequest;
+import io.chainfs.protocol.message.CheckFileResponse;
+import io.chainfs.protocol.message.DecommissionNodeRequest;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ListOpenFilesRequest;
+import io.chainfs.protocol.message.ListOpenFilesResponse;
+import io.chainfs.protocol.message.NodeState;
+import io.chainfs.protocol.message.OpenFileInfo;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.Pipeline;
+import io.micrometer.core.instrument.Gauge;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AdminTest {
+  private final LeaderFixture cluster = new LeaderFixture(4);
+
+  @Test
+  void checkFileCountsUnreachableAndCorruptReplicas() {
+    Pipeline pipeline = cluster.writeClosedFile("/file");
+    CheckFileRequest request = CheckFileRequest.newBuilder().setPath("/file").build();
+    assertThat(cluster.call(AdminMethods.CHECK_FILE, request))
+        .isEqualTo(CheckFileResponse.newBuilder().setCheckedBlockCount(1).build());
+
+    cluster.nodes.forEach(node -> node.failCopies = true);
+    cluster.getNode(pipeline.getMembers(0)).process.crash();
+    cluster.getNode(pipeline.getMembers(1)).markDamaged(pipeline.getMembers(1).getReplicaId());
+    cluster.runForSeconds(3);
+    assertThat(cluster.call(AdminMethods.CHECK_FILE, request).getProblemsList())
+        .containsExactly(
+            BlockProblem.newBuilder()
+                .setBlockId(pipeline.getBlockId())
+                .setLiveReplicaCount(1)
+                .setCorruptReplicaCount(1)
+                .build());
+  }
+
+  @Test
+  void listsOpenFilesInPages() {
+    cluster.createFiles(600);
+    ListOpenFilesResponse first =
+        cluster.call(AdminMethods.LIST_OPEN_FILES, ListOpenFilesRequest.getDefaultInstance());
+    long lastFileId = first.getFiles(first.getFilesCount() - 1).getFileId();
+    ListOpenFilesResponse second =
+        cluster.call(
+            AdminMethods.LIST_OPEN_FILES,
+            ListOpenFilesRequest.newBuilder().setStartAfterFileId(lastFileId).build());
+    assertThat(first.getHasMore()).isTrue();
+    assertThat(second.getHasMore()).isFalse();
+    assertThat(first.toBuilder().mergeFrom(second).getFilesList())
+        .map(OpenFileInfo::getPath)
+        .hasSize(600)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void refusesDecommissionOfUnknownNodeOrBelowThreeHosts() {
+    assertThat(
+            cluster.callExpectingError(
+                AdminMethods.DECOMMISSION_NODE, createDecommission("absent:1", false)))
+        .hasMessageContaining("absent:1");
+    cluster.call(AdminMethods.DECOMMISSION_NODE, createDecommission("1", false));
+    assertThat(
+            cluster
+                .callExpectingError(AdminMethods.DECOMMISSION_NODE, createDecommission("2", false))
+                .getCode())
+        .isEqualTo(ErrorCode.INSUFFICIENT_NODES);
+    assertThat(
+            cluster.call(AdminMethods.DECOMMISSION_NODE, createDecommission("1", true)).getState())
+        .isEqualTo(NodeState.NODE_HEALTHY);
+  }
+
+  @Test
+  void gaugesDropToZeroWhenLeadershipEnds() {
+    cluster.runForSeconds(2);
+    Gauge healthyNodes =
+        cluster.getLeaderRegistry().get("chainfs.leader.nodes").tag("state", "healthy").gauge();
+    assertThat(healthyNodes.value()).isEqualTo(4);
+    cluster.changeLeader();
+    assertThat(healthyNodes.value()).isZero();
+  }
+
+  @Test
+  void statusPageShowsRecoveriesAndEscapesAllText() {
+    cluster.addNodes(1, node -> node.rack = "\"><i>rack");
+    String path = "/<img src=x onerror='alert(1)'>{}&";
+    OpenWriterResponse writer = cluster.writeOpenFile(path, 1, 1, 1);
+    FakeStorageNode blamed = cluster.getMembers(writer.getPipeline()).get(1);
+    Pipeline rebuilt =
+        cluster.simulation.await(
+            cluster.allocatePipeline(writer.getHandle(), 0, 1, List.of(blamed)));
+    assertThat(cluster.getSummary().getPipelineRecoveryCount()).isZero();
+    cluster.commitPipeline(writer.getHandle(), 0, rebuilt, 1, 1, 1);
+    assertThat(cluster.getSummary().getPipelineRecoveryCount()).isEqualTo(1);
+    cluster.getMembers(rebuilt).forEach(node -> node.process.crash());
+    cluster.recoverLease(path, 500);
+
+    assertThat(cluster.renderStatusPage())
+        .contains(
+            "/&lt;img src=x onerror=&#39;alert(1)&#39;&gt;{}&amp;",
+            "&quot;&gt;&lt;i&gt;rack",
+            "reset by &lt;" + blamed.address,
+            "<td>" + blamed.address + "</td>",
+            "needs an answer from",
+            "3 unreachable")
+        .doesNotContain("<img", "<i>", "<script", "http://", "https://");
+  }
+
+  private static DecommissionNodeRequest createDecommission(String node, boolean cancel) {
+    return DecommissionNodeRequest.newBuilder().setNode(node).setCancel(cancel).build();
+  }
+}

@@ -1,0 +1,292 @@
+package io.chainfs.metadata.leader;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.CopyReplicaRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FenceReplicaRequest;
+import io.chainfs.protocol.message.HeartbeatRequest;
+import io.chainfs.protocol.message.HeartbeatResponse;
+import io.chainfs.protocol.message.LinkLatency;
+import io.chainfs.protocol.message.ListReplicasRequest;
+import io.chainfs.protocol.message.ListReplicasResponse;
+import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.protocol.message.RegisterNodeRequest;
+import io.chainfs.protocol.message.ReplicaLength;
+import io.chainfs.protocol.message.ReplicaReport;
+import io.chainfs.protocol.message.ReplicaSeal;
+import io.chainfs.protocol.message.UpdateReplicasRequest;
+import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.RpcServer;
+import io.chainfs.transport.simulation.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+
+/** A storage node that speaks the control protocol and holds replica lengths in place of data. */
+final class FakeStorageNode {
+  static final long NORMAL_LATENCY_MICROS = 500;
+
+  final long storageId;
+  final String address;
+  final NavigableMap<Long, ReplicaReport> replicas = new TreeMap<>();
+  final Set<Long> corruptReplicaIds = new TreeSet<>();
+  final List<CopyReplicaRequest> copyRequests = new ArrayList<>();
+  final List<FakeStorageNode> downstreamPeers = new ArrayList<>();
+
+  String host;
+  String rack = "";
+  long capacityBytes = 1L << 40;
+  long durableSequence;
+  long bootId;
+  boolean draining;
+  boolean heartbeatsEnabled = true;
+  boolean failCopies;
+  Duration copyDuration = Duration.ZERO;
+  Duration listingDuration = Duration.ZERO;
+  LongSupplier syncLatencyMicros = () -> NORMAL_LATENCY_MICROS;
+  LongSupplier pauseMicros = () -> 0;
+  int tailStreamCount;
+  long networkDelayMicros;
+  long writtenBytesPerHeartbeat;
+  int runningCopyCount;
+  int maxRunningCopyCount;
+  int listingCount;
+  HeartbeatResponse instructions = HeartbeatResponse.getDefaultInstance();
+  SimulatedProcess process;
+
+  private final LeaderFixture cluster;
+  private final Set<Long> unreportedDamage = new TreeSet<>();
+  private MetadataChannel channel;
+
+  FakeStorageNode(LeaderFixture cluster, long storageId) {
+    this.cluster = cluster;
+    this.storageId = storageId;
+    host = "storage-" + storageId;
+    address = host + ":1";
+  }
+
+  /** Creates a node with an empty disk at the address of {@code predecessor}. */
+  FakeStorageNode(LeaderFixture cluster, long storageId, FakeStorageNode predecessor) {
+    this.cluster = cluster;
+    this.storageId = storageId;
+    host = predecessor.host;
+    address = predecessor.address;
+  }
+
+  void start() {
+    bootId++;
+    process = cluster.startProcess(address);
+    channel = LeaderFixture.createChannel(process);
+    RpcServer server = LeaderFixture.startServer(process, address);
+    server.register(StorageMethods.CHECK_READY, (peer, authority) -> checkReady(authority));
+    server.register(StorageMethods.FENCE_REPLICA, (peer, request) -> fenceReplica(request));
+    server.register(StorageMethods.COPY_REPLICA, (peer, request) -> copyReplica(request));
+    server.register(StorageMethods.UPDATE_REPLICAS, (peer, request) -> updateReplicas(request));
+    server.register(StorageMethods.LIST_REPLICAS, (peer, request) -> listReplicas(request));
+    channel
+        .call(
+            MembershipMethods.REGISTER_NODE,
+            createRegistration().build(),
+            LeaderFixture.CALL_TIMEOUT)
+        .thenAccept(
+            response -> {
+              durableSequence = response.getMinimumSequence();
+              response.getObsoleteReplicaIdsList().forEach(replicas::remove);
+              sendHeartbeat();
+            });
+  }
+
+  void restart() {
+    process.crash();
+    start();
+  }
+
+  void storeReplica(long replicaId, long blockId, long stamp, long length, boolean sealed) {
+    replicas.put(
+        replicaId,
+        ReplicaReport.newBuilder()
+            .setReplicaId(replicaId)
+            .setBlockId(blockId)
+            .setStamp(stamp)
+            .setLength(length)
+            .setSealed(sealed)
+            .build());
+  }
+
+  void updateReplica(long replicaId, UnaryOperator<ReplicaReport.Builder> update) {
+    replicas.computeIfPresent(
+        replicaId, (unused, replica) -> update.apply(replica.toBuilder()).build());
+  }
+
+  void markDamaged(long replicaId) {
+    updateReplica(replicaId, replica -> replica.setDamaged(true));
+    unreportedDamage.add(replicaId);
+  }
+
+  RegisterNodeRequest.Builder createRegistration() {
+    return RegisterNodeRequest.newBuilder()
+        .setStorageId(storageId)
+        .setBootId(bootId)
+        .setAddress(address)
+        .setHost(host)
+        .setRack(rack)
+        .setDurableSequence(durableSequence)
+        .addAllOpenReplicas(
+            replicas.values().stream().filter(replica -> !replica.getSealed()).toList());
+  }
+
+  HeartbeatRequest.Builder createHeartbeat() {
+    return HeartbeatRequest.newBuilder()
+        .setClusterId(LeaderFixture.CLUSTER_ID)
+        .setStorageId(storageId)
+        .setBootId(bootId)
+        .setDurableSequence(durableSequence)
+        .setDraining(draining)
+        .setLoad(createLoad())
+        .addAllDamagedReplicaIds(unreportedDamage);
+  }
+
+  private NodeLoad.Builder createLoad() {
+    long usedBytes = replicas.values().stream().mapToLong(ReplicaReport::getLength).sum();
+    NodeLoad.Builder load =
+        NodeLoad.newBuilder()
+            .setCapacityBytes(capacityBytes)
+            .setUsedBytes(usedBytes)
+            .setAvailableBytes(capacityBytes - usedBytes)
+            .setReplicaCount(replicas.size())
+            .setStreamCount(downstreamPeers.size() + tailStreamCount)
+            .setWrittenBytes(writtenBytesPerHeartbeat)
+            .setIntervalMicros(instructions.getIntervalMillis() * 1000L);
+    Set<FakeStorageNode> peers = new LinkedHashSet<>(downstreamPeers);
+    instructions.getProbePeersList().forEach(peer -> peers.add(cluster.getNode(peer)));
+    for (FakeStorageNode peer : peers) {
+      load.addLinks(
+          LinkLatency.newBuilder()
+              .setPeerStorageId(peer.storageId)
+              .setSampleCount(5)
+              .setRoundTripMicros(
+                  NORMAL_LATENCY_MICROS + networkDelayMicros + peer.networkDelayMicros));
+    }
+    return peers.isEmpty()
+        ? load
+        : load.setSyncCount(5)
+            .setSyncLatencyMicros(syncLatencyMicros.getAsLong())
+            .setPauseMicros(pauseMicros.getAsLong());
+  }
+
+  private void sendHeartbeat() {
+    if (!heartbeatsEnabled) {
+      return;
+    }
+    HeartbeatRequest request = createHeartbeat().build();
+    channel
+        .call(MembershipMethods.HEARTBEAT, request, LeaderFixture.CALL_TIMEOUT)
+        .thenAccept(
+            response -> {
+              instructions = response;
+              request.getDamagedReplicaIdsList().forEach(unreportedDamage::remove);
+              process
+                  .getEventLoop()
+                  .schedule(Duration.ofMillis(response.getIntervalMillis()), this::sendHeartbeat);
+            });
+  }
+
+  private CompletableFuture<Empty> checkReady(Authority authority) throws ChainFsException {
+    if (authority.getStorageId() != storageId) {
+      throw new ChainFsException(ErrorCode.UNAVAILABLE, "wrong addressee");
+    }
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<ReplicaLength> fenceReplica(FenceReplicaRequest request)
+      throws ChainFsException {
+    ReplicaReport replica = replicas.get(request.getReplicaId());
+    if (replica == null || replica.getDamaged()) {
+      unreportedDamage.add(request.getReplicaId());
+      throw new ChainFsException(ErrorCode.REPLICA_UNKNOWN, "absent or damaged");
+    }
+    updateReplica(request.getReplicaId(), fenced -> fenced.setStamp(request.getRecoveryStamp()));
+    return CompletableFuture.completedFuture(
+        ReplicaLength.newBuilder().setLength(replica.getLength()).setRestarted(bootId > 1).build());
+  }
+
+  private CompletableFuture<Empty> copyReplica(CopyReplicaRequest request) throws ChainFsException {
+    copyRequests.add(request);
+    if (failCopies) {
+      throw new ChainFsException(ErrorCode.DISK_FAILED, "injected disk failure");
+    }
+    if (request.getSourcesList().stream()
+        .noneMatch(source -> cluster.getNode(source).canServe(source.getReplicaId(), request))) {
+      throw new ChainFsException(ErrorCode.BLOCK_UNAVAILABLE, "no source has the data");
+    }
+    maxRunningCopyCount = Math.max(maxRunningCopyCount, ++runningCopyCount);
+    return process
+        .getEventLoop()
+        .sleep(copyDuration)
+        .thenApply(
+            elapsed -> {
+              runningCopyCount--;
+              storeReplica(
+                  request.getReplicaId(),
+                  request.getBlockId(),
+                  request.getStamp(),
+                  request.getLength(),
+                  request.getRepair());
+              return Empty.getDefaultInstance();
+            });
+  }
+
+  private boolean canServe(long replicaId, CopyReplicaRequest request) {
+    ReplicaReport replica = replicas.get(replicaId);
+    return process.isRunning()
+        && replica != null
+        && replica.getLength() >= request.getLength()
+        && (replica.getSealed() || replica.getStamp() >= request.getStamp());
+  }
+
+  private CompletableFuture<Empty> updateReplicas(UpdateReplicasRequest request)
+      throws ChainFsException {
+    CompletableFuture<Empty> response = checkReady(request.getAuthority());
+    request.getDeletedReplicaIdsList().forEach(replicas::remove);
+    for (ReplicaSeal seal : request.getSealsList()) {
+      updateReplica(
+          seal.getReplicaId(),
+          replica ->
+              replica.setSealed(true).setLength(Math.min(replica.getLength(), seal.getLength())));
+    }
+    request.getSuspectReplicaIdsList().stream()
+        .filter(corruptReplicaIds::contains)
+        .forEach(this::markDamaged);
+    return response;
+  }
+
+  private CompletableFuture<ListReplicasResponse> listReplicas(ListReplicasRequest request) {
+    listingCount++;
+    Collection<ReplicaReport> remaining =
+        replicas.tailMap(request.getStartAfterReplicaId(), false).values();
+    ListReplicasResponse response =
+        ListReplicasResponse.newBuilder()
+            .addAllReplicas(remaining.stream().limit(request.getLimit()).toList())
+            .setHasMore(remaining.size() > request.getLimit())
+            .build();
+    return process.getEventLoop().sleep(listingDuration).thenApply(elapsed -> response);
+  }
+
+  @Override
+  public String toString() {
+    return address;
+  }
+}

@@ -1,0 +1,357 @@
+package io.chainfs.metadata.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.log.SimulatedLogGroup;
+import io.chainfs.metadata.service.MetadataService;
+import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.BlockCommit;
+import io.chainfs.protocol.message.ClusterSummary;
+import io.chainfs.protocol.message.CommitRequest;
+import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.LocateBlocksRequest;
+import io.chainfs.protocol.message.LocateBlocksResponse;
+import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.NodeState;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.RecoverLeaseRequest;
+import io.chainfs.protocol.message.RecoverLeaseResponse;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.ReplicaReport;
+import io.chainfs.protocol.message.WriterHandle;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.RpcClient;
+import io.chainfs.transport.rpc.RpcServer;
+import io.chainfs.transport.simulation.SimulatedProcess;
+import io.chainfs.transport.simulation.Simulation;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Three simulated metadata members with the production leader, fake storage nodes and a client. */
+final class LeaderFixture {
+  static final String CLUSTER_ID = "test-cluster";
+  static final long BLOCK_SIZE = 8 << 20;
+  static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+  static final Duration REPAIR_DELAY = Duration.ofSeconds(30);
+
+  private static final List<String> ADDRESSES =
+      List.of("metadata-0:1", "metadata-1:1", "metadata-2:1");
+
+  final Simulation simulation = new Simulation(1);
+  final List<FakeStorageNode> nodes = new ArrayList<>();
+  final List<SimulatedProcess> metadataProcesses = new ArrayList<>();
+  final SimulatedProcess clientProcess = simulation.startProcess("client");
+  final MetadataChannel channel = createChannel(clientProcess);
+
+  private final SimulatedLogGroup group = new SimulatedLogGroup(simulation, ADDRESSES);
+  private final List<MetadataService> services = new ArrayList<>();
+  private final List<MeterRegistry> registries = new ArrayList<>();
+
+  LeaderFixture(int nodeCount) {
+    this(nodeCount, Map.of());
+  }
+
+  LeaderFixture(int nodeCount, Map<String, String> overrides) {
+    Settings settings =
+        Settings.of(
+                Map.of(
+                    "block.size",
+                    Long.toString(BLOCK_SIZE),
+                    "repair.delay",
+                    REPAIR_DELAY.toSeconds() + "s"))
+            .withOverrides(overrides);
+    for (String address : ADDRESSES) {
+      SimulatedProcess process = startProcess(address);
+      MeterRegistry registry = new SimpleMeterRegistry();
+      MetadataService service =
+          new MetadataService(
+              process,
+              group.startMember(address, process),
+              group.getStore(address),
+              startServer(process, address),
+              settings,
+              CLUSTER_ID,
+              registry,
+              new LeaderFactory(settings, registry),
+              simulation.getRandom());
+      service.start();
+      metadataProcesses.add(process);
+      registries.add(registry);
+      services.add(service);
+    }
+    addNodes(nodeCount, node -> {});
+  }
+
+  static MetadataChannel createChannel(SimulatedProcess process) {
+    return new MetadataChannel(process.getEventLoop(), new RpcClient(process), ADDRESSES);
+  }
+
+  static RpcServer startServer(SimulatedProcess process, String address) {
+    RpcServer server = new RpcServer(process.getEventLoop());
+    process.listen(address, server::accept);
+    return server;
+  }
+
+  SimulatedProcess startProcess(String address) {
+    return simulation.startProcess(address.substring(0, address.indexOf(':')));
+  }
+
+  /** Starts nodes and waits for their first heartbeats. */
+  void addNodes(int nodeCount, Consumer<FakeStorageNode> configuration) {
+    List<FakeStorageNode> added = new ArrayList<>();
+    for (int index = 0; index < nodeCount; index++) {
+      FakeStorageNode node = new FakeStorageNode(this, nodes.size() + 1L);
+      configuration.accept(node);
+      nodes.add(node);
+      added.add(node);
+      node.start();
+    }
+    for (FakeStorageNode node : added) {
+      simulation.runUntil(
+          () ->
+              node.heartbeatsEnabled ? node.instructions.hasAuthority() : node.durableSequence > 0);
+    }
+  }
+
+  FakeStorageNode getNode(ReplicaLocation location) {
+    return nodes.get((int) location.getStorageId() - 1);
+  }
+
+  List<FakeStorageNode> getMembers(Pipeline pipeline) {
+    return pipeline.getMembersList().stream().map(this::getNode).toList();
+  }
+
+  void runForSeconds(long seconds) {
+    simulation.runFor(Duration.ofSeconds(seconds));
+  }
+
+  String getLeaderAddress() {
+    return group.getLeaderAddress();
+  }
+
+  SimulatedProcess getLeaderProcess() {
+    return metadataProcesses.get(ADDRESSES.indexOf(getLeaderAddress()));
+  }
+
+  MeterRegistry getLeaderRegistry() {
+    return registries.get(ADDRESSES.indexOf(getLeaderAddress()));
+  }
+
+  void changeLeader() {
+    String successor =
+        ADDRESSES.get((ADDRESSES.indexOf(getLeaderAddress()) + 1) % ADDRESSES.size());
+    String predecessor = getLeaderAddress();
+    do {
+      group.forceElection(successor);
+      simulation.runFor(Duration.ofMillis(20));
+    } while (getLeaderAddress().isEmpty() || getLeaderAddress().equals(predecessor));
+  }
+
+  String renderStatusPage() {
+    return simulation.await(services.get(ADDRESSES.indexOf(getLeaderAddress())).renderStatusPage());
+  }
+
+  /** Returns the sum over all members. */
+  long getEventCount(LeaderEvent event) {
+    String tag = event.name().toLowerCase(Locale.ROOT);
+    return registries.stream()
+        .mapToLong(
+            registry ->
+                (long) registry.get("chainfs.leader.events").tag("event", tag).counter().count())
+        .sum();
+  }
+
+  <Q extends MessageLite, R extends MessageLite> R call(RpcMethod<Q, R> method, Q request) {
+    return simulation.await(channel.call(method, request, CALL_TIMEOUT));
+  }
+
+  <Q extends MessageLite> ChainFsException callExpectingError(RpcMethod<Q, ?> method, Q request) {
+    return simulation.awaitFailure(
+        new RpcClient(clientProcess).call(getLeaderAddress(), method, request, CALL_TIMEOUT));
+  }
+
+  ClusterSummary getSummary() {
+    return call(AdminMethods.GET_CLUSTER_SUMMARY, Empty.getDefaultInstance());
+  }
+
+  List<FakeStorageNode> listNodes(NodeState state) {
+    return call(AdminMethods.LIST_NODES, Empty.getDefaultInstance()).getNodesList().stream()
+        .filter(node -> node.getState() == state)
+        .map(node -> nodes.get((int) node.getStorageId() - 1))
+        .toList();
+  }
+
+  OpenWriterResponse createFile(String path) {
+    return simulation.await(startCreate(path));
+  }
+
+  /** Creates the files /0, /1 and so on concurrently. */
+  List<OpenWriterResponse> createFiles(int fileCount) {
+    return IntStream.range(0, fileCount)
+        .mapToObj(index -> startCreate("/" + index))
+        .toList()
+        .stream()
+        .map(simulation::await)
+        .toList();
+  }
+
+  CompletableFuture<Pipeline> allocatePipeline(
+      WriterHandle handle, int blockIndex, long ackedLength, List<FakeStorageNode> suspects) {
+    AllocatePipelineRequest.Builder request =
+        AllocatePipelineRequest.newBuilder()
+            .setHandle(handle)
+            .setBlockIndex(blockIndex)
+            .setAckedLength(ackedLength);
+    suspects.forEach(
+        node -> request.addSuspectStorageIds(node.storageId).setCause("reset by <" + node + ">"));
+    return channel.mutate(
+        NamespaceMethods.ALLOCATE_PIPELINE, call -> request.setCall(call).build(), CALL_TIMEOUT);
+  }
+
+  /** Commits the pipeline at length 0, and leaves its members with the given lengths. */
+  void commitPipeline(
+      WriterHandle handle, int blockIndex, Pipeline pipeline, long... memberLengths) {
+    storeReplicas(pipeline, false, memberLengths);
+    commit(
+        CommitRequest.newBuilder()
+            .setHandle(handle)
+            .setBlock(
+                BlockCommit.newBuilder().setBlockIndex(blockIndex).setStamp(pipeline.getStamp())));
+  }
+
+  OpenWriterResponse writeOpenFile(String path, long... memberLengths) {
+    OpenWriterResponse writer = createFile(path);
+    commitPipeline(writer.getHandle(), 0, writer.getPipeline(), memberLengths);
+    return writer;
+  }
+
+  /** Writes a file of one full block. */
+  Pipeline writeClosedFile(String path) {
+    OpenWriterResponse writer = createFile(path);
+    Pipeline pipeline = writer.getPipeline();
+    storeReplicas(pipeline, true, BLOCK_SIZE, BLOCK_SIZE, BLOCK_SIZE);
+    commit(
+        CommitRequest.newBuilder()
+            .setHandle(writer.getHandle())
+            .setCloseFile(true)
+            .setFileLength(BLOCK_SIZE)
+            .setBlock(
+                BlockCommit.newBuilder()
+                    .setStamp(pipeline.getStamp())
+                    .setLength(BLOCK_SIZE)
+                    .setSeal(true)));
+    return pipeline;
+  }
+
+  /** Writes the files /0, /1 and so on. */
+  List<Pipeline> writeClosedFiles(int fileCount) {
+    return IntStream.range(0, fileCount).mapToObj(index -> writeClosedFile("/" + index)).toList();
+  }
+
+  void deleteFile(String path) {
+    simulation.await(
+        channel.mutate(
+            NamespaceMethods.DELETE,
+            call -> DeleteRequest.newBuilder().setCall(call).setPath(path).build(),
+            CALL_TIMEOUT));
+  }
+
+  RecoverLeaseResponse recoverLease(String path, int waitMillis) {
+    return simulation.await(
+        channel.mutate(
+            NamespaceMethods.RECOVER_LEASE,
+            call ->
+                RecoverLeaseRequest.newBuilder()
+                    .setCall(call)
+                    .setPath(path)
+                    .setWaitMillis(waitMillis)
+                    .build(),
+            CALL_TIMEOUT));
+  }
+
+  LocateBlocksResponse locateBlocks(String path) {
+    return call(
+        NamespaceMethods.LOCATE_BLOCKS, LocateBlocksRequest.newBuilder().setPath(path).build());
+  }
+
+  List<FakeStorageNode> getHolders(String path) {
+    return locateBlocks(path).getBlocks(0).getReplicasList().stream().map(this::getNode).toList();
+  }
+
+  int countStoredReplicas() {
+    return nodes.stream()
+        .filter(node -> node.process.isRunning())
+        .mapToInt(node -> node.replicas.size())
+        .sum();
+  }
+
+  /** Asserts that the file is closed, and that running nodes on three hosts hold each block. */
+  void assertReplicated(String path, long expectedLength) {
+    LocateBlocksResponse located = locateBlocks(path);
+    assertThat(located.getFile().getOpen()).isFalse();
+    assertThat(located.getFile().getSealedLength()).isEqualTo(expectedLength);
+    for (LocatedBlock block : located.getBlocksList()) {
+      assertThat(block.getReplicasList())
+          .map(location -> getNode(location).host)
+          .hasSize(3)
+          .doesNotHaveDuplicates();
+      for (ReplicaLocation location : block.getReplicasList()) {
+        FakeStorageNode node = getNode(location);
+        ReplicaReport replica = node.replicas.get(location.getReplicaId());
+        assertThat(node.process.isRunning()).isTrue();
+        assertThat(replica).isNotNull();
+        assertThat(replica.getDamaged()).isFalse();
+        assertThat(replica.getLength()).isEqualTo(block.getLength());
+        assertThat(replica.getSealed() || replica.getStamp() == block.getStamp()).isTrue();
+      }
+    }
+  }
+
+  void assertFilesReplicated(int fileCount) {
+    IntStream.range(0, fileCount).forEach(index -> assertReplicated("/" + index, BLOCK_SIZE));
+  }
+
+  private CompletableFuture<OpenWriterResponse> startCreate(String path) {
+    return channel.mutate(
+        NamespaceMethods.CREATE,
+        call -> CreateRequest.newBuilder().setCall(call).setPath(path).build(),
+        CALL_TIMEOUT);
+  }
+
+  private void storeReplicas(Pipeline pipeline, boolean sealed, long... memberLengths) {
+    for (int index = 0; index < memberLengths.length; index++) {
+      ReplicaLocation member = pipeline.getMembers(index);
+      getNode(member)
+          .storeReplica(
+              member.getReplicaId(),
+              pipeline.getBlockId(),
+              pipeline.getStamp(),
+              memberLengths[index],
+              sealed);
+    }
+  }
+
+  private void commit(CommitRequest.Builder request) {
+    simulation.await(
+        channel.mutate(
+            NamespaceMethods.COMMIT, call -> request.setCall(call).build(), CALL_TIMEOUT));
+  }
+}

@@ -1,0 +1,114 @@
+package io.chainfs.metadata.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.NodeState;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+  private final LeaderFixture cluster = new LeaderFixture(4);
+  private final FakeStorageNode node = cluster.nodes.get(0);
+
+  @Test
+  void refusesNodeOfAnotherCluster() {
+    assertThat(
+            cluster
+                .callExpectingError(
+                    MembershipMethods.REGISTER_NODE,
+                    node.createRegistration().setClusterId("other").build())
+                .getCode())
+        .isEqualTo(ErrorCode.WRONG_CLUSTER);
+    assertThat(
+            cluster
+                .callExpectingError(
+                    MembershipMethods.HEARTBEAT,
+                    node.createHeartbeat().setClusterId("other").build())
+                .getCode())
+        .isEqualTo(ErrorCode.WRONG_CLUSTER);
+  }
+
+  @Test
+  void refusesHeartbeatOfUnknownBoot() {
+    assertThat(
+            cluster
+                .callExpectingError(
+                    MembershipMethods.HEARTBEAT, node.createHeartbeat().setBootId(99).build())
+                .getCode())
+        .isEqualTo(ErrorCode.NOT_REGISTERED);
+  }
+
+  @Test
+  void frozenNodeBecomesUnreachableThenDeadAndReturns() {
+    node.process.pause();
+    cluster.runForSeconds(5);
+    assertThat(cluster.listNodes(NodeState.NODE_UNREACHABLE)).containsExactly(node);
+
+    cluster.simulation.runFor(LeaderFixture.REPAIR_DELAY);
+    assertThat(cluster.listNodes(NodeState.NODE_DEAD)).containsExactly(node);
+
+    node.process.resume();
+    cluster.runForSeconds(2);
+    assertThat(cluster.listNodes(NodeState.NODE_HEALTHY)).hasSize(4);
+  }
+
+  @Test
+  void nodeThatAnswersProbesStaysReachableWithoutHeartbeats() {
+    node.heartbeatsEnabled = false;
+    cluster.runForSeconds(20);
+    assertThat(cluster.getEventCount(LeaderEvent.NODE_PROBED)).isPositive();
+    assertThat(cluster.getEventCount(LeaderEvent.NODE_UNREACHABLE)).isZero();
+  }
+
+  @Test
+  void sequenceFromHeartbeatRevealsOldDiskToNextLeader() {
+    long oldSequence = node.durableSequence++;
+    cluster.runForSeconds(3);
+    cluster.changeLeader();
+    cluster.nodes.get(1).restart();
+    node.durableSequence = oldSequence;
+    node.restart();
+    cluster.runForSeconds(2);
+    assertThat(cluster.getEventCount(LeaderEvent.NODE_OLD_DISK)).isEqualTo(1);
+  }
+
+  @Test
+  void drainingNodeLeavesPipelinesOnlyWhileSpareNodesExist() {
+    node.draining = true;
+    cluster.runForSeconds(2);
+    assertThat(node.instructions.getLeavePipelines()).isTrue();
+
+    cluster.nodes.get(1).process.crash();
+    cluster.runForSeconds(3);
+    assertThat(node.instructions.getLeavePipelines()).isFalse();
+  }
+
+  @Test
+  void restartEndsDraining() {
+    node.draining = true;
+    cluster.runForSeconds(2);
+    assertThat(cluster.listNodes(NodeState.NODE_DRAINING)).containsExactly(node);
+    node.draining = false;
+    node.restart();
+    cluster.runForSeconds(1);
+    assertThat(cluster.getSummary().getWritableNodeCount()).isEqualTo(4);
+  }
+
+  @Test
+  void heartbeatsSlowDownAndProbesEndWhenStreamsEnd() {
+    node.downstreamPeers.add(cluster.nodes.get(1));
+    cluster.runForSeconds(3);
+    assertThat(node.instructions.getIntervalMillis()).isEqualTo(250);
+    assertThat(cluster.nodes).anyMatch(other -> other.instructions.getRunProbes());
+
+    node.downstreamPeers.clear();
+    cluster.runForSeconds(5);
+    assertThat(cluster.nodes)
+        .allMatch(
+            other ->
+                other.instructions.getIntervalMillis() == 1000
+                    && !other.instructions.getRunProbes());
+  }
+}

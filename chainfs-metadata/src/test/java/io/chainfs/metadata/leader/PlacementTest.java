@@ -1,0 +1,191 @@
+package io.chainfs.metadata.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.ReplicaLocation;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlacementTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"copyset", "random"})
+  void chainsUseThreeHostsAndSpanRacks(String policy) {
+    LeaderFixture cluster = new LeaderFixture(0, Map.of("placement.policy", policy));
+    cluster.addNodes(
+        24,
+        node -> {
+          node.host = "host-" + node.storageId % 8;
+          node.rack = "rack-" + node.storageId % 2;
+        });
+    for (List<FakeStorageNode> chain : placeChains(cluster, 500)) {
+      assertThat(chain).map(node -> node.host).hasSize(3).doesNotHaveDuplicates();
+      assertThat(chain).map(node -> node.rack).contains("rack-0", "rack-1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"copyset", "random"})
+  void balancesStreamsAndHeads(String policy) {
+    LeaderFixture cluster = new LeaderFixture(12, Map.of("placement.policy", policy));
+    List<List<FakeStorageNode>> chains = placeChains(cluster, 1200);
+    for (FakeStorageNode node : cluster.nodes) {
+      assertThat(chains.stream().filter(chain -> chain.contains(node)).count())
+          .isBetween(285L, 315L);
+      assertThat(chains.stream().filter(chain -> chain.get(0).equals(node)).count())
+          .isBetween(90L, 110L);
+    }
+  }
+
+  @Test
+  void copysetsBoundDownstreamNeighborsAcrossLeaders() {
+    LeaderFixture cluster = new LeaderFixture(60);
+    List<List<FakeStorageNode>> chains = new ArrayList<>(placeChains(cluster, 2000));
+    cluster.changeLeader();
+    for (int index = 0; index < 200; index++) {
+      chains.add(cluster.getMembers(cluster.createFile("/later-" + index).getPipeline()));
+    }
+    for (FakeStorageNode node : cluster.nodes) {
+      assertThat(
+              chains.stream()
+                  .filter(chain -> chain.subList(0, 2).contains(node))
+                  .map(chain -> chain.get(chain.indexOf(node) + 1))
+                  .distinct())
+          .hasSizeBetween(2, 4);
+    }
+  }
+
+  @Test
+  void avoidsFullStartingDrainingAndUnreachableNodes() {
+    LeaderFixture cluster = new LeaderFixture(4);
+    cluster.nodes.get(3).process.crash();
+    cluster.runForSeconds(3);
+    cluster.addNodes(1, node -> node.capacityBytes = LeaderFixture.BLOCK_SIZE - 1);
+    cluster.addNodes(1, node -> node.draining = true);
+    cluster.addNodes(1, node -> node.heartbeatsEnabled = false);
+    assertThat(placeChains(cluster, 50))
+        .allSatisfy(chain -> assertThat(chain).hasSameElementsAs(cluster.nodes.subList(0, 3)));
+  }
+
+  @Test
+  void newLeaderPlacesBlocksBeforeAnyHeartbeat() {
+    LeaderFixture cluster = new LeaderFixture(3);
+    cluster.nodes.forEach(node -> node.heartbeatsEnabled = false);
+    cluster.changeLeader();
+    assertThat(cluster.createFile("/file").getPipeline().getMembersCount()).isEqualTo(3);
+  }
+
+  @Test
+  void rebuildKeepsSurvivorsSpreadsReplacementsAndProbesOnce() {
+    LeaderFixture cluster = new LeaderFixture(12);
+    FakeStorageNode failed = cluster.nodes.get(0);
+    List<OpenWriterResponse> writers =
+        cluster.createFiles(400).stream()
+            .filter(writer -> cluster.getMembers(writer.getPipeline()).contains(failed))
+            .toList();
+    writers.forEach(
+        writer -> cluster.commitPipeline(writer.getHandle(), 0, writer.getPipeline(), 10, 10, 10));
+    failed.process.pause();
+
+    Set<ReplicaLocation> replacements = new HashSet<>();
+    for (OpenWriterResponse writer : writers) {
+      Pipeline rebuilt =
+          cluster.simulation.await(
+              cluster.allocatePipeline(writer.getHandle(), 0, 10, List.of(failed)));
+      assertThat(cluster.getMembers(rebuilt)).doesNotContain(failed);
+      assertThat(writer.getPipeline().getMembersList())
+          .containsSubsequence(rebuilt.getMembers(0), rebuilt.getMembers(1));
+      replacements.add(rebuilt.getMembers(2));
+    }
+    assertThat(replacements.stream().map(cluster::getNode).distinct()).hasSize(11);
+    assertThat(cluster.getEventCount(LeaderEvent.NODE_PROBED)).isEqualTo(1);
+    for (int index = 0; index < 30; index++) {
+      assertThat(cluster.getMembers(cluster.createFile("/other-" + index).getPipeline()))
+          .doesNotContain(failed);
+    }
+  }
+
+  @Test
+  void keepsReachableSuspectAndReordersChainWithoutSpareNodes() {
+    LeaderFixture cluster = new LeaderFixture(3);
+    OpenWriterResponse writer = cluster.writeOpenFile("/file", 10, 10, 10);
+    Set<List<ReplicaLocation>> orders = new HashSet<>();
+    for (int attempt = 0; attempt < 60; attempt++) {
+      orders.add(
+          cluster
+              .simulation
+              .await(
+                  cluster.allocatePipeline(writer.getHandle(), 0, 10, cluster.nodes.subList(0, 1)))
+              .getMembersList());
+    }
+    assertThat(orders)
+        .hasSize(6)
+        .allSatisfy(
+            order -> assertThat(order).hasSameElementsAs(writer.getPipeline().getMembersList()));
+  }
+
+  @Test
+  void fallsBackOnOldestSuspects() {
+    LeaderFixture cluster = new LeaderFixture(5);
+    Pipeline pipeline =
+        cluster.simulation.await(
+            cluster.allocatePipeline(cluster.createFile("/file").getHandle(), 0, 0, cluster.nodes));
+    assertThat(cluster.getMembers(pipeline)).hasSameElementsAs(cluster.nodes.subList(0, 3));
+  }
+
+  @Test
+  void shortageErrorNamesUnavailableNode() {
+    LeaderFixture cluster = new LeaderFixture(3);
+    cluster.nodes.get(1).process.crash();
+    cluster.runForSeconds(3);
+    ChainFsException error = failAllocation(cluster, cluster.createFile("/file"), 0);
+    assertThat(error.getCode()).isEqualTo(ErrorCode.INSUFFICIENT_NODES);
+    assertThat(error).hasMessageContainingAll("2 of 3", cluster.nodes.get(1).address);
+  }
+
+  @Test
+  void fullClusterReportsNoSpaceUntilFilesAreDeleted() {
+    LeaderFixture cluster = new LeaderFixture(0);
+    cluster.addNodes(3, node -> node.capacityBytes = LeaderFixture.BLOCK_SIZE);
+    cluster.writeClosedFile("/large");
+    cluster.runForSeconds(2);
+    assertThat(failAllocation(cluster, cluster.createFile("/refused"), 0).getCode())
+        .isEqualTo(ErrorCode.NO_SPACE);
+
+    cluster.deleteFile("/large");
+    cluster.runForSeconds(2);
+    assertThat(cluster.createFile("/accepted").hasPipeline()).isTrue();
+  }
+
+  @Test
+  void refusesRebuildWithoutReachableSource() {
+    LeaderFixture cluster = new LeaderFixture(6);
+    OpenWriterResponse writer = cluster.writeOpenFile("/file", 10, 10, 10);
+    cluster.getMembers(writer.getPipeline()).forEach(node -> node.process.crash());
+    cluster.runForSeconds(3);
+    assertThat(failAllocation(cluster, writer, 10).getCode())
+        .isEqualTo(ErrorCode.BLOCK_UNAVAILABLE);
+  }
+
+  private static ChainFsException failAllocation(
+      LeaderFixture cluster, OpenWriterResponse writer, long ackedLength) {
+    return cluster.simulation.awaitFailure(
+        cluster.allocatePipeline(writer.getHandle(), 0, ackedLength, List.of()));
+  }
+
+  private static List<List<FakeStorageNode>> placeChains(LeaderFixture cluster, int chainCount) {
+    return cluster.createFiles(chainCount).stream()
+        .map(writer -> cluster.getMembers(writer.getPipeline()))
+        .toList();
+  }
+}

@@ -1,0 +1,171 @@
+package io.chainfs.metadata.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.protocol.message.NodeState;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SlowNodeTest {
+  private static final long NORMAL_MICROS = FakeStorageNode.NORMAL_LATENCY_MICROS;
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 12})
+  void excludesTenfoldSlowerDiskWithinTwoSeconds(int busyCount) {
+    LeaderFixture cluster = startCluster(12, busyCount);
+    FakeStorageNode slow = cluster.nodes.get(1);
+    slow.syncLatencyMicros = () -> 10 * NORMAL_MICROS;
+    cluster.runForSeconds(2);
+    assertThat(slow.instructions.getLeavePipelines()).isTrue();
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(slow);
+    assertThat(cluster.createFiles(100))
+        .noneMatch(writer -> cluster.getMembers(writer.getPipeline()).contains(slow));
+  }
+
+  @Test
+  void excludesMildlySlowDiskAndPeriodicPausesWithinTenSeconds() {
+    LeaderFixture cluster = startCluster(12, 12);
+    cluster.nodes.get(0).syncLatencyMicros = () -> 4 * NORMAL_MICROS;
+    AtomicLong heartbeatCount = new AtomicLong();
+    cluster.nodes.get(1).pauseMicros =
+        () -> heartbeatCount.getAndIncrement() % 8 == 0 ? 200_000 : 0;
+    cluster.runForSeconds(10);
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW))
+        .hasSameElementsAs(cluster.nodes.subList(0, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void blamesSlowNetworkOnRightMemberOfSingleChain(int memberIndex) {
+    LeaderFixture cluster = startCluster(12, 2);
+    FakeStorageNode slow = cluster.nodes.get(memberIndex);
+    slow.networkDelayMicros = 20_000;
+    cluster.runForSeconds(3);
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(slow);
+    cluster.runForSeconds(60);
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(slow);
+    assertThat(cluster.getSummary().getSlowNodeEvictionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void doesNotBlameNodeBetweenTwoSlowNeighbors() {
+    LeaderFixture cluster = startCluster(20, 20);
+    List<FakeStorageNode> slowNodes = List.of(cluster.nodes.get(4), cluster.nodes.get(6));
+    slowNodes.forEach(node -> node.networkDelayMicros = 20_000);
+    cluster.runForSeconds(5);
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).hasSameElementsAs(slowNodes);
+  }
+
+  @Test
+  void excludesNobodyWhenAllNodesAreSlow() {
+    LeaderFixture cluster = startCluster(12, 12);
+    for (FakeStorageNode node : cluster.nodes) {
+      node.syncLatencyMicros = () -> 200_000;
+      node.networkDelayMicros = 20_000;
+    }
+    assertNoEviction(cluster);
+  }
+
+  @Test
+  void excludesNobodyWhenAllNodesHaveRandomLatencySpikes() {
+    LeaderFixture cluster = startCluster(12, 12);
+    for (double spikeProbability : List.of(0.01, 0.03, 0.1, 0.3)) {
+      cluster.nodes.forEach(
+          node ->
+              node.syncLatencyMicros =
+                  () ->
+                      cluster.simulation.getRandom().nextDouble() < spikeProbability
+                          ? 20 * NORMAL_MICROS
+                          : NORMAL_MICROS);
+      cluster.runForSeconds(600);
+      assertThat(cluster.getSummary().getSlowNodeEvictionCount())
+          .as("spikeProbability=%s", spikeProbability)
+          .isZero();
+    }
+  }
+
+  @Test
+  void excludesNobodyOnSaturatedHosts() {
+    LeaderFixture cluster = startCluster(12, 12);
+    cluster.nodes.forEach(node -> node.pauseMicros = () -> 40_000);
+    cluster.nodes.get(0).syncLatencyMicros = () -> 10 * NORMAL_MICROS;
+    assertNoEviction(cluster);
+  }
+
+  @Test
+  void toleratesExcessBelowFloorAndLatencyFromBulkWrites() {
+    LeaderFixture cluster = startCluster(12, 12);
+    cluster.nodes.forEach(node -> node.syncLatencyMicros = () -> 50);
+    cluster.nodes.get(0).syncLatencyMicros = () -> 900;
+    cluster.nodes.get(1).syncLatencyMicros = () -> 9000;
+    cluster.nodes.get(1).writtenBytesPerHeartbeat = 100 << 20;
+    assertNoEviction(cluster);
+  }
+
+  @Test
+  void excludesNobodyWithoutSpareNode() {
+    LeaderFixture cluster = startCluster(3, 3);
+    cluster.nodes.get(0).syncLatencyMicros = () -> 200_000;
+    assertNoEviction(cluster);
+  }
+
+  @Test
+  void capsExcludedFraction() {
+    LeaderFixture cluster = startCluster(12, 12);
+    cluster.nodes.subList(0, 4).forEach(node -> node.syncLatencyMicros = () -> 200_000);
+    cluster.runForSeconds(30);
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).hasSize(2);
+  }
+
+  @Test
+  void readmitsRecoveredNodeGradually() {
+    LeaderFixture cluster = startCluster(12, 12);
+    FakeStorageNode slow = cluster.nodes.get(0);
+    slow.syncLatencyMicros = () -> 200_000;
+    cluster.runForSeconds(2);
+    slow.downstreamPeers.clear();
+    cluster.runForSeconds(60);
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(slow);
+
+    slow.syncLatencyMicros = () -> NORMAL_MICROS;
+    cluster.simulation.runUntil(
+        () -> !slow.instructions.getLeavePipelines(), Duration.ofSeconds(12));
+    assertThat(countNewChains(cluster, slow, "/early-")).isLessThan(15);
+    cluster.runForSeconds(10);
+    assertThat(countNewChains(cluster, slow, "/late-")).isBetween(25L, 35L);
+  }
+
+  private static long countNewChains(
+      LeaderFixture cluster, FakeStorageNode node, String pathPrefix) {
+    return IntStream.range(0, 120)
+        .filter(
+            index ->
+                cluster
+                    .getMembers(cluster.createFile(pathPrefix + index).getPipeline())
+                    .contains(node))
+        .count();
+  }
+
+  private static void assertNoEviction(LeaderFixture cluster) {
+    cluster.runForSeconds(60);
+    assertThat(cluster.getSummary().getSlowNodeEvictionCount()).isZero();
+  }
+
+  /** Each of the first {@code busyCount} nodes forwards a stream to the next node. */
+  private static LeaderFixture startCluster(int nodeCount, int busyCount) {
+    LeaderFixture cluster = new LeaderFixture(nodeCount);
+    for (int index = 0; index < busyCount; index++) {
+      cluster.nodes.get(index).downstreamPeers.add(cluster.nodes.get((index + 1) % nodeCount));
+    }
+    if (busyCount < nodeCount) {
+      cluster.nodes.get(busyCount).tailStreamCount = 1;
+    }
+    cluster.runForSeconds(5);
+    return cluster;
+  }
+}
