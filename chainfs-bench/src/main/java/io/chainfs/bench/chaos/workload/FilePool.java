@@ -2,6 +2,7 @@ package io.chainfs.bench.chaos.workload;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,18 +18,25 @@ final class FilePool {
   private static final int MAX_RETAINED_FILE_COUNT = 500;
   private static final long MAX_RETAINED_BYTES = 256 << 20;
 
+  /** Shared by all writers, which would otherwise each connect to every storage node. */
+  private static final int VERIFIER_COUNT = 8;
+
   /** Includes a size that is not a multiple of the checksum chunk. 0 is the cluster's default. */
   private static final long[] BLOCK_SIZES = {300_000, 1 << 20, 0};
 
   private record RetainedFile(String path, long maxLength) {}
 
   private final WorkloadContext context;
+  private final List<RecordingClient> verifiers = new ArrayList<>();
   private final List<String> openPaths = new ArrayList<>();
   private final List<RetainedFile> retainedFiles = new ArrayList<>();
   private long retainedBytes;
 
-  FilePool(WorkloadContext context) {
+  FilePool(WorkloadContext context) throws IOException {
     this.context = context;
+    for (int index = 0; index < VERIFIER_COUNT; index++) {
+      verifiers.add(context.connectRecordingClient());
+    }
   }
 
   /** Retries under a new path each time, because a failed call may have created its file. */
@@ -51,7 +59,7 @@ final class FilePool {
   /** Closes the file of {@code writer}, by lease recovery if necessary, and retains it. */
   void closeFile(RecordingClient client, RecordingWriter writer) throws InterruptedException {
     if (writer.closeFile()) {
-      retainFile(client, writer);
+      retainFile(writer);
     } else {
       recoverFile(client, writer);
     }
@@ -60,7 +68,7 @@ final class FilePool {
   /** Recovers the lease of a writer that has ended, and retains its file. */
   void recoverFile(RecordingClient client, RecordingWriter writer) throws InterruptedException {
     WorkloadContext.retryUntilSuccess(() -> client.recoverLease(writer.getPath()));
-    retainFile(client, writer);
+    retainFile(writer);
   }
 
   /** Prefers new files, so that short-lived files are not outnumbered by the logs. */
@@ -80,8 +88,8 @@ final class FilePool {
     return retainedFiles.stream().map(RetainedFile::path).toList();
   }
 
-  private void retainFile(RecordingClient client, RecordingWriter writer)
-      throws InterruptedException {
+  private void retainFile(RecordingWriter writer) throws InterruptedException {
+    RecordingClient client = verifiers.get(ThreadLocalRandom.current().nextInt(VERIFIER_COUNT));
     WorkloadContext.retryUntilSuccess(() -> client.readFile(writer.getPath()));
     for (String path : addAndEvict(new RetainedFile(writer.getPath(), writer.getLength()))) {
       WorkloadContext.retryUntilSuccess(() -> client.readFile(path));

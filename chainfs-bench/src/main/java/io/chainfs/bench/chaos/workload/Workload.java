@@ -33,7 +33,8 @@ public final class Workload implements AutoCloseable {
       Map<String, String> clientSettings,
       String runDirectory,
       Recorder recorder,
-      ErrorLog errors) {
+      ErrorLog errors)
+      throws IOException {
     this.options = options;
     context = new WorkloadContext(uri, clientSettings, runDirectory, recorder, errors);
     files = new FilePool(context);
