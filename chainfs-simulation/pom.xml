@@ -13,6 +13,15 @@
   <artifactId>chainfs-simulation</artifactId>
   <description>Deterministic simulation of a whole cluster.</description>
 
+  <properties>
+    <argLine>
+      -XX:+UseParallelGC -Xmx2g -Dchainfs.log.level=${chainfs.log.level}
+      -Djava.util.concurrent.ForkJoinPool.common.parallelism=7
+    </argLine>
+    <!-- Injected faults would log thousands of errors. -->
+    <chainfs.log.level>OFF</chainfs.log.level>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.chainfs</groupId>

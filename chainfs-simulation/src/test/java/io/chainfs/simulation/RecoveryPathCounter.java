@@ -1,5 +1,6 @@
 package io.chainfs.simulation;
 
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
@@ -14,6 +15,7 @@ import io.chainfs.protocol.message.RegisterNodeResponse;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.StreamError;
 import io.chainfs.simulation.cluster.Frames;
+import io.chainfs.simulation.history.FileRecord;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.transport.simulation.SimulatedFrame;
 
@@ -33,6 +35,14 @@ record RecoveryPathCounter(Coverage coverage) implements HistoryListener {
               .ifPresentOrElse(
                   error -> countError(frame, error.getCode()), () -> countSuccess(frame));
       default -> {}
+    }
+  }
+
+  /** Too rare for every range of seeds, so it is counted but is not a {@link RecoveryPath}. */
+  @Override
+  public void onCallFailed(FileRecord file, ChainFsException error) {
+    if (error.getCode() == ErrorCode.STALE_STAMP) {
+      coverage.count("reader: beyond the recovered length");
     }
   }
 

@@ -111,7 +111,7 @@ public final class SeededRun {
         new Visibility(),
         new SingleWriter(simulation, leaseTimeout),
         new Prefix(),
-        new ThreeCopies(pipelines),
+        new ThreeCopies(cluster, pipelines),
         new NoStaleReplicas(cluster, pipelines),
         new LinearizableNamespace(),
         new NoUnexpectedErrors(),

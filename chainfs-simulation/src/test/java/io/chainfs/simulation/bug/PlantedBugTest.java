@@ -1,5 +1,7 @@
 package io.chainfs.simulation.bug;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.chainfs.simulation.SeedRunner;
 import io.chainfs.simulation.SeededRun;
 import io.chainfs.simulation.invariant.Durability;
@@ -9,12 +11,10 @@ import io.chainfs.simulation.invariant.ThreeCopies;
 import io.chainfs.simulation.invariant.Violation;
 import io.chainfs.simulation.invariant.Visibility;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 class PlantedBugTest {
-  private static final Logger LOG = LoggerFactory.getLogger(PlantedBugTest.class);
 
   @Test
   void ackBeforeSyncLosesFlushedBytes() {
@@ -47,18 +47,21 @@ class PlantedBugTest {
   }
 
   private static void assertDetected(Supplier<PlantedBug> bugFactory, Class<?> expectedInvariant) {
-    for (long seed = 1; seed <= SeedRunner.CI_SEED_COUNT; seed++) {
-      PlantedBug bug = bugFactory.get();
-      try {
-        new SeededRun(seed, bug).run();
-      } catch (Violation violation) {
-        LOG.info(
-            "{} with seed={}: {}", bug.getClass().getSimpleName(), seed, violation.getMessage());
-        if (violation.getInvariant() == expectedInvariant) {
-          return;
-        }
-      }
+    boolean detected =
+        LongStream.rangeClosed(1, SeedRunner.CI_SEED_COUNT)
+            .parallel()
+            .anyMatch(
+                seed ->
+                    violatesInvariant(new SeededRun(seed, bugFactory.get()), expectedInvariant));
+    assertThat(detected).as("a seed violates %s", expectedInvariant.getSimpleName()).isTrue();
+  }
+
+  private static boolean violatesInvariant(SeededRun run, Class<?> invariant) {
+    try {
+      run.run();
+      return false;
+    } catch (Violation violation) {
+      return violation.getInvariant() == invariant;
     }
-    throw new AssertionError("no seed violates " + expectedInvariant.getSimpleName());
   }
 }

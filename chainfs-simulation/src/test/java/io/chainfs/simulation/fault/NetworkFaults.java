@@ -10,6 +10,7 @@ import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Partitions, slow links, resets, and corrupt, delayed, duplicated and lost messages. */
 record NetworkFaults(SimulatedCluster cluster, Simulation simulation, Sampler sampler) {
@@ -30,6 +31,8 @@ record NetworkFaults(SimulatedCluster cluster, Simulation simulation, Sampler sa
             "stalled connection",
             3,
             injection -> interceptFrames(injection, 0.05, this::holdFrame)),
+        new Fault("failing protocol step", 4, this::failStep),
+        new Fault("stalled protocol step", 3, this::stallStep),
         new Fault(
             "delayed request", 3, injection -> interceptFrames(injection, 0.2, this::delayRequest)),
         new Fault(
@@ -84,15 +87,38 @@ record NetworkFaults(SimulatedCluster cluster, Simulation simulation, Sampler sa
 
   private void interceptFrames(
       Injection injection, double probability, Consumer<SimulatedFrame> action) {
+    interceptFrames(injection, frame -> sampler.chooseBoolean(probability), action);
+  }
+
+  private void interceptFrames(
+      Injection injection, Predicate<SimulatedFrame> filter, Consumer<SimulatedFrame> action) {
     injection.addRevert(
         simulation
             .getNetwork()
             .addInterceptor(
                 frame -> {
-                  if (sampler.chooseBoolean(probability)) {
+                  if (!frame.isCorrupt() && filter.test(frame)) {
                     action.accept(frame);
                   }
                 }));
+  }
+
+  private void failStep(Injection injection) {
+    interceptStep(injection, SimulatedFrame::resetConnection);
+  }
+
+  private void stallStep(Injection injection) {
+    long endNanos = simulation.nanoTime() + injection.maxDuration().toNanos();
+    interceptStep(
+        injection,
+        frame -> {
+          frame.hold();
+          simulation.schedule(Duration.ofNanos(endNanos - simulation.nanoTime()), frame::release);
+        });
+  }
+
+  private void interceptStep(Injection injection, Consumer<SimulatedFrame> action) {
+    interceptFrames(injection, ProtocolStep.chooseStep(sampler), action);
   }
 
   private void flipBit(SimulatedFrame frame) {

@@ -70,6 +70,10 @@ public final class PipelineTracker implements HistoryListener {
     }
   }
 
+  Pipeline getPipeline(long stamp) {
+    return pipelinesByStamp.get(stamp).pipeline;
+  }
+
   List<ObservedPipeline> listCommittedPipelines(long blockId) {
     return committedPipelinesByBlockId.getOrDefault(blockId, List.of());
   }

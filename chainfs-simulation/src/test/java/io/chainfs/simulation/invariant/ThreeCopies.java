@@ -1,21 +1,35 @@
 package io.chainfs.simulation.invariant;
 
+import io.chainfs.protocol.ChainFrames;
+import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.simulation.cluster.Frames;
+import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.simulation.history.WriterRecord;
 import io.chainfs.simulation.invariant.PipelineTracker.ObservedPipeline;
+import io.chainfs.storage.store.Replica;
+import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.transport.simulation.SimulatedFrame;
+import io.netty.buffer.ByteBuf;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** P5: a flush returns only after three hosts have acked its bytes under a committed pipeline. */
+/**
+ * P5: a flush returns only after three hosts have synced and acked its bytes under a committed
+ * pipeline.
+ */
 public final class ThreeCopies implements HistoryListener {
+  private final SimulatedCluster cluster;
   private final PipelineTracker pipelines;
   private final Map<WriterRecord, Long> verifiedByteCounts = new HashMap<>();
 
-  public ThreeCopies(PipelineTracker pipelines) {
+  public ThreeCopies(SimulatedCluster cluster, PipelineTracker pipelines) {
+    this.cluster = cluster;
     this.pipelines = pipelines;
   }
 
@@ -32,6 +46,28 @@ public final class ThreeCopies implements HistoryListener {
           Math.min(blockSize, byteCount - index * blockSize));
     }
     verifiedByteCounts.put(writer, byteCount);
+  }
+
+  @Override
+  public void onFrameSent(SimulatedFrame frame) {
+    if (frame.getType() != FrameType.ACK) {
+      return;
+    }
+    ByteBuf ack = Frames.wrap(frame);
+    ReplicaStore store = cluster.getStorageHost(frame.getSource()).getStore();
+    for (ReplicaLocation member :
+        pipelines.getPipeline(ChainFrames.getStamp(ack)).getMembersList()) {
+      Replica replica = store.getReplica(member.getReplicaId());
+      if (replica != null
+          && !replica.isSealed()
+          && replica.getDurableLength() < ChainFrames.getOffset(ack)) {
+        throw new Violation(
+            this,
+            "replicaId=%d acked length=%d at durableLength=%d"
+                .formatted(
+                    member.getReplicaId(), ChainFrames.getOffset(ack), replica.getDurableLength()));
+      }
+    }
   }
 
   private void checkBlock(WriterRecord writer, int blockIndex, long length) {

@@ -24,6 +24,7 @@ public final class SimulatedFrame {
   private final SimulatedFrame request;
 
   private byte[] bytes;
+  private boolean corrupt;
   private boolean dropped;
   private boolean held;
 
@@ -120,7 +121,13 @@ public final class SimulatedFrame {
     sender.sendLater(this, delay);
   }
 
+  /** Returns whether an earlier interceptor has flipped a bit. */
+  public boolean isCorrupt() {
+    return corrupt;
+  }
+
   public void flipBit(int bitIndex) {
+    corrupt = true;
     bytes = bytes.clone();
     bytes[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
   }

@@ -1,0 +1,69 @@
+# Deterministic simulator
+
+## Problem
+
+The promises concern orders of events that real processes reach rarely and never twice. The
+simulator must reach them, report no false violation, and be shown to fail when the code is wrong.
+
+## Choices
+
+- **Faults are triggered by messages.** The steps of a recovery take about a millisecond each, so
+  faults at uniformly random times would almost never hit one.
+- **Each run uses a random subset of the fault kinds**, so that two particular kinds often coincide.
+- **The fault budget excludes the exception to the promises; the checks do not.** A check that
+  excused short files after a rollback could also excuse a bug. The cost is that only two hosts per
+  run lose synced data, even if repair has finished in between.
+- **Some checks read the wire.** A lost fence has no effect that a client can see, because the commit
+  of the old writer's next pipeline is refused anyway. Only a check on reported stamps finds it.
+- **Clients idle between bursts.** With that and slightly shorter runs, CPU time per seed fell from
+  175 ms to 72 ms, both on a host with a load of about 60 on 32 cores. Later runs on that host took
+  74 to 128 ms. The profile is flat: no method exceeds 6%.
+
+## Findings in the product
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| `OpenStream` and `StreamError` had no checksum. A flipped bit could change a stamp, a replica ID or the start length. | 10 of the first 200 seeds, in which a node parsed a corrupt `OpenStream` | Both frames carry a CRC32C. |
+| If the packet that seals a block is lost, the replica stays open until the next inventory comparison, by default up to an hour later. | 4 of the first 200 seeds missed the two-minute liveness limit; one was traced | No promise is affected. The simulator sets `inventory.interval=10s`. |
+
+## Planted bugs
+
+Failing seeds among seeds 1 to 500, by the first check that fails:
+
+| Bug | Seeds |
+|---|---|
+| Ack before sync | `SingleWriter` 10, `Liveness` 3, `Durability` 2 |
+| Ack with two members | `ThreeCopies` 466, `NoUnexpectedErrors` 5 |
+| Fence lost on restart | `NoStaleReplicas` 363 (it reads the undecorated store), `SingleWriter` 48 |
+| Stale replica accepted | `NoStaleReplicas` 7 |
+| Absent replica treated as empty | `Visibility` 24 |
+| Flush before the pipeline commit | `ThreeCopies` 498, `SingleWriter` 1 |
+
+## A wrong guess: the planted bugs prove enough
+
+With all six found and 12,000 seeds passing, we removed single safeguards from a copy of the product
+and ran seeds 1 to 2,000. Several removals went unnoticed.
+
+| Removed safeguard | First failing seed | After the additions below |
+|---|---|---|
+| Refusal of delayed duplicate mutations | 9 | |
+| Sync of a replica file | 28 | |
+| Sync of its directory | 58 | |
+| Longest length in lease recovery | 203 | |
+| Read barrier of the leader | none | 9 |
+| Recovery waits if only restarted members answer | none | 164 |
+| Sequence check at registration | none | 517 |
+| Readers distrust restarted members | not run | 7 |
+| Sync before a fence is answered | not run | 37 |
+| A member acks only durable bytes | not run | 1,322 |
+| Damage after a rollback of only a data disk | none | none |
+| A reader fails beyond the recovered length | not run | none |
+
+Independent faults rarely line up as these safeguards need, so two compound faults were added: a
+network split with an immediate election, and a rollback while all other nodes are down and the
+writers restart. Seed 1,322 was too close to the limit, so `ThreeCopies` now compares each ack with
+the store's durable length.
+
+The last two rows remain gaps. The file length check and chunk checksums probably mask the first.
+The second needs an outage of 10 s on the one member that holds unflushed bytes, and occurred once
+in 6,000 seeds.
