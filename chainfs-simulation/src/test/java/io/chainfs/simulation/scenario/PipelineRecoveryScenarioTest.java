@@ -1,0 +1,171 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.client.write.PipelineRecovery;
+import io.chainfs.protocol.ChainFrames;
+import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.transport.simulation.SimulatedFrame;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PipelineRecoveryScenarioTest extends Scenario {
+  @ParameterizedTest
+  @CsvSource({"700,900", "4095,1", "4095,2", "4096,1", "4097,4095", "3000,9000"})
+  void retransmissionOverAPartialChunkLeavesIdenticalReplicas(int flushedBytes, int resentBytes) {
+    file.writeAndFlush(flushedBytes);
+    StorageHost tail = file.locateChain().get(2);
+    CompletableFuture<Long> flush = file.startFlush(resentBytes);
+    holdNextFrame(matchDataPacketTo(tail));
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(flush).isNotDone();
+
+    tail.crash();
+    file.closeAndVerify();
+    assertThat(file.locateChain()).doesNotContain(tail);
+  }
+
+  @Test
+  void connectionLossDuringTheFirstPacketIsRecovered() {
+    CompletableFuture<Long> flush = file.startFlush(500);
+    SimulatedFrame packet = holdNextFrame(frame -> frame.getType() == FrameType.PACKET);
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(file.verifyContent()).isZero();
+
+    packet.resetConnection();
+    packet.release();
+    assertThat(simulation.await(flush)).isEqualTo(500);
+    file.closeAndVerify();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void crashOfTheCopyTargetOrSourceSelectsAnother(boolean crashTarget) {
+    file.writeAndFlush(BLOCK_BYTES - 100);
+    file.locateChain().get(1).crash();
+    SimulatedFrame read = holdNextFrame(frame -> frame.isRequest(StorageMethods.READ_REPLICA));
+    cluster.getHost(crashTarget ? read.getSource() : read.getDestination()).crash();
+
+    file.writeAndFlush(50);
+    file.closeAndVerify();
+  }
+
+  @Test
+  void slowCopyIsNotMistakenForAStall() {
+    List<PipelineRecovery> recoveries = new ArrayList<>();
+    file.getClient().getClient().getWriteSession().setRecoveryListener(recoveries::add);
+    file.writeAndFlush(BLOCK_BYTES - 100);
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(StorageMethods.READ_REPLICA)
+              && frame.getSource().startsWith("storage")) {
+            frame.delay(Duration.ofSeconds(3));
+          }
+        });
+    file.locateChain().get(1).crash();
+
+    file.writeAndFlush(50);
+    assertThat(recoveries).hasSize(1);
+    assertThat(recoveries.get(0).attemptCount()).isOne();
+    assertThat(recoveries.get(0).copy()).isGreaterThan(Duration.ofSeconds(3));
+    file.closeAndVerify();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "2,false", "0,true", "1,true", "2,true"})
+  void corruptPacketIsNeverStored(int memberIndex, boolean crashTail) {
+    file.writeAndFlush(100);
+    List<StorageHost> chain = file.locateChain();
+    file.startFlush(100);
+    simulation.await(
+        interceptOnce(
+            matchDataPacketTo(chain.get(memberIndex)),
+            PipelineRecoveryScenarioTest::corruptPayload));
+    if (crashTail) {
+      chain.get(2).crash();
+    }
+    file.closeAndVerify();
+  }
+
+  @Test
+  void persistentCorruptionFailsTheWrite() {
+    file.writeAndFlush(100);
+    network.addInterceptor(
+        frame -> {
+          if (matchDataPacketTo(cluster.getHost(frame.getDestination())).test(frame)) {
+            corruptPayload(frame);
+          }
+        });
+    CompletableFuture<Long> flush = file.startFlush(100);
+    simulation.runUntil(flush::isDone, Duration.ofSeconds(30));
+
+    assertThat(simulation.awaitFailure(flush).getCode()).isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(100);
+  }
+
+  @Test
+  void fileSurvivesCrashesBeforeDuringAndAfterClose() {
+    file.writeAndFlush(1);
+    List<StorageHost> chain = file.locateChain();
+    file.write(30_000);
+    chain.get(0).crash();
+    CompletableFuture<Long> close = file.startClose();
+    holdNextFrame(matchDataPacketTo(chain.get(1)));
+    chain.get(1).crash();
+    simulation.await(close);
+    chain.get(2).crash();
+
+    assertThat(file.verifyContent()).isEqualTo(30_001);
+  }
+
+  @Test
+  void resetAfterTheFinalAckEndsTheBlockOnceAndKeepsQueuedData() {
+    file.writeAndFlush(BLOCK_BYTES - 100);
+    CompletableFuture<SimulatedFrame> reset =
+        interceptOnce(Scenario::isSealPacket, SimulatedFrame::resetConnection);
+    file.startFlush(100);
+    file.write(5000);
+    simulation.await(reset);
+
+    file.closeAndVerify();
+    assertThat(simulation.await(cluster.getDefaultClient().locateBlocks(file.getPath())))
+        .map(LocatedBlock::getLength)
+        .containsExactly((long) BLOCK_BYTES, 5000L);
+  }
+
+  @Test
+  void survivorWithABlockedDiskKeepsSendingHeartbeatsAndIsReplaced() {
+    file.writeAndFlush(100);
+    List<StorageHost> chain = file.locateChain();
+    StorageHost blocked = chain.get(1);
+    blocked.getJournalDisk().setWritesBlocked(true);
+    CompletableFuture<Long> flush = file.startFlush(100);
+    simulation.runFor(Duration.ofMillis(50));
+    chain.get(2).crash();
+
+    simulation.runUntil(flush::isDone, Duration.ofSeconds(3));
+    holdNextFrame(
+            frame ->
+                frame.isRequest(MembershipMethods.HEARTBEAT)
+                    && frame.getSource().equals(blocked.getName()))
+        .release();
+    file.closeAndVerify();
+    assertThat(file.locateChain()).doesNotContain(blocked);
+  }
+
+  private static void corruptPayload(SimulatedFrame packet) {
+    packet.flipBit(Byte.SIZE * ChainFrames.HEADER_BYTES);
+  }
+}

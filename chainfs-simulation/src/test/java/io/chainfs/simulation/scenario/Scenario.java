@@ -1,0 +1,77 @@
+package io.chainfs.simulation.scenario;
+
+import io.chainfs.protocol.ChainFrames;
+import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.message.OpenStream;
+import io.chainfs.simulation.cluster.ClusterOptions;
+import io.chainfs.simulation.cluster.Frames;
+import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.cluster.SimulatedHost;
+import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.transport.simulation.SimulatedFrame;
+import io.chainfs.transport.simulation.SimulatedNetwork;
+import io.chainfs.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** A scripted failure on six storage nodes with 64 KiB blocks. All durations are virtual time. */
+abstract class Scenario {
+  static final int BLOCK_BYTES = 64 << 10;
+  static final Duration REPAIR_DURATION = Duration.ofSeconds(60);
+
+  final Simulation simulation = new Simulation(1);
+  final SimulatedCluster cluster = SimulatedCluster.start(simulation, new ClusterOptions());
+  final SimulatedNetwork network = cluster.getNetwork();
+  final ScenarioFile file = new ScenarioFile(cluster, "log");
+
+  /** Applies the action to the next matching frame, and completes with that frame. */
+  CompletableFuture<SimulatedFrame> interceptOnce(
+      Predicate<SimulatedFrame> filter, Consumer<SimulatedFrame> action) {
+    CompletableFuture<SimulatedFrame> intercepted = new CompletableFuture<>();
+    network.addInterceptor(
+        frame -> {
+          if (!intercepted.isDone() && filter.test(frame)) {
+            action.accept(frame);
+            intercepted.complete(frame);
+          }
+        });
+    return intercepted;
+  }
+
+  /** Runs until a matching frame is sent, and holds it. */
+  SimulatedFrame holdNextFrame(Predicate<SimulatedFrame> filter) {
+    return simulation.await(interceptOnce(filter, SimulatedFrame::hold));
+  }
+
+  static Predicate<SimulatedFrame> matchDataPacketTo(SimulatedHost host) {
+    return frame ->
+        frame.getType() == FrameType.PACKET
+            && frame.getBytes().length > ChainFrames.HEADER_BYTES
+            && frame.getDestination().equals(host.getName());
+  }
+
+  static boolean isSealPacket(SimulatedFrame frame) {
+    return frame.getType() == FrameType.PACKET
+        && (ChainFrames.getFlags(Frames.wrap(frame)) & ChainFrames.SEAL) != 0;
+  }
+
+  /** Runs until the writer opens a stream, and returns its members before they hear of it. */
+  List<StorageHost> awaitNextChain() {
+    SimulatedFrame frame =
+        simulation.await(interceptOnce(this::isWriterOpenStream, unchanged -> {}));
+    return Frames.parseControlMessage(frame, OpenStream.parser())
+        .getPipeline()
+        .getMembersList()
+        .stream()
+        .map(cluster::getStorageHost)
+        .toList();
+  }
+
+  boolean isWriterOpenStream(SimulatedFrame frame) {
+    return frame.getType() == FrameType.OPEN_STREAM
+        && frame.getSource().equals(file.getClient().getName());
+  }
+}

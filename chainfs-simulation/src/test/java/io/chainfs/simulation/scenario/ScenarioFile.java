@@ -1,0 +1,124 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.client.write.FileWriter;
+import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.simulation.cluster.ClientHost;
+import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.storage.store.Replica;
+import io.chainfs.transport.simulation.Simulation;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+
+/** A file with seeded content and its own client, and the checks that every scenario shares. */
+final class ScenarioFile {
+  private static final int MAX_LENGTH = 256 << 10;
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final String path;
+  private final ClientHost client;
+  private final FileWriter writer;
+  private final byte[] content = new byte[MAX_LENGTH];
+  private int writtenLength;
+  private int flushedLength;
+
+  ScenarioFile(SimulatedCluster cluster, String name) {
+    this.cluster = cluster;
+    simulation = cluster.getSimulation();
+    path = "/" + name;
+    client = cluster.startClient(name + "-writer");
+    ClientHost.OpenedWriter opened = simulation.await(client.create(path, 0));
+    writer = opened.writer();
+    new Random(opened.lease().getHandle().getFileId()).nextBytes(content);
+  }
+
+  String getPath() {
+    return path;
+  }
+
+  ClientHost getClient() {
+    return client;
+  }
+
+  void write(int byteCount) {
+    try {
+      assertThat(writer.write(ByteBuffer.wrap(content, writtenLength, byteCount)))
+          .isEqualTo(byteCount);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    writtenLength += byteCount;
+  }
+
+  CompletableFuture<Long> startFlush(int byteCount) {
+    write(byteCount);
+    return writer.flush().thenApply(this::recordFlush);
+  }
+
+  void writeAndFlush(int byteCount) {
+    assertThat(simulation.await(startFlush(byteCount))).isEqualTo(writtenLength);
+  }
+
+  CompletableFuture<Long> startClose() {
+    return writer.close().thenApply(this::recordFlush);
+  }
+
+  void closeAndVerify() {
+    assertThat(simulation.await(startClose())).isEqualTo(writtenLength);
+    verifyReplicas();
+  }
+
+  CompletableFuture<?> startLeaseRecovery() {
+    return cluster.getDefaultClient().recoverLease(path);
+  }
+
+  List<StorageHost> locateChain() {
+    return cluster.locateLastBlock(path);
+  }
+
+  /** Checks that a new reader gets a prefix with every flushed byte, and returns its length. */
+  int verifyContent() {
+    byte[] actual = simulation.await(cluster.getDefaultClient().readFile(path));
+    assertThat(actual.length).isBetween(flushedLength, writtenLength);
+    assertThat(actual).isEqualTo(Arrays.copyOf(content, actual.length));
+    return actual.length;
+  }
+
+  /** Also checks that each block is sealed and that three stores hold its exact bytes. */
+  int verifyReplicas() {
+    for (LocatedBlock block : simulation.await(cluster.getDefaultClient().locateBlocks(path))) {
+      assertThat(block.getSealed()).isTrue();
+      assertThat(block.getReplicasList())
+          .map(ReplicaLocation::getAddress)
+          .hasSize(3)
+          .doesNotHaveDuplicates();
+      int start = (int) block.getFileOffset();
+      int length = (int) block.getLength();
+      for (ReplicaLocation location : block.getReplicasList()) {
+        Replica replica =
+            cluster.getStorageHost(location).getStore().getReplica(location.getReplicaId());
+        ByteBuf data = simulation.await(replica.read(0, length)).data();
+        assertThat(ByteBufUtil.getBytes(data, data.readerIndex(), length))
+            .isEqualTo(Arrays.copyOfRange(content, start, start + length));
+        data.release();
+      }
+    }
+    return verifyContent();
+  }
+
+  private long recordFlush(long length) {
+    flushedLength = (int) length;
+    return length;
+  }
+}

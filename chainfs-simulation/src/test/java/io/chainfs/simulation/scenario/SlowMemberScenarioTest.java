@@ -1,0 +1,98 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.simulation.cluster.StorageHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SlowMemberScenarioTest extends Scenario {
+  private static final Duration DISK_DELAY = Duration.ofMillis(200);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void onlyTheFrozenMemberIsReplacedWithinOneSecond(int memberIndex) {
+    file.writeAndFlush(1000);
+    List<StorageHost> healthyMembers = new ArrayList<>(file.locateChain());
+    StorageHost frozen = healthyMembers.remove(memberIndex);
+    frozen.pause();
+
+    simulation.runUntil(file.startFlush(1000)::isDone, Duration.ofSeconds(1));
+    assertThat(file.locateChain()).containsAll(healthyMembers).doesNotContain(frozen);
+    file.closeAndVerify();
+  }
+
+  @Test
+  void slowDiskLeavesAllChainsAndIsReadmitted() {
+    List<ScenarioFile> logs = startLogs("first");
+    StorageHost slow = logs.get(0).locateChain().get(1);
+    slow.getJournalDisk().setAddedLatency(DISK_DELAY);
+    assertThat(flushRepeatedly(logs, Duration.ofSeconds(5))).isGreaterThan(DISK_DELAY);
+
+    assertThat(flushRepeatedly(logs, Duration.ofSeconds(1))).isLessThan(DISK_DELAY);
+    assertThat(logs).flatMap(ScenarioFile::locateChain).doesNotContain(slow);
+    assertThat(startLogs("second")).flatMap(ScenarioFile::locateChain).doesNotContain(slow);
+    slow.getJournalDisk().setAddedLatency(Duration.ZERO);
+    simulation.runFor(Duration.ofMinutes(3));
+    assertThat(startLogs("third")).flatMap(ScenarioFile::locateChain).contains(slow);
+  }
+
+  @Test
+  void slowdownOfAllDisksChangesNoChain() {
+    List<ScenarioFile> logs = startLogs("first");
+    List<List<StorageHost>> chains = logs.stream().map(ScenarioFile::locateChain).toList();
+    cluster.getStorageHosts().forEach(host -> host.getJournalDisk().setAddedLatency(DISK_DELAY));
+
+    assertThat(flushRepeatedly(logs, Duration.ofSeconds(30))).isGreaterThan(DISK_DELAY);
+    assertThat(logs).map(ScenarioFile::locateChain).isEqualTo(chains);
+  }
+
+  @Test
+  void writerWaitsForThreeMachinesAndThenResumesOrNamesTheCause() {
+    file.writeAndFlush(1000);
+    List<StorageHost> stoppedHosts = new ArrayList<>(cluster.getStorageHosts());
+    stoppedHosts.removeAll(file.locateChain().subList(0, 2));
+    stoppedHosts.forEach(StorageHost::crash);
+    CompletableFuture<Long> flush = file.startFlush(1000);
+    simulation.runFor(Duration.ofMinutes(4));
+    assertThat(flush).isNotDone();
+
+    stoppedHosts.get(0).start();
+    assertThat(simulation.await(flush)).isEqualTo(2000);
+    stoppedHosts.get(0).crash();
+    CompletableFuture<Long> failedFlush = file.startFlush(1000);
+    simulation.runFor(Duration.ofMinutes(6));
+    assertThat(simulation.awaitFailure(failedFlush).getCode())
+        .isEqualTo(ErrorCode.INSUFFICIENT_NODES);
+    file.verifyContent();
+  }
+
+  private List<ScenarioFile> startLogs(String prefix) {
+    List<ScenarioFile> logs =
+        IntStream.range(0, 12)
+            .mapToObj(index -> new ScenarioFile(cluster, prefix + index))
+            .toList();
+    flushRepeatedly(logs, Duration.ofSeconds(3));
+    return logs;
+  }
+
+  /** Flushes all logs every 5 ms and returns the longest flush. */
+  private Duration flushRepeatedly(List<ScenarioFile> logs, Duration duration) {
+    long endNanos = simulation.nanoTime() + duration.toNanos();
+    long longestNanos = 0;
+    while (simulation.nanoTime() < endNanos) {
+      long startNanos = simulation.nanoTime();
+      logs.stream().map(log -> log.startFlush(30)).toList().forEach(simulation::await);
+      longestNanos = Math.max(longestNanos, simulation.nanoTime() - startNanos);
+      simulation.runFor(Duration.ofMillis(5));
+    }
+    return Duration.ofNanos(longestNanos);
+  }
+}
