@@ -28,6 +28,7 @@
     <module>chainfs-bench</module>
     <module>chainfs-cli</module>
     <module>chainfs-hadoop</module>
+    <module>chainfs-examples</module>
     <module>chainfs-simulation</module>
   </modules>
 

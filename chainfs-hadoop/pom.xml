@@ -64,6 +64,13 @@
       <artifactId>chainfs-cli</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- Hadoop's contract tests are not binary-compatible with later releases. -->
+    <dependency>
+      <groupId>org.assertj</groupId>
+      <artifactId>assertj-core</artifactId>
+      <version>3.12.2</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

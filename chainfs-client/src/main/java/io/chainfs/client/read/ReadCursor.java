@@ -25,6 +25,9 @@ public final class ReadCursor {
   private static final int MIN_WINDOW_BYTES = 64 << 10;
   private static final int MAX_RANGE_BYTES = 1 << 20;
 
+  /** Bounds the calls in flight for a file that consists of many short appends. */
+  private static final int MAX_RANGE_COUNT = 256;
+
   /** Completed ranges are delivered together up to this size, which saves thread handoffs. */
   private static final int MAX_DELIVERY_BYTES = 4 << 20;
 
@@ -122,7 +125,9 @@ public final class ReadCursor {
     windowBytes = Math.min(Math.max(windowBytes, MIN_WINDOW_BYTES), context.maxReadAheadBytes());
     long rangeBytes = Math.min(windowBytes, MAX_RANGE_BYTES);
     long offset = ranges.isEmpty() ? position : ranges.getLast().endOffset();
-    while (offset - position < windowBytes && offset < getReadableEndOffset()) {
+    while (ranges.size() < MAX_RANGE_COUNT
+        && offset - position < windowBytes
+        && offset < getReadableEndOffset()) {
       LocatedBlock block = blocks.findBlock(offset);
       if (block == null) {
         locateBlock(offset);

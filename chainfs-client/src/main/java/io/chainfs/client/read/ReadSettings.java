@@ -17,7 +17,7 @@ public final class ReadSettings {
               "client.read.ahead.size",
               "32MiB",
               "The most bytes that one input stream requests ahead of its position.")
-          .withRange("64KiB", "1GiB");
+          .withRange("64KiB", "256MiB");
 
   public static final List<Setting<?>> ALL = List.of(READ_TIMEOUT, READ_AHEAD_SIZE);
 

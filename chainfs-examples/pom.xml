@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.chainfs</groupId>
+    <artifactId>chainfs</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>chainfs-examples</artifactId>
+  <description>Example programs for the Java client.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-cli</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

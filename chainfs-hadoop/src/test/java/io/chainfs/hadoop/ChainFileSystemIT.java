@@ -1,0 +1,194 @@
+package io.chainfs.hadoop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainfs.cli.cluster.LocalNode;
+import io.chainfs.cli.server.ServerRole;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileContext;
+import org.apache.hadoop.fs.FileRange;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Covers what Hadoop's contract tests do not. */
+class ChainFileSystemIT {
+  private final Configuration configuration = SharedCluster.createConfiguration();
+  private ChainFileSystem fileSystem;
+  private Path path;
+
+  @BeforeEach
+  void openFileSystem(TestInfo test) throws IOException {
+    fileSystem = (ChainFileSystem) FileSystem.newInstance(configuration);
+    path = new Path("/" + test.getTestMethod().orElseThrow().getName() + "/file");
+  }
+
+  @AfterEach
+  void closeFileSystem() throws IOException {
+    fileSystem.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"channel.epoll.Epoll", "handler.ssl.OpenSsl"})
+  @EnabledOnOs(OS.LINUX)
+  void relocatedNativeLibraryLoads(String className) throws ReflectiveOperationException {
+    Class.forName("io.chainfs.shaded.io.netty." + className)
+        .getMethod("ensureAvailability")
+        .invoke(null);
+  }
+
+  @Test
+  void anotherInstanceTakesOverALog() throws IOException {
+    try (FileSystem writer = FileSystem.newInstance(configuration)) {
+      FSDataOutputStream log = writer.create(path);
+      log.writeBytes("flushed");
+      log.hflush();
+
+      assertThat(fileSystem.getFileStatus(path).getLen()).isEqualTo(7);
+      assertThat(fileSystem.isFileClosed(path)).isFalse();
+      assertThatThrownBy(() -> fileSystem.append(path)).hasMessageContaining("LEASE_HELD");
+      assertThatThrownBy(() -> fileSystem.create(path, true)).hasMessageContaining("LEASE_HELD");
+
+      assertThat(fileSystem.recoverLease(path)).isTrue();
+      assertThatThrownBy(
+              () -> {
+                log.writeBytes(" fenced");
+                log.hsync();
+              })
+          .isInstanceOf(IOException.class);
+      assertThatThrownBy(log::close).isInstanceOf(IOException.class);
+    }
+    try (FSDataOutputStream log = fileSystem.append(path)) {
+      assertThat(log.getPos()).isEqualTo(7);
+      log.writeBytes(" appended");
+    }
+    assertThat(readFile()).isEqualTo("flushed appended");
+  }
+
+  @Test
+  void locationsFollowTheBlockSizeAndIncludeTheOpenBlock() throws IOException {
+    try (FSDataOutputStream output = fileSystem.create(path, false, 4096, (short) 3, 8192)) {
+      output.write(new byte[20_000]);
+      output.hsync();
+
+      BlockLocation[] locations = fileSystem.getFileBlockLocations(path, 0, Long.MAX_VALUE);
+
+      assertThat(locations)
+          .extracting(BlockLocation::getLength)
+          .containsExactly(8192L, 8192L, 3616L);
+      assertThat(locations[2].getHosts()).containsOnly("127.0.0.1");
+      assertThat(locations[2].getNames())
+          .hasSameElementsAs(
+              SharedCluster.CLUSTER.getNodes(ServerRole.STORAGE).stream()
+                  .map(LocalNode::getAddress)
+                  .toList());
+    }
+  }
+
+  @Test
+  void createNonRecursiveRefusesAMissingParent() {
+    assertThatThrownBy(
+            () -> fileSystem.createNonRecursive(path, false, 4096, (short) 3, 8192, null))
+        .isInstanceOf(FileNotFoundException.class);
+  }
+
+  @Test
+  void closingTheFileSystemClosesItsStreams() throws IOException {
+    try (FileSystem writer = FileSystem.newInstance(configuration)) {
+      writer.create(path).writeBytes("unflushed");
+    }
+
+    assertThat(fileSystem.isFileClosed(path)).isTrue();
+    assertThat(readFile()).isEqualTo("unflushed");
+  }
+
+  @Test
+  void vectoredReadHandlesThousandsOfRanges() throws IOException {
+    byte[] content = new byte[20_000];
+    new Random(1).nextBytes(content);
+    try (FSDataOutputStream output = fileSystem.create(path)) {
+      output.write(content);
+    }
+    List<FileRange> ranges =
+        IntStream.range(0, 2000)
+            .mapToObj(index -> FileRange.createFileRange(10L * index, index % 10))
+            .toList();
+
+    try (FSDataInputStream input = fileSystem.open(path)) {
+      input.readVectored(ranges, ByteBuffer::allocate);
+      for (FileRange range : ranges) {
+        assertThat(range.getData().join())
+            .isEqualTo(ByteBuffer.wrap(content, (int) range.getOffset(), range.getLength()));
+      }
+    }
+  }
+
+  @Test
+  void logicalNameUsesTheConfiguredMembers() throws IOException {
+    configuration.set("chainfs.metadata.addresses", fileSystem.getUri().getAuthority());
+
+    try (FileSystem named =
+        FileSystem.newInstance(URI.create("chainfs://production"), configuration)) {
+      named.mkdirs(path);
+      assertThat(named.getFileStatus(path).getPath()).hasToString("chainfs://production" + path);
+    }
+  }
+
+  @Test
+  void unknownKeyIsRefused() {
+    configuration.set("chainfs.client.read.timeuot", "1s");
+
+    assertThatThrownBy(() -> FileSystem.newInstance(configuration))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("client.read.timeuot");
+  }
+
+  @Test
+  void fileContextCreatesAndReplacesFiles() throws IOException {
+    configuration.set("fs.AbstractFileSystem.chainfs.impl", ChainFs.class.getName());
+    FileContext context = FileContext.getFileContext(configuration);
+    Path temporaryPath = path.suffix(".tmp");
+    fileSystem.createNewFile(path);
+    context.setUMask(new FsPermission((short) 0));
+    try (FSDataOutputStream output = context.create(temporaryPath, EnumSet.of(CreateFlag.CREATE))) {
+      output.writeBytes("replacement");
+    }
+
+    assertThatThrownBy(() -> context.rename(temporaryPath, path))
+        .isInstanceOf(FileAlreadyExistsException.class);
+    context.rename(temporaryPath, path, Options.Rename.OVERWRITE);
+
+    assertThat(readFile()).isEqualTo("replacement");
+    assertThat(context.getFileStatus(path).getPermission()).hasToString("rw-rw-rw-");
+  }
+
+  private String readFile() throws IOException {
+    try (FSDataInputStream input = fileSystem.open(path)) {
+      return new String(input.readAllBytes(), UTF_8);
+    }
+  }
+}

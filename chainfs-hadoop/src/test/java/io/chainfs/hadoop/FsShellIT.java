@@ -1,0 +1,54 @@
+package io.chainfs.hadoop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.hadoop.fs.FsShell;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FsShellIT {
+  @Test
+  void copiesListsAndRemovesFiles(@TempDir Path directory) throws Exception {
+    String source = Files.writeString(directory.resolve("source"), "record\n").toString();
+
+    runShell("-mkdir", "-p", "/shell/a b");
+    runShell("-put", source, "/shell/a b/données");
+    runShell("-appendToFile", source, "/shell/a b/données");
+    runShell("-cp", "/shell/a b/*", "/shell/copy");
+    runShell("-mv", "/shell/copy", "/shell/moved");
+    runShell("-chmod", "600", "/shell/moved");
+    runShell("-chown", "ingest:logs", "/shell/moved");
+    runShell("-get", "/shell/moved", directory.resolve("target").toString());
+
+    assertThat(directory.resolve("target")).hasContent("record\nrecord\n");
+    assertThat(runShell("-cat", "/shell/moved")).isEqualTo("record\nrecord\n");
+    assertThat(runShell("-ls", "-R", "/shell"))
+        .contains("/shell/a b/données")
+        .containsPattern("-rw------- +3 ingest +logs +14 ");
+    assertThat(runShell("-du", "-s", "/shell")).startsWith("28 ");
+    assertThat(runShell("-df", "/")).contains("chainfs://");
+
+    runShell("-rm", "-r", "/shell/*");
+    assertThat(runShell("-ls", "/shell")).isEmpty();
+  }
+
+  private static String runShell(String... arguments) throws Exception {
+    PrintStream originalOutput = System.out;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(output, true, UTF_8));
+    try {
+      assertThat(new FsShell(SharedCluster.createConfiguration()).run(arguments))
+          .as("exit status of %s", List.of(arguments))
+          .isZero();
+    } finally {
+      System.setOut(originalOutput);
+    }
+    return output.toString(UTF_8);
+  }
+}
