@@ -52,6 +52,8 @@ None of these found a violation.
 | 865439682 | 120 s | 5 | 60 | 30 kills, wipes, rollbacks and corruptions | 912,290 |
 | 1807250171 | 100 s | 3 | 20 | 28, from all kinds | 84,487 |
 | 1002255720 | 120 s | 6 | 30 | 16 of up to 15 s, with five metadata members | 595,606 |
+| 1503202835 | 60 s | 6 | 200, at 10 ms | 8, from all kinds | 468,864 |
+| 348214268 | 60 s | 4 | 5, and 16 contended files | 7 kills and cluster restarts | 9,200 |
 
 In one run, a metadata member with a corrupted RocksDB table exited with `CorruptStateException`
 instead of rejoining by itself. It caught up after the test emptied its directory.
