@@ -29,10 +29,18 @@ not compared with alternatives.
 ## Command start-up
 
 `ls /`, five alternating runs on the same busy host: 0.70 to 0.92 s without the archive, 0.57 to
-0.61 s with it. picocli's classes still load from the jar.
+0.61 s with it.
 
-The archive comes from a training run with four servers and several commands in one JVM, which took
-8.6 s and wrote 43 MB. Only `cluster start` triggers it. Creating it after every build would slow
+These figures and the table are for a dynamic archive (`ArchiveClassesAtExit`, commit 4c29d17). One
+of two training runs on JDK 25 then crashed the JVM in a lambda lookup, probably because the dump at
+exit raced with the servers' threads. The training run now only records a class list, and a second
+JVM dumps a static archive: 10 of 10 runs passed on JDK 17 and 25. Mean PSS after load is unchanged
+(58 and 63 MiB). `ls /` takes 0.44 to 0.73 s against 0.75 to 0.89 s without an archive on JDK 17,
+and 0.64 to 0.87 s against 1.10 to 1.32 s on JDK 25.
+
+The archive comes from a training run with four servers and several commands in one JVM. With the
+dump it took 13 to 17 s, five at a time, and wrote about 60 MB.
+Only `cluster start` triggers it. Creating it after every build would slow
 each edit, and a client command on a production machine should not start servers. A checked-in class
 list would go stale, and `AutoCreateSharedArchive` needs JDK 19.
 

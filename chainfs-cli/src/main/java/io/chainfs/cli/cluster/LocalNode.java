@@ -32,7 +32,6 @@ public final class LocalNode {
           // A class archive at a randomized address is copied instead of shared.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:ArchiveRelocationMode=0",
-          "-Xlog:cds*=off",
           // Write-back of the memory-mapped counter file can stall a safepoint on a busy disk.
           "-XX:+PerfDisableSharedMem");
 
