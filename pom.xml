@@ -510,5 +510,12 @@
         <module>chainfs-bench/peers</module>
       </modules>
     </profile>
+    <!-- Spark and HBase on the shaded connector. See docs/hadoop.md. -->
+    <profile>
+      <id>hadoop-applications</id>
+      <modules>
+        <module>chainfs-hadoop/applications</module>
+      </modules>
+    </profile>
   </profiles>
 </project>
