@@ -1,7 +1,5 @@
 package io.chainfs.metadata.leader.health;
 
-import static java.util.Objects.requireNonNull;
-
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.Command;
@@ -64,7 +62,11 @@ public final class MembershipService {
             RequestClass.MEMBERSHIP)
         .thenApply(
             result -> {
-              logRegistration(requireNonNull(registry.findNode(storageId)));
+              // A later command of the same log entry may have removed the node.
+              Node node = registry.findNode(storageId);
+              if (node != null && node.record.getBootId() == request.getBootId()) {
+                logRegistration(node);
+              }
               return result.getRegistration().toBuilder()
                   .setAuthority(context.createAuthority(storageId))
                   .build();
