@@ -1,18 +1,24 @@
 package io.chainfs.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.cli.cluster.ClusterSpec;
 import io.chainfs.cli.cluster.LocalCluster;
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.support.Logging;
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.metadata.server.MetadataServer;
 import io.chainfs.protocol.Limits;
 import io.chainfs.storage.server.StorageServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ExitCode;
@@ -24,7 +30,7 @@ import picocli.CommandLine.ExitCode;
 public final class ClassArchiveTraining {
   private static final ClusterSpec SPEC =
       new ClusterSpec(
-          Limits.REPLICA_COUNT,
+          Limits.REPLICA_COUNT + 1,
           1,
           ClusterSpec.ANY_PORT,
           Map.of(
@@ -56,8 +62,9 @@ public final class ClassArchiveTraining {
     LocalCluster cluster = LocalCluster.prepare(directory, SPEC, /* temporary= */ true);
     Logging.configureServer(directory.resolve("training.log"));
     MetadataServer.start(cluster.getNodes(ServerRole.METADATA).get(0).getSettings());
+    Map<String, StorageServer> serversByAddress = new HashMap<>();
     for (LocalNode node : cluster.getNodes(ServerRole.STORAGE)) {
-      StorageServer.start(node.getSettings());
+      serversByAddress.put(node.getAddress(), StorageServer.start(node.getSettings()));
     }
     Path localFile = Files.write(directory.resolve("source"), new byte[(1 << 20) + 1]);
     String remoteFile = cluster.getUri() + "/file";
@@ -67,6 +74,22 @@ public final class ClassArchiveTraining {
     runCommand("stat", "--json", remoteFile);
     runCommand("storage", "--print-config");
     runCommand("--help");
+    rebuildPipeline(cluster.getUri(), serversByAddress);
+  }
+
+  /** Writers would otherwise wait for these classes to load in a process's first recovery. */
+  private static void rebuildPipeline(URI uri, Map<String, StorageServer> serversByAddress)
+      throws IOException {
+    try (ChainFsClient client = ChainFsClient.connect(uri)) {
+      ChainFsOutputStream output = client.create("/log");
+      output.write(new byte[256 << 10]);
+      output.flush();
+      String address = client.getBlockLocations("/log").get(0).addresses().get(0);
+      requireNonNull(serversByAddress.get(address)).close();
+      output.write(0);
+      output.flush();
+      client.recoverLease("/log");
+    }
   }
 
   private static void runCommand(String... arguments) throws IOException {
