@@ -30,7 +30,7 @@ public record Fault(
     Duration period)
     implements Serializable {
   public static final String OPTION_DESCRIPTION =
-      "ACTION@TIME[,KEY=VALUE]...; repeatable. Actions: kill, terminate, freeze, pause,"
+      "ACTION@TIME[,KEY=VALUE]...; repeatable. Actions: kill, terminate, freeze, freeze-client, pause,"
           + " rolling-restart. Keys: target (storage, metadata, all, leader, or node names joined by"
           + " +), count, duration, pause, period. Example: freeze@5s,count=2,duration=10s";
 
@@ -39,6 +39,8 @@ public record Fault(
     KILL,
     TERMINATE,
     FREEZE,
+    /** Freezes the first driver process, and no node, for {@code duration}. */
+    FREEZE_CLIENT,
     /** Freezes the nodes for {@code pause} in every {@code period}. */
     PAUSE,
     /** Terminates and restarts one node at a time, and waits for {@code period} after each. */
@@ -76,6 +78,9 @@ public record Fault(
     checkArgument(
         action != Action.PAUSE || settings.get(pause).compareTo(settings.get(period)) < 0,
         "pause must be shorter than period: " + text);
+    checkArgument(
+        action != Action.FREEZE_CLIENT || !settings.get(duration).isZero(),
+        "freeze-client needs a duration: " + text);
     return new Fault(
         action,
         Units.parseDuration(actionAndTime[1]),

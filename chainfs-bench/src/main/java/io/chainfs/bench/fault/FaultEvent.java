@@ -8,6 +8,9 @@ import java.util.List;
 /** A fault that was injected {@code seconds} after the start of the measurement. */
 public record FaultEvent(double seconds, Fault.Action action, List<Node> nodes) {
   public String getLabel() {
+    if (nodes.isEmpty()) {
+      return OptionValues.formatEnum(action);
+    }
     String subject = nodes.size() == 1 ? nodes.get(0).name() : nodes.size() + " nodes";
     return OptionValues.formatEnum(action) + " " + subject;
   }

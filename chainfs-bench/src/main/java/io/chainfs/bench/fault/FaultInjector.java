@@ -7,6 +7,7 @@ import io.chainfs.bench.support.ShutdownAction;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -47,6 +48,7 @@ final class FaultInjector {
       case KILL -> stopNodes(fault, nodes, cluster::killNode, end);
       case TERMINATE -> stopNodes(fault, nodes, cluster::terminateNode, end);
       case FREEZE -> freezeNodes(nodes, end - System.nanoTime());
+      case FREEZE_CLIENT -> freezeCurrentProcess(fault.duration());
       case PAUSE -> pausePeriodically(fault, nodes, end);
       case ROLLING_RESTART -> restartSequentially(fault, nodes);
     }
@@ -68,6 +70,18 @@ final class FaultInjector {
     try (ShutdownAction unused = new ShutdownAction(resumeNodes)) {
       applyConcurrently(nodes, cluster::pauseNode);
       Tasks.sleepUntil(System.nanoTime() + nanos);
+    }
+  }
+
+  /** A child process sends both signals, because a stopped process cannot resume itself. */
+  private static void freezeCurrentProcess(Duration duration)
+      throws IOException, InterruptedException {
+    String script =
+        "kill -s STOP %1$d && sleep %2$s; kill -s CONT %1$d"
+            .formatted(ProcessHandle.current().pid(), duration.toMillis() / 1e3);
+    int exitCode = new ProcessBuilder("sh", "-c", script).start().waitFor();
+    if (exitCode != 0) {
+      throw new IOException("freeze-client failed with exitCode=" + exitCode);
     }
   }
 

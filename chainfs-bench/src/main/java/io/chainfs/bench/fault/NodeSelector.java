@@ -20,6 +20,9 @@ final class NodeSelector {
   }
 
   synchronized List<Node> selectNodes(Fault fault) throws IOException {
+    if (fault.action() == Fault.Action.FREEZE_CLIENT) {
+      return List.of();
+    }
     List<Node> candidates = listCandidates(fault.target());
     if (candidates.isEmpty() || fault.count() > candidates.size()) {
       throw new IOException(

@@ -21,6 +21,7 @@ import org.HdrHistogram.Histogram;
 final class Timeline implements Serializable {
   private static final long serialVersionUID = 1;
   private static final long MIN_BUCKET_NANOS = Duration.ofMillis(100).toNanos();
+  private static final double SETTLED_SECONDS = 1;
   private static final int MAX_BUCKET_COUNT = 1200;
 
   private final long bucketNanos;
@@ -63,6 +64,33 @@ final class Timeline implements Serializable {
         .mapToDouble(index -> getMillis(index, 100))
         .max()
         .orElse(Double.NaN);
+  }
+
+  /**
+   * Returns the time from {@code startSeconds} until the p99 writer's latency stays normal for
+   * {@link #SETTLED_SECONDS}, or NaN if it does not before {@code endSeconds}. Normal is up to
+   * twice its median before {@code baselineEndSeconds}.
+   */
+  double getSettlingSeconds(double baselineEndSeconds, double startSeconds, double endSeconds) {
+    double[] baselineMillis =
+        IntStream.range(0, buckets.length)
+            .filter(index -> getSeconds(index + 1) < baselineEndSeconds)
+            .mapToDouble(index -> getMillis(index, 99))
+            .sorted()
+            .toArray();
+    if (baselineMillis.length == 0) {
+      return Double.NaN;
+    }
+    double limitMillis = 2 * baselineMillis[baselineMillis.length / 2];
+    double normalStartSeconds = startSeconds;
+    for (int index = 0; index < buckets.length && getSeconds(index) < endSeconds; index++) {
+      if (getMillis(index, 99) > limitMillis) {
+        normalStartSeconds = Math.max(startSeconds, getSeconds(index + 1));
+      } else if (getSeconds(index + 1) - normalStartSeconds >= SETTLED_SECONDS) {
+        return normalStartSeconds - startSeconds;
+      }
+    }
+    return Double.NaN;
   }
 
   void writeCsv(Path file) throws IOException {

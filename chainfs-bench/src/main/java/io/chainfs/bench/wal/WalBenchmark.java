@@ -220,7 +220,10 @@ public final class WalBenchmark {
           events
               .get(index)
               .toReport()
-              .put("max_latency_ms", result.timeline.getMaxMillis(start - bucketSeconds, end)));
+              .put("max_latency_ms", result.timeline.getMaxMillis(start - bucketSeconds, end))
+              .put(
+                  "settling_s",
+                  result.timeline.getSettlingSeconds(events.get(0).seconds(), start, end)));
     }
     return reports;
   }
