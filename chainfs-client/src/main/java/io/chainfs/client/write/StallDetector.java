@@ -80,9 +80,13 @@ final class StallDetector {
     stopped = true;
   }
 
+  private long getMinTimeoutNanos() {
+    return context.ackTimeout().toNanos() * (stream.isBulk() ? BULK_TIMEOUT_FACTOR : 1);
+  }
+
   private long getTimeoutNanos() {
     return Math.max(
-        context.ackTimeout().toNanos() * (stream.isBulk() ? BULK_TIMEOUT_FACTOR : 1),
+        getMinTimeoutNanos(),
         Math.min(MAX_ADAPTIVE_TIMEOUT.toNanos(), LATENCY_FACTOR * meanLatencyNanos));
   }
 
@@ -142,13 +146,21 @@ final class StallDetector {
       if (answer != null) {
         answers.put(memberIndex, answer);
         if (answers.size() == 1) {
-          scheduleDeadline(
-              context.ackTimeout().plusNanos(LATENCY_FACTOR * (loop.nanoTime() - startNanos)));
+          scheduleDeadline(getAnswerTimeout(answer));
         }
       }
       if (--pendingCount == 0) {
         finish();
       }
+    }
+
+    /** The other members get longer if the first one to answer is slow or overloaded too. */
+    private Duration getAnswerTimeout(ProbeStreamResponse firstAnswer) {
+      long delayNanos =
+          Math.max(
+              loop.nanoTime() - startNanos,
+              Duration.ofMillis(firstAnswer.getRecentPauseMillis()).toNanos());
+      return Duration.ofNanos(Math.max(getMinTimeoutNanos(), LATENCY_FACTOR * delayNanos));
     }
 
     private void scheduleDeadline(Duration delay) {

@@ -14,6 +14,7 @@ import io.chainfs.transport.chain.ChainLink;
 import io.chainfs.transport.chain.ControlFrames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -153,8 +154,15 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     end(ChainFrames.ABORT);
   }
 
-  void requestReplacement() {
-    sendAck(1 << memberIndex);
+  /**
+   * Asks the writer to replace this member if it is leaving, or the next one behind a slow link.
+   */
+  void requestReplacement(boolean leaving, List<Long> slowPeerStorageIds) {
+    if (leaving) {
+      sendAck(1 << memberIndex);
+    } else if (downstream != null && slowPeerStorageIds.contains(downstream.getPeerStorageId())) {
+      sendAck(1 << (memberIndex + 1));
+    }
   }
 
   static void sendError(Connection upstream, long stamp, int memberIndex, ChainFsException error) {

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class LoadMonitor {
   private static final int SAMPLES_PER_HEARTBEAT = 5;
 
-  /** Shorter timer delays are scheduling noise. */
-  private static final Duration MIN_PAUSE = Duration.ofMillis(10);
-
   /** After a partition, TCP's retransmission backoff would keep the link unusable for minutes. */
   private static final Duration LINK_TIMEOUT = Duration.ofSeconds(10);
 
@@ -27,12 +24,12 @@ final class LoadMonitor {
   private final StreamService streams;
   private final ChainLinkPool links;
   private final TrafficStatistics statistics;
+  private final PauseMeter pauses;
   private final AtomicInteger streamCount = new AtomicInteger();
   private HeartbeatResponse instructions = HeartbeatResponse.getDefaultInstance();
   private EventLoop.@Nullable Timer sampleTimer;
-  private long sampleDueNanos;
   private long intervalStartNanos;
-  private long pauseNanos;
+  private long packetCount;
   private boolean diskProbeRunning;
 
   LoadMonitor(
@@ -41,12 +38,14 @@ final class LoadMonitor {
       StreamService streams,
       ChainLinkPool links,
       TrafficStatistics statistics,
+      PauseMeter pauses,
       MeterRegistry meters) {
     this.loop = loop;
     this.store = store;
     this.streams = streams;
     this.links = links;
     this.statistics = statistics;
+    this.pauses = pauses;
     intervalStartNanos = loop.nanoTime();
     meters.gauge("chainfs.storage.streams", streamCount);
   }
@@ -54,19 +53,27 @@ final class LoadMonitor {
   void applyInstructions(HeartbeatResponse response) {
     instructions = response;
     scheduleSample();
+    if (isSampling()) {
+      // The timer runs no more often than packets arrive, so a nearly idle node rarely wakes up.
+      pauses.start(
+          Duration.ofMillis(response.getIntervalMillis()).toNanos()
+              / Math.max(SAMPLES_PER_HEARTBEAT, packetCount));
+    } else {
+      pauses.stop();
+    }
   }
 
   /** Returns the load since the previous call. */
   NodeLoad collectLoad() {
     long nowNanos = loop.nanoTime();
-    recordPause(nowNanos);
     streamCount.set(streams.getStreamCount());
     NodeLoad.Builder load = NodeLoad.newBuilder();
     store.collectLoad(load);
     statistics.collectLoad(load);
+    packetCount = load.getPacketCount();
     load.setStreamCount(streams.getStreamCount())
         .setIntervalMicros((nowNanos - intervalStartNanos) / 1000)
-        .setPauseMicros(pauseNanos / 1000);
+        .setPauseMicros(pauses.collectPauseNanos() / 1000);
     for (ChainLink link : links.listOpenLinks()) {
       LinkLatency.Builder latency = link.getRoundTripMeter().collectLatency(nowNanos);
       if (latency.getSampleCount() > 0) {
@@ -74,28 +81,31 @@ final class LoadMonitor {
       }
     }
     intervalStartNanos = nowNanos;
-    pauseNanos = 0;
     return load.build();
   }
 
   void close() {
+    pauses.stop();
     if (sampleTimer != null) {
       sampleTimer.cancel();
     }
   }
 
+  private boolean isSampling() {
+    return streams.getStreamCount() > 0 || instructions.getRunProbes();
+  }
+
   private void scheduleSample() {
-    if (sampleTimer == null && (streams.getStreamCount() > 0 || instructions.getRunProbes())) {
-      Duration interval =
-          Duration.ofMillis(Math.max(10, instructions.getIntervalMillis() / SAMPLES_PER_HEARTBEAT));
-      sampleDueNanos = loop.nanoTime() + interval.toNanos();
-      sampleTimer = loop.schedule(interval, this::takeSample);
+    if (sampleTimer == null && isSampling()) {
+      int meanMillis = Math.max(10, instructions.getIntervalMillis() / SAMPLES_PER_HEARTBEAT);
+      // With a fixed interval, every sample could fall between a peer's periodic pauses.
+      int delayMillis = meanMillis / 2 + loop.getRandom().nextInt(meanMillis);
+      sampleTimer = loop.schedule(Duration.ofMillis(delayMillis), this::takeSample);
     }
   }
 
   private void takeSample() {
     long nowNanos = loop.nanoTime();
-    recordPause(nowNanos);
     sampleTimer = null;
     if (instructions.getRunProbes()) {
       instructions.getProbePeersList().forEach(peer -> links.acquireLink(peer, false));
@@ -109,13 +119,6 @@ final class LoadMonitor {
       }
     }
     scheduleSample();
-  }
-
-  private void recordPause(long nowNanos) {
-    if (sampleTimer != null && nowNanos - sampleDueNanos >= MIN_PAUSE.toNanos()) {
-      pauseNanos += nowNanos - sampleDueNanos;
-      sampleDueNanos = nowNanos;
-    }
   }
 
   private void probeDisk() {

@@ -174,7 +174,7 @@ final class Membership {
   private void applyResponse(HeartbeatRequest request, HeartbeatResponse response) {
     replicas.confirmDamageReported(request.getDamagedReplicaIdsList());
     witnessLogIndex(response.getAuthority().getLogIndex());
-    streams.setLeaving(response.getLeavePipelines());
+    streams.requestReplacements(response.getLeavePipelines(), response.getSlowPeerStorageIdsList());
     monitor.applyInstructions(response);
     if (request.getDraining() && (streams.getStreamCount() == 0 || !response.getLeavePipelines())) {
       drained.complete(null);

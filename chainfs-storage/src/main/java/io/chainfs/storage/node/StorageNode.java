@@ -64,8 +64,10 @@ public final class StorageNode {
     AccessControl access = new AccessControl(loop, store);
     ReplicaCopier copier = new ReplicaCopier(loop, rpcClient, store, settings, meters);
     TrafficStatistics statistics = new TrafficStatistics(meters);
-    streams = new StreamService(loop, access, replicas, copier, links, backpressure, statistics);
-    monitor = new LoadMonitor(loop, store, streams, links, statistics, meters);
+    PauseMeter pauses = new PauseMeter(loop);
+    streams =
+        new StreamService(loop, access, replicas, copier, links, backpressure, statistics, pauses);
+    monitor = new LoadMonitor(loop, store, streams, links, statistics, pauses, meters);
     Registration registration = new Registration(metadata, store, replicas, access, settings);
     membership =
         new Membership(

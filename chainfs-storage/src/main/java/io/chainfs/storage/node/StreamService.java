@@ -35,9 +35,11 @@ final class StreamService {
   private final ReplicaTable replicas;
   private final ReplicaCopier copier;
   private final ChainLinkPool links;
+  private final PauseMeter pauses;
   private final LongObjectHashMap<ChainStream> streamsByStamp = new LongObjectHashMap<>();
   private Runnable firstStreamListener = () -> {};
   private boolean leaving;
+  private List<Long> slowPeerStorageIds = List.of();
 
   StreamService(
       EventLoop loop,
@@ -46,11 +48,13 @@ final class StreamService {
       ReplicaCopier copier,
       ChainLinkPool links,
       Backpressure backpressure,
-      TrafficStatistics statistics) {
+      TrafficStatistics statistics,
+      PauseMeter pauses) {
     this.access = access;
     this.replicas = replicas;
     this.copier = copier;
     this.links = links;
+    this.pauses = pauses;
     context =
         new ChainStream.Context(
             loop,
@@ -105,11 +109,12 @@ final class StreamService {
     return streamsByStamp.size();
   }
 
-  /** Each call with true repeats the request to the writers, which may have failed to comply. */
-  void setLeaving(boolean newLeaving) {
+  /** Each call repeats the requests to the writers, which may have failed to comply. */
+  void requestReplacements(boolean newLeaving, List<Long> newSlowPeerStorageIds) {
     leaving = newLeaving;
-    if (leaving) {
-      listStreams().forEach(ChainStream::requestReplacement);
+    slowPeerStorageIds = newSlowPeerStorageIds;
+    if (leaving || !slowPeerStorageIds.isEmpty()) {
+      listStreams().forEach(stream -> stream.requestReplacement(leaving, slowPeerStorageIds));
     }
   }
 
@@ -179,9 +184,7 @@ final class StreamService {
         new ChainStream(context, request, replicas.activate(replica), connection, downstream);
     streamsByStamp.put(pipeline.getStamp(), stream);
     stream.start(request, copier);
-    if (leaving) {
-      stream.requestReplacement();
-    }
+    stream.requestReplacement(leaving, slowPeerStorageIds);
     if (streamsByStamp.size() == 1) {
       firstStreamListener.run();
     }
@@ -225,6 +228,7 @@ final class StreamService {
         ProbeStreamResponse.newBuilder()
             .setAckedLength(-1)
             .setNodeDiskWaitMillis(longestDiskWaitMillis)
+            .setRecentPauseMillis(pauses.getRecentPauseMillis())
             .setThrottled(context.backpressure().wasRecentlyPaused());
     ChainStream stream = streamsByStamp.get(stamp);
     if (stream != null) {

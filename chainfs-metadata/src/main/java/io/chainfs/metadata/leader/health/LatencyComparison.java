@@ -2,34 +2,44 @@ package io.chainfs.metadata.leader.health;
 
 import io.chainfs.protocol.message.LinkLatency;
 import io.chainfs.protocol.message.NodeLoad;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Compares each node's latest heartbeat with the medians of all current heartbeats. */
 final class LatencyComparison {
+  /** What a node can be an outlier in. */
+  enum Measurement {
+    SYNC_LATENCY,
+    PAUSE_TIME,
+    LINK_ROUND_TRIP
+  }
+
   /** A node's measurement and the median of the same measurement. */
-  record Excess(String measurement, long micros, long medianMicros) {
+  record Excess(Measurement measurement, long micros, long medianMicros) {
     double getRatio() {
       return (double) micros / Math.max(1, medianMicros);
+    }
+
+    boolean isSevere() {
+      return getRatio() > SEVERE_RATIO;
     }
 
     String describe() {
       return String.format(
           Locale.ROOT,
           "%s is %.1f ms, the median %.1f ms",
-          measurement,
+          measurement.name().toLowerCase(Locale.ROOT).replace('_', ' '),
           micros / 1e3,
           medianMicros / 1e3);
     }
   }
 
   private static final double OUTLIER_RATIO = 2.5;
+  private static final double SEVERE_RATIO = 5;
   private static final int MIN_SAMPLE_COUNT = 3;
   private static final long UNKNOWN = -1;
 
@@ -51,6 +61,7 @@ final class LatencyComparison {
   /** Round trips by storage ID and peer's storage ID, whichever end measured them. */
   private final Map<Long, Map<Long, Long>> roundTripMicros = new HashMap<>();
 
+  private final NodeRegistry registry;
   private final long floorMicros;
   private final long medianSyncMicros;
   private final long medianPauseMicros;
@@ -58,6 +69,7 @@ final class LatencyComparison {
   private final long medianWriteRate;
 
   LatencyComparison(NodeRegistry registry, List<Node> reporters, long minFloorMicros) {
+    this.registry = registry;
     for (Node node : reporters) {
       for (LinkLatency link : node.load.getLinksList()) {
         Node peer = registry.findNode(link.getPeerStorageId());
@@ -103,22 +115,42 @@ final class LatencyComparison {
     return isOutlier(getLinkExcess(node), LINK_FLOOR_FACTOR * floorMicros);
   }
 
-  /** Returns the measurement in which the node is the clearest outlier, if there is one. */
-  @Nullable Excess findExcess(Node node) {
-    List<Excess> outliers = new ArrayList<>();
-    Excess sync = new Excess("sync latency", node.load.getSyncLatencyMicros(), medianSyncMicros);
-    if (isOutlier(sync, floorMicros)) {
-      outliers.add(sync);
+  /** Returns the node's severely slow links to peers that run normally, by peer's storage ID. */
+  Map<Long, Excess> findSlowLinks(Node node) {
+    Map<Long, Excess> excessByPeer = new HashMap<>();
+    for (LinkLatency link : node.load.getLinksList()) {
+      Node peer = registry.findNode(link.getPeerStorageId());
+      Excess excess =
+          new Excess(Measurement.LINK_ROUND_TRIP, link.getRoundTripMicros(), medianLinkMicros);
+      if (peer != null
+          && peer.isHealthy()
+          && excess.isSevere()
+          && isOutlier(excess, LINK_FLOOR_FACTOR * floorMicros)
+          && Math.max(node.load.getPauseMicros(), peer.load.getPauseMicros()) < excess.micros()) {
+        excessByPeer.put(peer.getStorageId(), excess);
+      }
     }
-    Excess pause = new Excess("pause time", node.load.getPauseMicros(), medianPauseMicros);
+    return excessByPeer;
+  }
+
+  /** Returns the measurements in which the node is an outlier. */
+  Map<Measurement, Excess> findExcesses(Node node) {
+    Map<Measurement, Excess> outliers = new EnumMap<>(Measurement.class);
+    Excess sync =
+        new Excess(Measurement.SYNC_LATENCY, node.load.getSyncLatencyMicros(), medianSyncMicros);
+    if (isOutlier(sync, floorMicros)) {
+      outliers.put(sync.measurement(), sync);
+    }
+    Excess pause =
+        new Excess(Measurement.PAUSE_TIME, node.load.getPauseMicros(), medianPauseMicros);
     if (isOutlier(pause, Math.max(floorMicros, PAUSE_FLOOR_MICROS))) {
-      outliers.add(pause);
+      outliers.put(pause.measurement(), pause);
     }
     // One slow link does not show which end is at fault.
     if (getLinks(node.getStorageId()).size() > 1 && hasSlowLinks(node)) {
-      outliers.add(getLinkExcess(node));
+      outliers.put(Measurement.LINK_ROUND_TRIP, getLinkExcess(node));
     }
-    return outliers.stream().max(Comparator.comparingDouble(Excess::getRatio)).orElse(null);
+    return outliers;
   }
 
   /** A link to a node that is known to be faulty says nothing about its other end. */
@@ -135,7 +167,8 @@ final class LatencyComparison {
   }
 
   private Excess getLinkExcess(Node node) {
-    return new Excess("link round trip", getLinkMicros(node.getStorageId()), medianLinkMicros);
+    return new Excess(
+        Measurement.LINK_ROUND_TRIP, getLinkMicros(node.getStorageId()), medianLinkMicros);
   }
 
   /** Returns the round trip that more than two thirds of the node's links reach. */

@@ -123,6 +123,7 @@ public final class MembershipService {
     liveness.recordHeartbeat(node, intervalMillis);
     return response
         .setIntervalMillis(intervalMillis)
+        .addAllSlowPeerStorageIds(slowNodes.listSlowPeers(node))
         .setLeavePipelines(
             (node.isSlow() || node.isLeaving()) && registry.canFormChain(this::isSpare));
   }

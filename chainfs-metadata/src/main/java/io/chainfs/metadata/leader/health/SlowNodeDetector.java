@@ -1,12 +1,15 @@
 package io.chainfs.metadata.leader.health;
 
 import io.chainfs.metadata.leader.LeaderSettings;
+import io.chainfs.metadata.leader.health.LatencyComparison.Excess;
+import io.chainfs.metadata.leader.health.LatencyComparison.Measurement;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.transport.config.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +35,7 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
   private static final class History {
     final Node node;
     boolean samplePending;
-    OutlierScore score = new OutlierScore();
+    final Map<Measurement, OutlierScore> scores = new EnumMap<>(Measurement.class);
 
     /** The time with normal samples that readmission requires; 0 before the first eviction. */
     long probationMillis;
@@ -43,9 +46,13 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
     History(Node node) {
       this.node = node;
     }
+
+    OutlierScore getScore(Measurement measurement) {
+      return scores.computeIfAbsent(measurement, unused -> new OutlierScore());
+    }
   }
 
-  private record Candidate(History history, LatencyComparison.Excess excess) {}
+  private record Candidate(History history, Excess excess) {}
 
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
@@ -53,12 +60,17 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
   private final long floorMicros;
   private final int maxPercent;
   private final Map<Long, History> histories = new LinkedHashMap<>();
+  private final SlowLinkDetector slowLinks;
+
+  /** At most one heartbeat per evaluation interval starts an additional evaluation. */
+  private boolean evaluatedEarly;
 
   SlowNodeDetector(
       LeaderRuntime runtime, NodeRegistry registry, ProbeAssignments probes, Settings settings) {
     this.runtime = runtime;
     this.registry = registry;
     this.probes = probes;
+    slowLinks = new SlowLinkDetector(runtime);
     floorMicros = TimeUnit.MICROSECONDS.convert(settings.get(LeaderSettings.SLOW_NODE_FLOOR));
     maxPercent = settings.get(LeaderSettings.SLOW_NODE_MAX_PERCENT);
     registry.addListener(this);
@@ -68,20 +80,32 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
   }
 
   void recordHeartbeat(Node node) {
-    histories.computeIfAbsent(node.getStorageId(), unused -> new History(node)).samplePending =
-        true;
+    History history = histories.computeIfAbsent(node.getStorageId(), unused -> new History(node));
+    history.samplePending = true;
+    // A decision now is in this heartbeat's response, one interval earlier than otherwise.
+    if (!evaluatedEarly
+        && history.scores.values().stream()
+            .anyMatch(score -> score.isNearThreshold(getSampleMillis(node)))) {
+      evaluateNodes();
+      evaluatedEarly = true;
+    }
+  }
+
+  List<Long> listSlowPeers(Node node) {
+    return slowLinks.listExcludedPeers(node);
   }
 
   @Override
   public void onNodeRemoved(Node node) {
     histories.remove(node.getStorageId());
+    slowLinks.removeNode(node);
   }
 
   private void evaluateNodes() {
     probes.removeExpiredAssignments();
-    int intervalMillis = HeartbeatIntervals.getActiveMillis(registry.getNodes().size());
+    evaluatedEarly = false;
     long oldestSampleMillis =
-        runtime.getTimeMillis() - (long) MAX_SAMPLE_AGE_INTERVALS * intervalMillis;
+        runtime.getTimeMillis() - (long) MAX_SAMPLE_AGE_INTERVALS * getIntervalMillis();
     List<History> reporters = new ArrayList<>();
     int busyCount = 0;
     int slowCount = 0;
@@ -107,56 +131,85 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
       probes.requestReferenceProbes();
     }
     if (!reporters.isEmpty()) {
-      compareNodes(reporters, intervalMillis, slowCount);
+      compareNodes(reporters, slowCount);
     }
   }
 
   /** Evicts at most one node, because its eviction may explain the slow links of others. */
-  private void compareNodes(List<History> reporters, int intervalMillis, int slowCount) {
+  private void compareNodes(List<History> reporters, int slowCount) {
     LatencyComparison comparison =
         new LatencyComparison(
             registry, reporters.stream().map(history -> history.node).toList(), floorMicros);
-    double backgroundRate =
-        OutlierScore.estimateBackgroundRate(
-            reporters.stream().map(history -> history.score).toList());
-    List<Candidate> candidates = new ArrayList<>();
+    Map<History, Map<Measurement, Excess>> samples = new LinkedHashMap<>();
     for (History history : reporters) {
       Node node = history.node;
       if (!history.samplePending || comparison.hasBulkLoad(node)) {
         continue;
       }
       history.samplePending = false;
-      LatencyComparison.Excess excess = comparison.findExcess(node);
-      // The cap keeps one long pause from counting as many samples.
-      long sampleMillis = Math.min(intervalMillis, node.load.getIntervalMicros() / 1000);
       if (node.isSlow()) {
-        updateProbation(history, excess != null, sampleMillis);
-      } else if (excess == null || comparison.isSaturated()) {
-        history.score.addNormalSample(sampleMillis, backgroundRate);
+        updateProbation(history, !comparison.findExcesses(node).isEmpty(), getSampleMillis(node));
+      } else if (comparison.isSaturated()) {
+        samples.put(history, Map.of());
       } else {
-        history.score.addOutlierSample(sampleMillis, excess.getRatio(), backgroundRate);
-        if (history.score.isSignificant(backgroundRate)) {
-          candidates.add(new Candidate(history, excess));
-        }
+        samples.put(history, comparison.findExcesses(node));
+        slowLinks.addSample(
+            node, comparison.findSlowLinks(node), getSampleMillis(node), getMaxExcludedCount());
       }
       if (!comparison.isSaturated() && comparison.hasSlowLinks(node)) {
         probes.requestProbes(node);
       }
     }
-    candidates.stream()
-        .filter(candidate -> mayEvict(candidate.history().node, reporters, slowCount))
-        .max(Comparator.comparingLong(candidate -> candidate.excess().micros()))
-        .ifPresent(this::evictNode);
+    List<Candidate> candidates = new ArrayList<>();
+    for (Measurement measurement : Measurement.values()) {
+      candidates.addAll(updateScores(measurement, reporters, samples));
+    }
+    if (slowCount < getMaxExcludedCount()) {
+      candidates.stream()
+          .filter(candidate -> canReplace(candidate.history().node))
+          .max(Comparator.comparingLong(candidate -> candidate.excess().micros()))
+          .ifPresent(this::evictNode);
+    }
   }
 
-  private boolean mayEvict(Node node, List<History> reporters, int slowCount) {
-    if (slowCount >= Math.max(1, registry.getNodes().size() * maxPercent / 100)) {
-      return false;
-    }
+  /** Scores each measurement separately, so that noisy disks do not hide a node's pauses. */
+  private List<Candidate> updateScores(
+      Measurement measurement,
+      List<History> reporters,
+      Map<History, Map<Measurement, Excess>> samples) {
+    List<OutlierScore> scores =
+        reporters.stream().map(history -> history.getScore(measurement)).toList();
+    OutlierScore.Background background = OutlierScore.estimateBackground(scores);
+    List<Candidate> candidates = new ArrayList<>();
+    samples.forEach(
+        (history, excesses) -> {
+          Excess excess = excesses.get(measurement);
+          OutlierScore score = history.getScore(measurement);
+          score.addSample(getSampleMillis(history.node), excess, background);
+          if (excess != null && score.isSignificant(background)) {
+            candidates.add(new Candidate(history, excess));
+          }
+        });
     // If most scores are elevated, the whole cluster has just become noisy.
-    long outlierCount = reporters.stream().filter(history -> history.score.isElevated()).count();
-    return 2 * outlierCount <= reporters.size()
-        && registry.canFormChain(other -> !other.equals(node) && other.isHealthy());
+    long elevatedCount = scores.stream().filter(OutlierScore::isElevated).count();
+    return 2 * elevatedCount <= scores.size() ? candidates : List.of();
+  }
+
+  private boolean canReplace(Node node) {
+    return registry.canFormChain(other -> !other.equals(node) && other.isHealthy());
+  }
+
+  private int getMaxExcludedCount() {
+    return Math.max(1, registry.getNodes().size() * maxPercent / 100);
+  }
+
+  private int getIntervalMillis() {
+    return HeartbeatIntervals.getActiveMillis(registry.getNodes().size());
+  }
+
+  /** The cap keeps one long pause from counting as many samples. */
+  private long getSampleMillis(Node node) {
+    return Math.min(getIntervalMillis(), node.load.getIntervalMicros() / 1000);
   }
 
   private void evictNode(Candidate candidate) {
@@ -169,7 +222,7 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
             ? Math.min(MAX_PROBATION_MILLIS, 2 * history.probationMillis)
             : MIN_PROBATION_MILLIS;
     history.normalMillis = 0;
-    history.score = new OutlierScore();
+    history.scores.values().forEach(OutlierScore::reset);
     history.node.slowReason = candidate.excess().describe();
     runtime.countEvent(LeaderEvent.SLOW_NODE_EVICTED);
     logger.warn("Node {} is excluded as slow: {}", history.node, history.node.slowReason);
