@@ -2,15 +2,18 @@ package io.chainfs.bench;
 
 import io.chainfs.bench.backend.Backend;
 import io.chainfs.bench.backend.BackendConfiguration;
+import io.chainfs.transport.TransportSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -145,8 +148,18 @@ public abstract class WorkloadCommand implements Callable<Integer> {
 
   private Report runAgainst(URI clusterUri, @Nullable ClusterControl cluster)
       throws IOException, InterruptedException {
+    Map<String, String> settings = new HashMap<>(clientSettings);
+    if (cluster != null && backendName.equals(BackendConfiguration.CHAINFS)) {
+      // The URI names one member, which a fault may stop before a client's first call.
+      settings.putIfAbsent(
+          TransportSettings.METADATA_ADDRESSES.key(),
+          cluster.listNodes().stream()
+              .filter(node -> node.role() == ClusterControl.NodeRole.METADATA)
+              .map(ClusterControl.Node::address)
+              .collect(Collectors.joining(",")));
+    }
     BackendConfiguration configuration =
-        new BackendConfiguration(backendName, clusterUri, clientSettings);
+        new BackendConfiguration(backendName, clusterUri, settings);
     return runWorkload(
         Target.create(configuration, cluster, serverPids),
         configuration.createBackend(),
