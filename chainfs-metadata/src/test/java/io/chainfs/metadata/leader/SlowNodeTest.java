@@ -75,13 +75,7 @@ class SlowNodeTest {
   void excludesNobodyWhenAllNodesHaveRandomLatencySpikes() {
     LeaderFixture cluster = startCluster(12, 12);
     for (double spikeProbability : List.of(0.01, 0.03, 0.1, 0.3)) {
-      cluster.nodes.forEach(
-          node ->
-              node.syncLatencyMicros =
-                  () ->
-                      cluster.simulation.getRandom().nextDouble() < spikeProbability
-                          ? 20 * NORMAL_MICROS
-                          : NORMAL_MICROS);
+      setRandomSyncSpikes(cluster, spikeProbability);
       cluster.runForSeconds(600);
       assertThat(cluster.getSummary().getSlowNodeEvictionCount())
           .as("spikeProbability=%s", spikeProbability)
@@ -95,6 +89,38 @@ class SlowNodeTest {
     cluster.nodes.forEach(node -> node.pauseMicros = () -> 40_000);
     cluster.nodes.get(0).syncLatencyMicros = () -> 10 * NORMAL_MICROS;
     assertNoEviction(cluster);
+  }
+
+  @Test
+  void excludesExtremelySlowDiskOnSaturatedHosts() {
+    LeaderFixture cluster = startCluster(12, 12);
+    cluster.nodes.forEach(node -> node.pauseMicros = () -> 40_000);
+    cluster.nodes.get(0).syncLatencyMicros = () -> 200_000;
+    cluster.runForSeconds(2);
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(cluster.nodes.get(0));
+  }
+
+  @Test
+  void toleratesNodeThatRecoversLastFromSaturation() {
+    LeaderFixture cluster = startCluster(12, 12);
+    cluster.nodes.forEach(node -> node.pauseMicros = () -> 100_000);
+    cluster.runForSeconds(5);
+    cluster.nodes.subList(1, 12).forEach(node -> node.pauseMicros = () -> 0);
+    cluster.runForSeconds(3);
+    cluster.nodes.get(0).pauseMicros = () -> 0;
+    assertNoEviction(cluster);
+  }
+
+  @Test
+  void findsPeriodicPausesAmongNoisyDisksWithinTenSeconds() {
+    LeaderFixture cluster = startCluster(12, 12);
+    setRandomSyncSpikes(cluster, 0.1);
+    cluster.runForSeconds(60);
+    AtomicLong heartbeatCount = new AtomicLong();
+    cluster.nodes.get(0).pauseMicros =
+        () -> heartbeatCount.getAndIncrement() % 4 == 0 ? 100_000 : 0;
+    cluster.runForSeconds(10);
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(cluster.nodes.get(0));
   }
 
   @Test
@@ -149,6 +175,16 @@ class SlowNodeTest {
                     .getMembers(cluster.createFile(pathPrefix + index).getPipeline())
                     .contains(node))
         .count();
+  }
+
+  private static void setRandomSyncSpikes(LeaderFixture cluster, double spikeProbability) {
+    cluster.nodes.forEach(
+        node ->
+            node.syncLatencyMicros =
+                () ->
+                    cluster.simulation.getRandom().nextDouble() < spikeProbability
+                        ? 20 * NORMAL_MICROS
+                        : NORMAL_MICROS);
   }
 
   private static void assertNoEviction(LeaderFixture cluster) {

@@ -44,6 +44,48 @@ class SlowMemberScenarioTest extends Scenario {
     assertThat(startLogs("third")).flatMap(ScenarioFile::locateChain).contains(slow);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void chainAvoidsSlowLinkBetweenHealthyNodes(int upstreamIndex) {
+    List<ScenarioFile> logs = startLogs("first");
+    List<StorageHost> chain = logs.get(0).locateChain();
+    Duration delay = Duration.ofMillis(40);
+    network.setDelay(
+        chain.get(upstreamIndex).getName(), chain.get(upstreamIndex + 1).getName(), delay);
+    assertThat(flushRepeatedly(logs, Duration.ofSeconds(6))).isGreaterThan(delay);
+
+    assertThat(flushRepeatedly(logs, Duration.ofSeconds(1))).isLessThan(delay);
+    logs.forEach(ScenarioFile::closeAndVerify);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 50})
+  void nodeThatIsPausedMostOfTheTimeLeavesAllChainsWithinTwoSeconds(int periodMillis) {
+    List<ScenarioFile> logs = startLogs("first");
+    StorageHost slow = logs.get(0).locateChain().get(1);
+    for (int startMillis = 0; startMillis < 3000; startMillis += periodMillis) {
+      simulation.schedule(Duration.ofMillis(startMillis), slow::pause);
+      simulation.schedule(Duration.ofMillis(startMillis + periodMillis - 5L), slow::resume);
+    }
+
+    flushRepeatedly(logs, Duration.ofSeconds(2));
+    assertThat(logs).flatMap(ScenarioFile::locateChain).doesNotContain(slow);
+  }
+
+  @Test
+  void pausedMemberIsNotBlamedWhileItsPeersPauseToo() {
+    List<ScenarioFile> logs = List.of(file);
+    flushRepeatedly(logs, Duration.ofSeconds(1));
+    List<StorageHost> chain = file.locateChain();
+    chain.forEach(StorageHost::pause);
+    simulation.runFor(Duration.ofMillis(200));
+    chain.subList(1, 3).forEach(StorageHost::resume);
+    simulation.schedule(Duration.ofMillis(800), chain.get(0)::resume);
+
+    file.writeAndFlush(1000);
+    assertThat(file.locateChain()).isEqualTo(chain);
+  }
+
   @Test
   void slowdownOfAllDisksChangesNoChain() {
     List<ScenarioFile> logs = startLogs("first");

@@ -49,6 +49,7 @@ final class LatencyComparison {
   /** If the median node pauses for longer per heartbeat, the hosts lack CPU time. */
   private static final long SATURATED_PAUSE_MICROS = 20_000;
 
+  private static final long EXTREME_MICROS = 150_000;
   private static final long BULK_BYTES_PER_SECOND = 16 << 20;
   private static final int BULK_RATIO = 3;
 
@@ -115,7 +116,10 @@ final class LatencyComparison {
     return isOutlier(getLinkExcess(node), LINK_FLOOR_FACTOR * floorMicros);
   }
 
-  /** Returns the node's severely slow links to peers that run normally, by peer's storage ID. */
+  /**
+   * Returns the node's severely slow links at whose ends no event loop paused, by peer's storage
+   * ID.
+   */
   Map<Long, Excess> findSlowLinks(Node node) {
     Map<Long, Excess> excessByPeer = new HashMap<>();
     for (LinkLatency link : node.load.getLinksList()) {
@@ -126,7 +130,7 @@ final class LatencyComparison {
           && peer.isHealthy()
           && excess.isSevere()
           && isOutlier(excess, LINK_FLOOR_FACTOR * floorMicros)
-          && Math.max(node.load.getPauseMicros(), peer.load.getPauseMicros()) < excess.micros()) {
+          && Math.max(node.load.getPauseMicros(), peer.load.getPauseMicros()) == 0) {
         excessByPeer.put(peer.getStorageId(), excess);
       }
     }
@@ -150,6 +154,15 @@ final class LatencyComparison {
     if (getLinks(node.getStorageId()).size() > 1 && hasSlowLinks(node)) {
       outliers.put(Measurement.LINK_ROUND_TRIP, getLinkExcess(node));
     }
+    return outliers;
+  }
+
+  /** Returns only the excesses that a lack of CPU time on all hosts does not explain. */
+  Map<Measurement, Excess> findExtremeExcesses(Node node) {
+    Map<Measurement, Excess> outliers = findExcesses(node);
+    // Pings wait behind a backlog of packets.
+    outliers.remove(Measurement.LINK_ROUND_TRIP);
+    outliers.values().removeIf(excess -> !excess.isSevere() || excess.micros() < EXTREME_MICROS);
     return outliers;
   }
 

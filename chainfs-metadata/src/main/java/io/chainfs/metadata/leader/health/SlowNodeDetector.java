@@ -26,6 +26,7 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
   /** With fewer busy nodes, one slow node can distort the medians. */
   private static final int MIN_BUSY_NODE_COUNT = 6;
 
+  private static final long MAX_SATURATION_EXTENSION_MILLIS = 5000;
   private static final long MIN_PROBATION_MILLIS = 10_000;
   private static final long MAX_PROBATION_MILLIS = 320_000;
   private static final long PROBATION_RESET_MILLIS = 600_000;
@@ -64,6 +65,8 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
 
   /** At most one heartbeat per evaluation interval starts an additional evaluation. */
   private boolean evaluatedEarly;
+
+  private long saturationEndMillis;
 
   SlowNodeDetector(
       LeaderRuntime runtime, NodeRegistry registry, ProbeAssignments probes, Settings settings) {
@@ -140,6 +143,7 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
     LatencyComparison comparison =
         new LatencyComparison(
             registry, reporters.stream().map(history -> history.node).toList(), floorMicros);
+    boolean saturated = updateSaturation(comparison.isSaturated());
     Map<History, Map<Measurement, Excess>> samples = new LinkedHashMap<>();
     for (History history : reporters) {
       Node node = history.node;
@@ -149,14 +153,14 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
       history.samplePending = false;
       if (node.isSlow()) {
         updateProbation(history, !comparison.findExcesses(node).isEmpty(), getSampleMillis(node));
-      } else if (comparison.isSaturated()) {
-        samples.put(history, Map.of());
+      } else if (saturated) {
+        samples.put(history, comparison.findExtremeExcesses(node));
       } else {
         samples.put(history, comparison.findExcesses(node));
         slowLinks.addSample(
             node, comparison.findSlowLinks(node), getSampleMillis(node), getMaxExcludedCount());
       }
-      if (!comparison.isSaturated() && comparison.hasSlowLinks(node)) {
+      if (!saturated && comparison.hasSlowLinks(node)) {
         probes.requestProbes(node);
       }
     }
@@ -170,6 +174,21 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
           .max(Comparator.comparingLong(candidate -> candidate.excess().micros()))
           .ifPresent(this::evictNode);
     }
+  }
+
+  /**
+   * Returns whether the cluster counts as saturated. Nodes finish compiling and clear their
+   * backlogs at different times, so saturation counts for some time after it has ended.
+   */
+  private boolean updateSaturation(boolean currentlySaturated) {
+    long nowMillis = runtime.getTimeMillis();
+    if (currentlySaturated) {
+      saturationEndMillis =
+          Math.min(
+              nowMillis + MAX_SATURATION_EXTENSION_MILLIS,
+              Math.max(nowMillis, saturationEndMillis) + 2 * EVALUATION_INTERVAL.toMillis());
+    }
+    return nowMillis < saturationEndMillis;
   }
 
   /** Scores each measurement separately, so that noisy disks do not hide a node's pauses. */
