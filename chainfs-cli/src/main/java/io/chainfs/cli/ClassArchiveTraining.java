@@ -19,6 +19,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ExitCode;
@@ -62,8 +63,9 @@ public final class ClassArchiveTraining {
     LocalCluster cluster = LocalCluster.prepare(directory, SPEC, /* temporary= */ true);
     Logging.configureServer(directory.resolve("training.log"));
     MetadataServer.start(cluster.getNodes(ServerRole.METADATA).get(0).getSettings());
+    List<LocalNode> storageNodes = cluster.getNodes(ServerRole.STORAGE);
     Map<String, StorageServer> serversByAddress = new HashMap<>();
-    for (LocalNode node : cluster.getNodes(ServerRole.STORAGE)) {
+    for (LocalNode node : storageNodes.subList(0, Limits.REPLICA_COUNT)) {
       serversByAddress.put(node.getAddress(), StorageServer.start(node.getSettings()));
     }
     Path localFile = Files.write(directory.resolve("source"), new byte[(1 << 20) + 1]);
@@ -74,18 +76,21 @@ public final class ClassArchiveTraining {
     runCommand("stat", "--json", remoteFile);
     runCommand("storage", "--print-config");
     runCommand("--help");
-    rebuildPipeline(cluster.getUri(), serversByAddress);
+    rebuildPipeline(cluster.getUri(), serversByAddress, storageNodes.get(Limits.REPLICA_COUNT));
   }
 
   /** Writers would otherwise wait for these classes to load in a process's first recovery. */
-  private static void rebuildPipeline(URI uri, Map<String, StorageServer> serversByAddress)
+  private static void rebuildPipeline(
+      URI uri, Map<String, StorageServer> serversByAddress, LocalNode spareNode)
       throws IOException {
     try (ChainFsClient client = ChainFsClient.connect(uri)) {
       ChainFsOutputStream output = client.create("/log");
       output.write(new byte[256 << 10]);
       output.flush();
-      String address = client.getBlockLocations("/log").get(0).addresses().get(0);
+      String address = client.getBlockLocations("/log").get(0).addresses().get(1);
+      // Without a spare node the member cannot drain, so the chain fails.
       requireNonNull(serversByAddress.get(address)).close();
+      StorageServer.start(spareNode.getSettings());
       output.write(0);
       output.flush();
       client.recoverLease("/log");
