@@ -80,13 +80,9 @@ final class StallDetector {
     stopped = true;
   }
 
-  private long getMinTimeoutNanos() {
-    return context.ackTimeout().toNanos() * (stream.isBulk() ? BULK_TIMEOUT_FACTOR : 1);
-  }
-
   private long getTimeoutNanos() {
     return Math.max(
-        getMinTimeoutNanos(),
+        context.ackTimeout().toNanos() * (stream.isBulk() ? BULK_TIMEOUT_FACTOR : 1),
         Math.min(MAX_ADAPTIVE_TIMEOUT.toNanos(), LATENCY_FACTOR * meanLatencyNanos));
   }
 
@@ -160,7 +156,7 @@ final class StallDetector {
           Math.max(
               loop.nanoTime() - startNanos,
               Duration.ofMillis(firstAnswer.getRecentPauseMillis()).toNanos());
-      return Duration.ofNanos(Math.max(getMinTimeoutNanos(), LATENCY_FACTOR * delayNanos));
+      return Duration.ofNanos(getTimeoutNanos() + LATENCY_FACTOR * delayNanos);
     }
 
     private void scheduleDeadline(Duration delay) {

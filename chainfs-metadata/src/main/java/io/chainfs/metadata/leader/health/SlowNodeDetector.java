@@ -13,6 +13,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,13 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
   private static final long MIN_PROBATION_MILLIS = 10_000;
   private static final long MAX_PROBATION_MILLIS = 320_000;
   private static final long PROBATION_RESET_MILLIS = 600_000;
-  private static final int PROBATION_OUTLIER_WEIGHT = -20;
+
+  /** Keeps out a node that pauses every few seconds. */
+  private static final int PROBATION_PAUSE_WEIGHT = -20;
+
+  /** Lower, because a tenth of a healthy disk's samples can be outliers. */
+  private static final int PROBATION_OUTLIER_WEIGHT = -3;
+
   private static final double READMISSION_MILLIS = 10_000;
 
   private static final class History {
@@ -152,7 +159,7 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
       }
       history.samplePending = false;
       if (node.isSlow()) {
-        updateProbation(history, !comparison.findExcesses(node).isEmpty(), getSampleMillis(node));
+        updateProbation(history, comparison.findExcesses(node).keySet(), getSampleMillis(node));
       } else if (saturated) {
         samples.put(history, comparison.findExtremeExcesses(node));
       } else {
@@ -247,9 +254,12 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
     logger.warn("Node {} is excluded as slow: {}", history.node, history.node.slowReason);
   }
 
-  private void updateProbation(History history, boolean outlier, long sampleMillis) {
-    history.normalMillis =
-        Math.max(0, history.normalMillis + (outlier ? PROBATION_OUTLIER_WEIGHT : 1) * sampleMillis);
+  private void updateProbation(History history, Set<Measurement> outliers, long sampleMillis) {
+    int weight = outliers.isEmpty() ? 1 : PROBATION_OUTLIER_WEIGHT;
+    if (outliers.contains(Measurement.PAUSE_TIME)) {
+      weight = PROBATION_PAUSE_WEIGHT;
+    }
+    history.normalMillis = Math.max(0, history.normalMillis + weight * sampleMillis);
     if (history.normalMillis >= history.probationMillis) {
       history.readmissionMillis = runtime.getTimeMillis();
       history.node.slowReason = "";
