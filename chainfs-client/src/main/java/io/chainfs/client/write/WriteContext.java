@@ -26,4 +26,5 @@ record WriteContext(
     long windowBytes,
     Duration writeTimeout,
     Duration ackTimeout,
+    String largeBlockDesign,
     Consumer<PipelineRecovery> recoveryListener) {}
