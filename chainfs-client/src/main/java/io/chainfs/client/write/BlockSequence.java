@@ -112,23 +112,6 @@ final class BlockSequence {
     return last ? closeFile(request) : sendCommit(request);
   }
 
-  /** Returns false if the block at {@code blockIndex} has bytes. */
-  boolean moveNextBlock(int blockIndex, long fileOffset) {
-    if (blockIndex != nextBlockIndex) {
-      BlockWriter last = openBlocks.get(openBlocks.size() - 1);
-      if (last.getRange().blockIndex() != blockIndex
-          || last.getRange().fileOffset() < demand.sendLength()) {
-        return false;
-      }
-      last.moveTo(fileOffset);
-      nextBlockOffset = fileOffset + blockSize;
-      return true;
-    }
-    nextBlockOffset = fileOffset;
-    addBlockIfNeeded();
-    return true;
-  }
-
   /** Called about once a second. */
   void checkProgress() {
     openBlocks.forEach(BlockWriter::sendKeepaliveIfIdle);

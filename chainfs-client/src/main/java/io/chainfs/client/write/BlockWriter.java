@@ -26,7 +26,6 @@ final class BlockWriter implements PipelineStream.Listener {
   private static final int IMMEDIATE_RETRY_COUNT = 3;
   private static final int MAX_RETRY_DELAY_MILLIS = 1000;
   private static final int MAX_CHECKSUM_FAILURE_COUNT = 10;
-  private static final long ROLL_BYTES = 8 << 20;
   private static final Set<ErrorCode> FATAL_ERRORS =
       EnumSet.of(
           ErrorCode.LEASE_LOST,
@@ -37,7 +36,7 @@ final class BlockWriter implements PipelineStream.Listener {
 
   private final WriteContext context;
   private final BlockSequence file;
-  private BlockRange range;
+  private final BlockRange range;
   private final PlannedReplacement replacement;
 
   /** A pending pipeline that has not been opened. */
@@ -106,9 +105,6 @@ final class BlockWriter implements PipelineStream.Listener {
       return;
     }
     WriteDemand demand = file.getDemand();
-    if (context.largeBlockDesign().equals("roll") && !demand.bulk() && ackedLength >= ROLL_BYTES) {
-      endBlockAt(range.toBlockLength(demand.sendLength()));
-    }
     long length = range.toBlockLength(demand.sendLength());
     boolean lengthFinal = length == range.capacity() || demand.closing();
     if (lengthFinal && ackedLength == length) {
@@ -178,25 +174,7 @@ final class BlockWriter implements PipelineStream.Listener {
     }
     enterPhase(RecoveryTimeline.Phase.STAMP);
     recordFailure(fault.error());
-    if (context.largeBlockDesign().equals("seal") && ackedLength > 0 && !busy) {
-      endBlockAt(ackedLength);
-    }
     file.advance();
-  }
-
-  /** Changes the offset of a block without bytes. */
-  void moveTo(long fileOffset) {
-    range = new BlockRange(range.blockIndex(), fileOffset, range.capacity(), range.buffer());
-    if (stream != null) {
-      stream.setRange(range);
-    }
-  }
-
-  /** Lowers the block's capacity, unless the next block already has bytes. */
-  private void endBlockAt(long length) {
-    if (file.moveNextBlock(range.blockIndex() + 1, range.fileOffset() + length)) {
-      range = new BlockRange(range.blockIndex(), range.fileOffset(), length, range.buffer());
-    }
   }
 
   /** A member whose downstream neighbors fail twice in a row may itself be cut off from them. */

@@ -28,7 +28,7 @@ final class PipelineStream implements ChainLink.StreamListener {
   private static final long BULK_SYNC_STEP_BYTES = 4 << 20;
 
   private final WriteContext context;
-  private BlockRange range;
+  private final BlockRange range;
   private final Pipeline pipeline;
   private final long stamp;
   private final long startLength;
@@ -165,10 +165,6 @@ final class PipelineStream implements ChainLink.StreamListener {
   @Override
   public void onLinkClosed(ChainFsException cause) {
     onStreamError(0, cause);
-  }
-
-  void setRange(BlockRange newRange) {
-    range = newRange;
   }
 
   Pipeline getPipeline() {

@@ -26,5 +26,4 @@ record WriteContext(
     long windowBytes,
     Duration writeTimeout,
     Duration ackTimeout,
-    String largeBlockDesign,
     Consumer<PipelineRecovery> recoveryListener) {}

@@ -58,7 +58,6 @@ public final class WriteSession {
             settings.get(WriteSettings.WINDOW_SIZE),
             settings.get(WriteSettings.WRITE_TIMEOUT),
             settings.get(WriteSettings.ACK_TIMEOUT),
-            settings.get(WriteSettings.LARGE_BLOCK_DESIGN),
             this::reportRecovery);
   }
 

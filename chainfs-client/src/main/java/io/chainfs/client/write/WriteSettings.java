@@ -24,14 +24,8 @@ public final class WriteSettings {
               "250ms",
               "The least time without an ack after which a writer probes its chain. It grows with the observed latency.")
           .withRange("10ms", "60s");
-  public static final Setting<String> LARGE_BLOCK_DESIGN =
-      Setting.ofChoice(
-          "client.write.large.block.design",
-          "rebuild",
-          "Experimental. seal ends a block when its chain fails; roll ends a frequently flushed block at 8 MiB. See journal/large-block-recovery.md.",
-          List.of("rebuild", "seal", "roll"));
 
-  public static final List<Setting<?>> ALL = List.of(WINDOW_SIZE, WRITE_TIMEOUT, ACK_TIMEOUT, LARGE_BLOCK_DESIGN);
+  public static final List<Setting<?>> ALL = List.of(WINDOW_SIZE, WRITE_TIMEOUT, ACK_TIMEOUT);
 
   private WriteSettings() {}
 }
