@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The metadata state, ordered by unsigned key bytes and confined to the service's event loop. The
  * first key byte names a table. A crash may lose a suffix of the batches, which the log replays. An
- * I/O error is unchecked and stops the process.
+ * I/O error is unchecked, and makes the member stop or rejoin its group.
  */
 public interface KeyValueStore {
   /** A put, or a delete if {@code value} is null. */

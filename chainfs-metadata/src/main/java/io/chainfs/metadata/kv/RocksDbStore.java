@@ -32,6 +32,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private RocksDB database;
   private volatile long appliedIndex;
+  private volatile @Nullable IOException failure;
   private boolean closed;
 
   private RocksDbStore(Path workingDirectory, RocksDbOptions options, RocksDB database) {
@@ -106,6 +107,14 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   }
 
   /**
+   * Returns the error of a failed read or write since the last {@link #loadCheckpoint}. An RPC
+   * handler or a future may have absorbed the exception. Thread-safe.
+   */
+  public @Nullable IOException getFailure() {
+    return failure;
+  }
+
+  /**
    * Writes a checkpoint that includes every batch written before this call. Any thread may call it;
    * writes continue meanwhile.
    */
@@ -137,6 +146,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     try {
       database = RocksDB.open(options.getOptions(), workingDirectory.toString());
       closed = false;
+      failure = null;
       byte[] value = database.get(APPLIED_INDEX_KEY);
       appliedIndex = value == null ? 0 : ByteBuffer.wrap(value).getLong();
     } catch (RocksDBException e) {
@@ -175,7 +185,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   }
 
   private UncheckedIOException toUncheckedException(RocksDBException error) {
-    return new UncheckedIOException(toIoException(workingDirectory, error));
+    IOException cause = toIoException(workingDirectory, error);
+    failure = cause;
+    return new UncheckedIOException(cause);
   }
 
   private static IOException toIoException(Path directory, RocksDBException error) {

@@ -1,6 +1,7 @@
 package io.chainfs.metadata.log;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.chainfs.metadata.kv.CorruptStateException;
 import io.chainfs.protocol.ChainFsException;
@@ -30,6 +31,9 @@ final class MemberLifecycle {
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(2);
 
+  /** The other voters must form a majority. */
+  private static final int MIN_REJOIN_VOTER_COUNT = 3;
+
   private final MemberContext context;
   private final MemberDirectory directory;
   private final RatisLog log;
@@ -37,6 +41,10 @@ final class MemberLifecycle {
   private final CountDownLatch stopRequested = new CountDownLatch(1);
   private volatile @Nullable Supplier<PeerState> peerStateSource;
   private String waitReason = "";
+
+  /** Whether the current incarnation has become a voter. */
+  private boolean promoted;
+
   private List<GroupPeer> knownVoters = List.of();
   private CompletableFuture<?> rejoinCall = CompletableFuture.completedFuture(true);
 
@@ -119,6 +127,7 @@ final class MemberLifecycle {
   private @Nullable String runIncarnation(MemberIdentity identity, boolean joining)
       throws IOException, InterruptedException {
     peerStateSource = null;
+    promoted = false;
     RaftNode node;
     try {
       node = new RaftNode(context, identity);
@@ -143,6 +152,16 @@ final class MemberLifecycle {
         }
       }
       return serve(node, maintenance);
+    } catch (IOException e) {
+      IOException cause = requireNonNullElse(directory.getStore().getFailure(), e);
+      knownVoters = node.getVoters();
+      // A joiner would receive the same corrupt snapshot again and again.
+      if (cause instanceof CorruptStateException
+          && (promoted || !joining)
+          && knownVoters.size() >= MIN_REJOIN_VOTER_COUNT) {
+        return requireNonNull(cause.getMessage());
+      }
+      throw cause;
     } finally {
       peerStateSource = null;
       log.setNode(null);
@@ -190,8 +209,11 @@ final class MemberLifecycle {
 
   private @Nullable String serve(RaftNode node, NodeMaintenance maintenance)
       throws IOException, InterruptedException {
-    boolean promoted = false;
     while (waitForNextPoll()) {
+      IOException storeFailure = directory.getStore().getFailure();
+      if (storeFailure != null) {
+        throw storeFailure;
+      }
       if (!node.getInfo().isAlive()) {
         if (promoted && !node.isConfiguredAsVoter()) {
           return "it was removed from the group";

@@ -82,7 +82,7 @@ final class RatisLog implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> confirmLeadership() {
     LeadershipConfirmer current = leadership;
-    return current == null || halted
+    return current == null || isHalted()
         ? CompletableFuture.failedFuture(createNotLeaderError())
         : current.confirm();
   }
@@ -132,9 +132,9 @@ final class RatisLog implements ReplicatedLog {
             .build());
   }
 
-  /** Returns null while no Ratis server runs, and after {@link #halt}. */
+  /** Returns null while no Ratis server runs, and after {@link #halt} or a store failure. */
   @Nullable RaftNode getNode() {
-    return halted ? null : node;
+    return isHalted() ? null : node;
   }
 
   void setNode(@Nullable RaftNode node) {
@@ -144,7 +144,7 @@ final class RatisLog implements ReplicatedLog {
   }
 
   boolean isLeader() {
-    return leadership != null && !halted;
+    return leadership != null && !isHalted();
   }
 
   TermIndex getAppliedPosition() {
@@ -177,7 +177,7 @@ final class RatisLog implements ReplicatedLog {
     executeOnLoop(
         () -> {
           queuePermits.release();
-          if (!halted) {
+          if (!isHalted()) {
             applyEntry(position, entry);
           }
         });
@@ -199,6 +199,10 @@ final class RatisLog implements ReplicatedLog {
     executeOnLoop(this::updateLeadership);
   }
 
+  private boolean isHalted() {
+    return halted || store.getFailure() != null;
+  }
+
   /** A failure halts the log before the loop runs its next task. */
   private void executeOnLoop(Runnable task) {
     loop.execute(
@@ -206,7 +210,12 @@ final class RatisLog implements ReplicatedLog {
           try {
             task.run();
           } catch (RuntimeException | Error e) {
-            fatalErrorHandler.accept(e);
+            if (store.getFailure() == null) {
+              fatalErrorHandler.accept(e);
+            } else {
+              // MemberLifecycle decides whether the member stops or rejoins.
+              updateLeadership();
+            }
           }
         });
   }

@@ -43,7 +43,7 @@ public final class MetadataServer implements AutoCloseable {
 
   private MetadataServer(Settings settings) {
     this.settings = settings;
-    transport = NettyTransport.create("metadata", 2, 1, settings, this::fail);
+    transport = NettyTransport.create("metadata", 2, 1, settings, this::handleUncaughtError);
   }
 
   /** Prepares {@code metadata.directory} for a new group. Refuses a formatted directory. */
@@ -118,6 +118,14 @@ public final class MetadataServer implements AutoCloseable {
     }
     MemberStatus status = current.getStatus();
     return status.getVoting() && !status.getLeaderAddress().isEmpty();
+  }
+
+  private void handleUncaughtError(Throwable error) {
+    GroupMember current = member;
+    // After a store failure the member has already halted, and stops or rejoins by itself.
+    if (current == null || current.getStore().getFailure() == null) {
+      fail(error);
+    }
   }
 
   private void fail(Throwable error) {

@@ -1,13 +1,17 @@
 package io.chainfs.metadata.log;
 
+import static io.chainfs.metadata.log.TestGroup.awaitCondition;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainfs.metadata.kv.CorruptStateException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +70,42 @@ class LogFaultTest extends GroupTestBase {
     restartWithCorruptRecord(member);
 
     assertThat(awaitFailure(member)).hasMessageContaining("is corrupt at offset");
+  }
+
+  @Test
+  void corruptTableIsRepairedFromPeersAlthoughTheReaderAbsorbsTheError() throws IOException {
+    TestMember member = group.start(3).get(0);
+    String oldId = member.getStatus().getMemberId();
+    readCorruptTable(member);
+    awaitCondition()
+        .untilAsserted(() -> assertThat(member.getStatus().getMemberId()).isNotIn("", oldId));
+    group.commitValues(1);
+    group.awaitConvergence();
+  }
+
+  @Test
+  void soleMemberWithACorruptTableStops() throws IOException {
+    TestMember member = group.start(1).get(0);
+    readCorruptTable(member);
+    assertThat(awaitFailure(member)).isInstanceOf(CorruptStateException.class);
+  }
+
+  /** Damages a data block that RocksDB does not read when it opens the snapshot. */
+  private void readCorruptTable(TestMember member) throws IOException {
+    group.commitValues(2000);
+    group.awaitConvergence();
+    member.stop();
+    Path table =
+        member.findFiles("").stream()
+            .filter(file -> file.toString().endsWith(".sst"))
+            .max(Comparator.comparingLong(file -> file.toFile().length()))
+            .orElseThrow();
+    byte[] content = Files.readAllBytes(table);
+    content[content.length / 2] ^= 1;
+    Files.write(table, content);
+    member.start();
+    awaitCondition().until(() -> member.getStatus().getVoting());
+    assertThatThrownBy(member::readValues).hasRootCauseInstanceOf(CorruptStateException.class);
   }
 
   private void restartWithCorruptRecord(TestMember member) throws IOException {
