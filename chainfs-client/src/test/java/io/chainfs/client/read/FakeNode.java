@@ -47,7 +47,9 @@ final class FakeNode {
     process = simulation.startProcess("storage-" + storageId);
     RpcServer server = new RpcServer(process.getEventLoop());
     server.registerWithAttachment(
-        StorageMethods.READ_REPLICA, (peer, request) -> completedFuture(readReplica(request)));
+        StorageMethods.READ_REPLICA,
+        ReadReplicaRequest::getLength,
+        (peer, request) -> completedFuture(readReplica(request)));
     server.register(StorageMethods.GET_REPLICA_LENGTH, (peer, request) -> awaitLength(request));
     process.listen(process.getName() + ":1", server::accept);
   }

@@ -25,7 +25,15 @@ public final class NodeSettings {
               "Unacked bytes of the log streams that this node heads, above which it stops reading from writers. Recovery copies buffer the same amount.")
           .withRange("64KiB", "4GiB");
 
-  public static final List<Setting<?>> ALL = List.of(HOST, RACK, REPAIR_RATE, TRANSFER_BUFFER_SIZE);
+  public static final Setting<Long> READ_BUFFER_SIZE =
+      Setting.ofSize(
+              "storage.read.buffer.size",
+              "128MiB",
+              "Memory for running reads and their unsent responses, above which further reads wait.")
+          .withRange("64KiB", "16GiB");
+
+  public static final List<Setting<?>> ALL =
+      List.of(HOST, RACK, REPAIR_RATE, TRANSFER_BUFFER_SIZE, READ_BUFFER_SIZE);
 
   private NodeSettings() {}
 }

@@ -34,7 +34,8 @@ final class ReadService {
   }
 
   void registerHandlers(RpcServer server) {
-    server.registerWithAttachment(StorageMethods.READ_REPLICA, this::readReplica);
+    server.registerWithAttachment(
+        StorageMethods.READ_REPLICA, ReadReplicaRequest::getLength, this::readReplica);
     server.register(StorageMethods.GET_REPLICA_LENGTH, this::awaitLength);
   }
 

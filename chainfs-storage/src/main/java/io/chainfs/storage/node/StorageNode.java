@@ -55,7 +55,7 @@ public final class StorageNode {
     this.fatalErrorHandler = fatalErrorHandler;
     EventLoop loop = network.getEventLoop();
     rpcClient = new RpcClient(network);
-    rpcServer = new RpcServer(loop);
+    rpcServer = new RpcServer(loop, settings.get(NodeSettings.READ_BUFFER_SIZE));
     metadata =
         new MetadataChannel(loop, rpcClient, settings.get(TransportSettings.METADATA_ADDRESSES));
     links = new ChainLinkPool(network);

@@ -13,6 +13,7 @@ import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 
 /** Dispatches requests to registered handlers. Confined to one event loop. */
 public final class RpcServer {
@@ -21,15 +22,22 @@ public final class RpcServer {
     CompletableFuture<R> handle(PeerIdentity peer, Q request) throws ChainFsException;
   }
 
-  /** A request that is parsed and authorized. */
+  /** Runs the handler of a request that is parsed and authorized. */
   interface Invocation {
     CompletableFuture<? extends RpcReply<? extends MessageLite>> start() throws ChainFsException;
   }
 
-  record Registration<Q extends MessageLite, R extends MessageLite>(
-      RpcMethod<Q, R> method, Handler<Q, RpcReply<R>> handler, boolean hasAttachment) {
+  /** A received request. {@code attachmentBytes} is positive if the reply has an attachment. */
+  record Call(long id, int attachmentBytes, Invocation invocation) {
+    boolean hasAttachment() {
+      return attachmentBytes > 0;
+    }
+  }
 
-    Invocation bindRequest(PeerIdentity peer, RpcFrame frame) throws ChainFsException {
+  record Registration<Q extends MessageLite, R extends MessageLite>(
+      RpcMethod<Q, R> method, Handler<Q, RpcReply<R>> handler, ToIntFunction<Q> attachmentSizer) {
+
+    Call bindRequest(PeerIdentity peer, RpcFrame frame) throws ChainFsException {
       if (!peer.role().includes(method.requiredRole())) {
         throw new ChainFsException(
             ErrorCode.PERMISSION_DENIED,
@@ -38,7 +46,10 @@ public final class RpcServer {
       }
       try {
         Q request = frame.parseMessage(method.requestParser());
-        return () -> handler.handle(peer, request);
+        return new Call(
+            frame.callId(),
+            attachmentSizer.applyAsInt(request),
+            () -> handler.handle(peer, request));
       } catch (InvalidProtocolBufferException e) {
         throw new ChainFsException(
             ErrorCode.INVALID_ARGUMENT, "malformed " + method.name() + " request", e);
@@ -47,10 +58,17 @@ public final class RpcServer {
   }
 
   private final EventLoop eventLoop;
+  private final AttachmentBudget attachmentBudget;
   private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
 
   public RpcServer(EventLoop eventLoop) {
+    this(eventLoop, Long.MAX_VALUE);
+  }
+
+  /** Calls wait while unsent attachments of all connections occupy {@code maxAttachmentBytes}. */
+  public RpcServer(EventLoop eventLoop, long maxAttachmentBytes) {
     this.eventLoop = eventLoop;
+    attachmentBudget = new AttachmentBudget(maxAttachmentBytes);
   }
 
   public <Q extends MessageLite, R extends MessageLite> void register(
@@ -60,18 +78,24 @@ public final class RpcServer {
             handler
                 .handle(peer, request)
                 .thenApply(response -> new RpcReply<>(response, Unpooled.EMPTY_BUFFER));
-    addRegistration(new Registration<>(method, adapter, false));
+    addRegistration(new Registration<>(method, adapter, request -> 0));
   }
 
-  /** The server releases the attachment of each reply. */
+  /**
+   * The server releases the attachment of each reply.
+   *
+   * @param attachmentSizer estimates the bytes of the attachment from the unvalidated request
+   */
   public <Q extends MessageLite, R extends MessageLite> void registerWithAttachment(
-      RpcMethod<Q, R> method, Handler<Q, RpcReply<R>> handler) {
-    addRegistration(new Registration<>(method, handler, true));
+      RpcMethod<Q, R> method, ToIntFunction<Q> attachmentSizer, Handler<Q, RpcReply<R>> handler) {
+    addRegistration(
+        new Registration<>(
+            method, handler, request -> Math.max(1, attachmentSizer.applyAsInt(request))));
   }
 
   /** Returns the handler of the REQUEST frames of an accepted connection. */
   public ConnectionHandler accept(Connection connection) {
-    return new ServerConnection(this, eventLoop, connection);
+    return new ServerConnection(this, eventLoop, connection, attachmentBudget);
   }
 
   Registration<?, ?> getRegistration(int methodId) throws ChainFsException {

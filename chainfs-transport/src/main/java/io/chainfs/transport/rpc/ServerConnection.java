@@ -10,6 +10,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.rpc.RpcServer.Call;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -31,22 +32,27 @@ final class ServerConnection implements ConnectionHandler {
   private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
   private static final long MAX_POLL_MILLIS = 64;
 
-  private record Call(long id, boolean hasAttachment, RpcServer.Invocation invocation) {}
-
   private final RpcServer server;
   private final EventLoop eventLoop;
   private final Connection connection;
+  private final AttachmentBudget attachmentBudget;
   private final Queue<Call> waitingCalls = new ArrayDeque<>(0);
   private int runningCallCount;
   private int runningAttachmentCallCount;
+  private long runningAttachmentBytes;
   private boolean startingCalls;
   private boolean pollScheduled;
   private long pollMillis = 1;
 
-  ServerConnection(RpcServer server, EventLoop eventLoop, Connection connection) {
+  ServerConnection(
+      RpcServer server,
+      EventLoop eventLoop,
+      Connection connection,
+      AttachmentBudget attachmentBudget) {
     this.server = server;
     this.eventLoop = eventLoop;
     this.connection = connection;
+    this.attachmentBudget = attachmentBudget;
   }
 
   @Override
@@ -71,6 +77,12 @@ final class ServerConnection implements ConnectionHandler {
   @Override
   public void onClosed(ChainFsException cause) {
     waitingCalls.clear();
+    attachmentBudget.removeHolder(this);
+  }
+
+  /** Returns the memory of the running calls' attachments and of the unsent responses. */
+  long getHeldBytes() {
+    return runningAttachmentBytes + connection.getQueuedBytes();
   }
 
   private Call parseCall(RpcFrame request) throws ChainFsException {
@@ -79,11 +91,7 @@ final class ServerConnection implements ConnectionHandler {
           ErrorCode.OVERLOADED,
           RpcFrame.MAX_PENDING_CALLS + " calls are pending on this connection");
     }
-    RpcServer.Registration<?, ?> registration = server.getRegistration(request.code());
-    return new Call(
-        request.callId(),
-        registration.hasAttachment(),
-        registration.bindRequest(connection.getPeer(), request));
+    return server.getRegistration(request.code()).bindRequest(connection.getPeer(), request);
   }
 
   private boolean isCongested() {
@@ -96,7 +104,9 @@ final class ServerConnection implements ConnectionHandler {
     }
     startingCalls = true;
     while (!waitingCalls.isEmpty() && runningAttachmentCallCount < MAX_RUNNING_ATTACHMENT_CALLS) {
-      if (isCongested()) {
+      Call call = waitingCalls.element();
+      if (isCongested()
+          || (call.hasAttachment() && !attachmentBudget.tryAcquire(this, call.attachmentBytes()))) {
         schedulePoll();
         break;
       }
@@ -121,6 +131,7 @@ final class ServerConnection implements ConnectionHandler {
 
   private void startCall(Call call) {
     runningCallCount++;
+    runningAttachmentBytes += call.attachmentBytes();
     runningAttachmentCallCount += call.hasAttachment() ? 1 : 0;
     try {
       call.invocation().start().whenComplete((reply, error) -> finishCall(call, reply, error));
@@ -132,6 +143,7 @@ final class ServerConnection implements ConnectionHandler {
   private void finishCall(
       Call call, @Nullable RpcReply<? extends MessageLite> reply, @Nullable Throwable error) {
     runningCallCount--;
+    runningAttachmentBytes -= call.attachmentBytes();
     runningAttachmentCallCount -= call.hasAttachment() ? 1 : 0;
     if (reply == null) {
       sendError(call.id(), ChainFsException.from(requireNonNull(error)));

@@ -20,6 +20,7 @@ import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,7 +36,7 @@ class RpcTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedProcess serverProcess = simulation.startProcess("server");
   private final SimulatedProcess clientProcess = simulation.startProcess("client");
-  private final RpcServer server = new RpcServer(serverProcess.getEventLoop());
+  private final RpcServer server = new RpcServer(serverProcess.getEventLoop(), 64 << 20);
   private final RpcClient client = new RpcClient(clientProcess);
   private int handledCount;
 
@@ -53,6 +54,7 @@ class RpcTest {
         });
     server.registerWithAttachment(
         READ_REPLICA,
+        ReadReplicaRequest::getLength,
         (peer, request) -> {
           handledCount++;
           ByteBuf attachment = serverProcess.getAllocator().buffer().writeZero(request.getLength());
@@ -163,17 +165,60 @@ class RpcTest {
     assertThat(serverProcess.getAllocator().getLiveBufferCount()).isZero();
   }
 
+  @Test
+  void attachmentsOfAllConnectionsShareOneBudget() {
+    List<CompletableFuture<RpcReply<ReadReplicaResponse>>> reads = startUnreadCalls(100, 3);
+
+    // Each socket buffer takes a quarter of its first response out of the process.
+    assertThat(handledCount).isBetween(64, 64 * 4 / 3 + 1);
+
+    simulation.getNetwork().heal();
+    reads.forEach(read -> simulation.await(read).attachment().release());
+  }
+
+  @Test
+  void fewStalledPeersDoNotDelayAnotherPeer() {
+    startUnreadCalls(8, 16);
+    simulation.await(readReplica(1 << 20)).attachment().release();
+  }
+
+  /** Requests 1 MiB per call over connections whose responses are blocked. */
+  private List<CompletableFuture<RpcReply<ReadReplicaResponse>>> startUnreadCalls(
+      int connectionCount, int callsPerConnection) {
+    SimulatedProcess process = simulation.startProcess("stalled");
+    List<RpcClient> clients =
+        Stream.generate(() -> new RpcClient(process)).limit(connectionCount).toList();
+    for (RpcClient stalled : clients) {
+      simulation.await(readReplica(stalled, 1, TIMEOUT)).attachment().release();
+    }
+    handledCount = 0;
+    simulation.getNetwork().block("server", "stalled");
+    List<CompletableFuture<RpcReply<ReadReplicaResponse>>> reads = new ArrayList<>();
+    for (RpcClient stalled : clients) {
+      for (int index = 0; index < callsPerConnection; index++) {
+        reads.add(readReplica(stalled, 1 << 20, Duration.ofMinutes(1)));
+      }
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    return reads;
+  }
+
   private CompletableFuture<FileInfo> getStatus(String path) {
     return client.call(
         ADDRESS, GET_STATUS, PathRequest.newBuilder().setPath(path).build(), TIMEOUT);
   }
 
   private CompletableFuture<RpcReply<ReadReplicaResponse>> readReplica(int length) {
-    return client.callWithAttachment(
+    return readReplica(client, length, TIMEOUT);
+  }
+
+  private static CompletableFuture<RpcReply<ReadReplicaResponse>> readReplica(
+      RpcClient caller, int length, Duration timeout) {
+    return caller.callWithAttachment(
         ADDRESS,
         TrafficClass.LOW_LATENCY,
         READ_REPLICA,
         ReadReplicaRequest.newBuilder().setLength(length).build(),
-        TIMEOUT);
+        timeout);
   }
 }
