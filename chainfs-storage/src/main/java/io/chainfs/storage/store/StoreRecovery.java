@@ -4,10 +4,12 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.DiskFile;
+import io.chainfs.storage.disk.ResourceExhaustedException;
 import io.chainfs.storage.journal.CheckpointFile;
 import io.chainfs.storage.journal.CheckpointHeader;
 import io.chainfs.storage.journal.CorruptDataException;
 import io.chainfs.storage.journal.JournalFile;
+import io.chainfs.storage.journal.ReserveFile;
 import io.chainfs.storage.store.ReplayedState.ReplayedReplica;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -115,14 +117,26 @@ final class StoreRecovery {
     StoreSnapshot snapshot = state.takeSnapshot();
     try {
       if (existingJournalBytes != journalBytes) {
-        CheckpointFile.write(directory, createHeader(0), snapshot::writeRecords);
+        writeCheckpoint(directory, createHeader(0), snapshot);
         JournalFile.allocate(journalDisk, directory, journalBytes);
       }
       CheckpointHeader header = createHeader(journalBytes);
-      CheckpointFile.write(directory, header, snapshot::writeRecords);
+      writeCheckpoint(directory, header, snapshot);
+      ReserveFile.allocate(directory, journalBytes);
       return header;
     } finally {
       snapshot.release();
+    }
+  }
+
+  private void writeCheckpoint(Directory directory, CheckpointHeader header, StoreSnapshot snapshot)
+      throws IOException {
+    try {
+      CheckpointFile.write(directory, header, snapshot::writeRecords);
+    } catch (ResourceExhaustedException error) {
+      LOG.warn("Releasing the reserve in {}: {}", journalDisk.getName(), error.getMessage());
+      ReserveFile.release(directory);
+      CheckpointFile.write(directory, header, snapshot::writeRecords);
     }
   }
 

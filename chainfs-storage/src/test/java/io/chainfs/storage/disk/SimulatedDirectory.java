@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -29,6 +30,7 @@ final class SimulatedDirectory implements Directory {
   boolean full;
   boolean failed;
   Predicate<String> failingSync;
+  Function<String, IOException> syncErrorFactory;
   long operationsUntilCrash = Long.MAX_VALUE;
   long syncCount;
 
@@ -206,7 +208,7 @@ final class SimulatedDirectory implements Directory {
       if (failingSync != null && failingSync.test(name)) {
         failingSync = null;
         file.dropDirtySectors(random.nextBoolean());
-        throw new IOException("simulated sync failure of " + name);
+        throw syncErrorFactory.apply(name);
       }
       file.sync();
     }

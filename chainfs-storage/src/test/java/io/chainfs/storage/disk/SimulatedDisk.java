@@ -170,6 +170,15 @@ public final class SimulatedDisk implements Disk {
   /** Fails the next sync of a matching file and drops its dirty pages. Later syncs succeed. */
   public void failNextSync(Predicate<String> fileNameFilter) {
     directory.failingSync = fileNameFilter;
+    directory.syncErrorFactory =
+        fileName -> new IOException("simulated sync failure of " + fileName);
+  }
+
+  /** Like {@link #failNextSync} with ENOSPC, as on a thinly provisioned device. */
+  public void exhaustNextSync(Predicate<String> fileNameFilter) {
+    directory.failingSync = fileNameFilter;
+    directory.syncErrorFactory =
+        fileName -> new ResourceExhaustedException("No space left on device", null);
   }
 
   /** Makes every operation fail. */

@@ -9,6 +9,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.journal.CheckpointFile;
 import io.chainfs.storage.journal.JournalFile;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
@@ -39,6 +40,73 @@ class StoreFaultTest {
     assertThat(disk.getSyncCount()).isEqualTo(syncCount + 1);
     fixture.restartAfterPowerLoss();
     fixture.assertIntact(1, 10_000);
+  }
+
+  @Test
+  void journalSyncWithoutSpaceStopsTheStore() throws Exception {
+    Replica replica = fixture.createReplica(1, 10_000, false);
+    fixture.journalDisk.exhaustNextSync(JournalFile.NAME::equals);
+    appendContent(replica, 5000, false);
+
+    assertThat(simulation.awaitFailure(replica.sync()).getCode()).isEqualTo(ErrorCode.NO_SPACE);
+    fixture.runBackgroundWork();
+    assertThat(fixture.storeFailure).isNotNull();
+    assertThat(replica.getDurableLength()).isEqualTo(10_000);
+  }
+
+  @Test
+  void fileSyncWithoutSpaceCountsOnlyAfterItsBytesAreWrittenAgain() throws Exception {
+    Replica replica = fixture.createReplica(1, 8192, true);
+    fixture.getDataDisk().exhaustNextSync(name -> name.endsWith(".open"));
+    appendContent(replica, 8192, true);
+    simulation.runFor(Volume.RETRY_DELAY.dividedBy(2));
+    assertThat(replica.getDurableLength()).isEqualTo(8192);
+
+    simulation.await(replica.sync());
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(1, 16_384);
+  }
+
+  @Test
+  void checkpointSyncWithoutSpaceReleasesNoJournalSpace() throws Exception {
+    fixture.getDataDisk().setWritesBlocked(true);
+    fixture.journalDisk.exhaustNextSync(name -> name.startsWith(CheckpointFile.NAME));
+    fixture.createReplica(1, 50_000, false);
+    simulation.runFor(Volume.RETRY_DELAY.dividedBy(2));
+    assertThat(fixture.meters.counter("chainfs.storage.checkpoints").count()).isZero();
+
+    fixture.runBackgroundWork();
+    fixture.losePower();
+    fixture.getDataDisk().setWritesBlocked(false);
+    fixture.openStore();
+    fixture.assertIntact(1, 50_000);
+  }
+
+  @Test
+  void storeStartsRepeatedlyOnAFullJournalDisk() throws Exception {
+    fixture.createReplica(1, 3000, false);
+    fillJournalDisk();
+
+    for (int restart = 0; restart < 3; restart++) {
+      fixture.restartAfterPowerLoss();
+      fixture.registerStore();
+      fixture.assertIntact(1, 3000);
+    }
+  }
+
+  @Test
+  void startThatNeedsMoreThanTheReserveIsRefusedAndLosesNothing() throws Exception {
+    fixture.createReplica(1, 8000, false);
+    fixture.createReplica(2, 8000, false);
+    fillJournalDisk();
+    fixture.losePower();
+    assertThat(simulation.awaitFailure(fixture.startOpening()).getCode())
+        .isEqualTo(ErrorCode.NO_SPACE);
+
+    fixture.journalDisk.setCapacityBytes(1 << 20);
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(1, 8000);
+    fixture.assertIntact(2, 8000);
   }
 
   @Test
@@ -173,6 +241,11 @@ class StoreFaultTest {
     assertThat(simulation.awaitFailure(replica.sync()).getCode())
         .isEqualTo(ErrorCode.REPLICA_UNKNOWN);
     assertThat(replica.isDamaged()).isTrue();
+  }
+
+  private void fillJournalDisk() {
+    SimulatedDisk disk = fixture.journalDisk;
+    disk.setCapacityBytes(disk.listFiles().stream().mapToLong(disk::getFileSize).sum());
   }
 
   /** Requires that each batch since the start has had one page. */
