@@ -1,14 +1,17 @@
 package io.chainfs.storage.node;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.HeartbeatResponse;
+import io.chainfs.storage.store.Replica;
 import io.chainfs.storage.store.ReplicaStore;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.MetadataChannel;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ final class Membership {
   private static final Duration MIN_HEARTBEAT_INTERVAL = Duration.ofMillis(20);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration WITNESS_RECORD_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration IDLE_REPORT_INTERVAL = Duration.ofSeconds(10);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
   private final EventLoop loop;
@@ -41,6 +45,7 @@ final class Membership {
   private volatile boolean registered;
   private long bootId;
   private long nextWitnessRecordNanos;
+  private long nextIdleReportNanos;
   private boolean heartbeatRequested;
   private boolean reportedIdle;
   private boolean draining;
@@ -66,6 +71,7 @@ final class Membership {
     this.monitor = monitor;
     this.fatalErrorHandler = fatalErrorHandler;
     nextWitnessRecordNanos = loop.nanoTime();
+    nextIdleReportNanos = loop.nanoTime() + IDLE_REPORT_INTERVAL.toNanos();
   }
 
   void start() {
@@ -153,6 +159,7 @@ final class Membership {
             .setLoad(monitor.collectLoad())
             .setDraining(draining)
             .addAllDamagedReplicaIds(replicas.listUnreportedDamage())
+            .addAllIdleOpenBlockIds(listIdleOpenBlocksIfDue())
             .build();
     reportedIdle =
         request.getLoad().getStreamCount() == 0 && request.getLoad().getPacketCount() == 0;
@@ -169,6 +176,18 @@ final class Membership {
                 handleHeartbeatError(ChainFsException.from(error));
               }
             });
+  }
+
+  private List<Long> listIdleOpenBlocksIfDue() {
+    if (loop.nanoTime() - nextIdleReportNanos < 0) {
+      return List.of();
+    }
+    nextIdleReportNanos = loop.nanoTime() + IDLE_REPORT_INTERVAL.toNanos();
+    return store.listOpenReplicas().stream()
+        .filter(replica -> !replica.isDamaged() && !streams.hasStream(replica.getStamp()))
+        .limit(Limits.MAX_PAGE_ENTRIES)
+        .map(Replica::getBlockId)
+        .toList();
   }
 
   private void applyResponse(HeartbeatRequest request, HeartbeatResponse response) {

@@ -105,6 +105,10 @@ final class StreamService {
     firstStreamListener = listener;
   }
 
+  boolean hasStream(long stamp) {
+    return streamsByStamp.containsKey(stamp);
+  }
+
   int getStreamCount() {
     return streamsByStamp.size();
   }

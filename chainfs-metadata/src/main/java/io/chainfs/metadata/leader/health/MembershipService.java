@@ -113,6 +113,10 @@ public final class MembershipService {
     if (diskFailed) {
       registry.notifyListeners(listener -> listener.onDiskFailed(node));
     }
+    if (request.getIdleOpenBlockIdsCount() > 0) {
+      registry.notifyListeners(
+          listener -> listener.onIdleOpenBlocks(node, request.getIdleOpenBlockIdsList()));
+    }
     HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
     probes.addInstructions(node, response);
     int nodeCount = registry.getNodes().size();

@@ -32,6 +32,9 @@ public final class NodeRegistry {
     default void onNodeUpdated(Node node) {}
 
     default void onDiskFailed(Node node) {}
+
+    /** The node has open replicas of these blocks, and no stream writes to them. */
+    default void onIdleOpenBlocks(Node node, List<Long> blockIds) {}
   }
 
   private final LeaderRuntime runtime;

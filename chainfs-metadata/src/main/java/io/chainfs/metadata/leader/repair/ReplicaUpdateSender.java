@@ -91,6 +91,16 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
     scheduleDeletions(node.getStorageId());
   }
 
+  @Override
+  public void onIdleOpenBlocks(Node node, List<Long> blockIds) {
+    for (long blockId : blockIds) {
+      BlockRecord block = runtime.getView().getBlock(blockId);
+      if (block != null && block.getSealed()) {
+        sealReplicas(block);
+      }
+    }
+  }
+
   void sealReplica(long storageId, long replicaId, long length) {
     queueUpdate(
         storageId,
