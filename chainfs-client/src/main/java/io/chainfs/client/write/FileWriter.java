@@ -64,8 +64,12 @@ public final class FileWriter {
       if (closing) {
         throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, "the output stream is closed");
       }
-      byteCount = buffer.append(source);
-      length += byteCount;
+      try {
+        byteCount = buffer.append(source);
+      } finally {
+        // An allocation may fail after some of the bytes were copied.
+        length = buffer.getLength();
+      }
       classifier.recordWrite(length - flushLength);
       if (source.hasRemaining()) {
         // Only acks free the buffer.

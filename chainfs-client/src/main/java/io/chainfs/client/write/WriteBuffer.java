@@ -59,6 +59,10 @@ final class WriteBuffer {
     return source.position() - initialPosition;
   }
 
+  synchronized long getLength() {
+    return length;
+  }
+
   synchronized boolean isWritable() {
     return appendView.hasRemaining()
         || length - discardedLength < MIN_SEGMENT_BYTES

@@ -7,6 +7,11 @@ import io.netty.buffer.UnpooledHeapByteBuf;
 /** Allocates only heap buffers, which a crashed process may abandon, and counts unreleased ones. */
 public final class CountingAllocator extends AbstractByteBufAllocator {
   private int liveBufferCount;
+  private boolean failNextAllocation;
+
+  public void failNextAllocation() {
+    failNextAllocation = true;
+  }
 
   public int getLiveBufferCount() {
     return liveBufferCount;
@@ -19,6 +24,10 @@ public final class CountingAllocator extends AbstractByteBufAllocator {
 
   @Override
   protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
+    if (failNextAllocation) {
+      failNextAllocation = false;
+      throw new OutOfMemoryError("simulated allocation failure");
+    }
     liveBufferCount++;
     return new UnpooledHeapByteBuf(this, initialCapacity, maxCapacity) {
       @Override
