@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.hadoop.fs.FSExceptionMessages;
 import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.fs.Syncable;
 
@@ -15,6 +16,7 @@ import org.apache.hadoop.fs.Syncable;
 final class HadoopOutputStream extends OutputStream implements Syncable, StreamCapabilities {
   private final ChainFsOutputStream output;
   private final Consumer<HadoopOutputStream> closeListener;
+  private volatile boolean closed;
 
   HadoopOutputStream(ChainFsOutputStream output, Consumer<HadoopOutputStream> closeListener) {
     this.output = output;
@@ -53,11 +55,14 @@ final class HadoopOutputStream extends OutputStream implements Syncable, StreamC
 
   @Override
   public void hflush() throws IOException {
-    output.flush();
+    hsync();
   }
 
   @Override
   public void hsync() throws IOException {
+    if (closed) {
+      throw new IOException(FSExceptionMessages.STREAM_IS_CLOSED);
+    }
     output.flush();
   }
 
@@ -67,8 +72,13 @@ final class HadoopOutputStream extends OutputStream implements Syncable, StreamC
     return HSYNC.equalsIgnoreCase(capability) || HFLUSH.equalsIgnoreCase(capability);
   }
 
+  /** A second call waits for the first one and has no effect, even if that one fails. */
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    if (closed) {
+      return;
+    }
+    closed = true;
     try {
       output.close();
     } finally {

@@ -90,6 +90,20 @@ class ChainFileSystemIT {
   }
 
   @Test
+  void closedStreamRefusesFlushesAndIgnoresAnotherClose() throws IOException {
+    FSDataOutputStream output = fileSystem.create(path);
+    output.close();
+    assertThatThrownBy(output::hflush).isInstanceOf(IOException.class);
+    assertThatThrownBy(output::hsync).isInstanceOf(IOException.class);
+    output.flush();
+
+    FSDataOutputStream fenced = fileSystem.append(path);
+    assertThat(fileSystem.recoverLease(path)).isTrue();
+    assertThatThrownBy(fenced::close).isInstanceOf(IOException.class);
+    fenced.close();
+  }
+
+  @Test
   void locationsFollowTheBlockSizeAndIncludeTheOpenBlock() throws IOException {
     try (FSDataOutputStream output = fileSystem.create(path, false, 4096, (short) 3, 8192)) {
       output.write(new byte[20_000]);
