@@ -2,11 +2,21 @@ package io.chainfs.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.message.ClusterSummary;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.netty.LoopbackFixture;
+import io.chainfs.transport.rpc.RpcServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +41,33 @@ class MainTest {
     assertThat(output.toString()).contains("Usage: chainfs " + name);
     assertThat(Files.readString(Path.of("../docs/cli.md")))
         .contains("`" + name.replaceFirst("^(bench|chaos) .*", "$1"));
+  }
+
+  @Test
+  void replaceMemberOutlastsTheMetadataTimeout() throws IOException {
+    try (LoopbackFixture fixture = new LoopbackFixture("auto")) {
+      Network network = fixture.getTransport().createNetwork(Settings.empty());
+      RpcServer leader = new RpcServer(network.getEventLoop());
+      leader.register(
+          AdminMethods.GET_CLUSTER_SUMMARY,
+          (peer, request) ->
+              CompletableFuture.completedFuture(ClusterSummary.getDefaultInstance()));
+      leader.register(
+          GroupMethods.REPLACE_MEMBER,
+          (peer, request) ->
+              network
+                  .getEventLoop()
+                  .sleep(Duration.ofSeconds(4))
+                  .thenApply(elapsed -> Empty.getDefaultInstance()));
+      String address = LoopbackFixture.findFreeAddress();
+      network.listen(address, leader::accept);
+
+      assertThat(
+              runCommand(
+                  "admin replace-member --add %s --set client.metadata.timeout=3s --uri chainfs://%s"
+                      .formatted(address, address)))
+          .isZero();
+    }
   }
 
   @ParameterizedTest

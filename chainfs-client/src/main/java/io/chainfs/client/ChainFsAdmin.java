@@ -15,6 +15,7 @@ import io.chainfs.protocol.message.ListOpenFilesResponse;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.OpenFileInfo;
+import io.chainfs.protocol.message.ReplaceMemberRequest;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -85,6 +86,22 @@ public final class ChainFsAdmin {
   /** Asks one metadata member, which answers with or without a quorum. */
   public MemberStatus getMemberStatus(String address, Duration timeout) throws IOException {
     return callServer(address, GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), timeout);
+  }
+
+  /**
+   * Changes the metadata group, and waits until the new member has caught up and votes. An empty
+   * {@code oldAddress} adds a member, and an empty {@code newAddress} removes one.
+   */
+  public void replaceMember(String oldAddress, String newAddress, Duration timeout)
+      throws IOException {
+    ReplaceMemberRequest request =
+        ReplaceMemberRequest.newBuilder()
+            .setOldAddress(oldAddress)
+            .setNewAddress(newAddress)
+            .build();
+    LoopCalls.call(
+        loop,
+        () -> client.call(GroupMethods.REPLACE_MEMBER, request, LoopCalls.clampTimeout(timeout)));
   }
 
   /** Sends any idempotent request to the metadata leader, with retries across elections. */

@@ -1,9 +1,10 @@
 package io.chainfs.cli.admin;
 
 import io.chainfs.cli.client.ClientCommand;
-import io.chainfs.protocol.GroupMethods;
-import io.chainfs.protocol.message.ReplaceMemberRequest;
+import io.chainfs.client.ChainFsAdmin;
+import io.chainfs.transport.config.Setting;
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -13,6 +14,8 @@ import picocli.CommandLine.Option;
     description = "Add, remove or replace a metadata member.",
     footer = "  chainfs admin replace-member --remove metadata-1:7400 --add metadata-3:7400")
 final class ReplaceMemberCommand extends ClientCommand {
+  private static final Setting<Duration> TIMEOUT = Setting.ofDuration("--timeout", "1h", "");
+
   @Option(names = "--remove", paramLabel = "ADDRESS", description = "The member to remove.")
   String oldAddress = "";
 
@@ -22,18 +25,22 @@ final class ReplaceMemberCommand extends ClientCommand {
       description = "The member to add. It must be running on an empty, unformatted directory.")
   String newAddress = "";
 
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description =
+          "How long to wait for the new member to catch up. The change continues afterward. Default: ${DEFAULT-VALUE}.")
+  String timeout = TIMEOUT.defaultText();
+
   @Override
   protected void runCommand() throws IOException {
     if (oldAddress.isEmpty() && newAddress.isEmpty()) {
       throw createUsageError("specify --add, --remove or both");
     }
-    getClient()
-        .getAdmin()
-        .callLeader(
-            GroupMethods.REPLACE_MEMBER,
-            ReplaceMemberRequest.newBuilder()
-                .setOldAddress(oldAddress)
-                .setNewAddress(newAddress)
-                .build());
+    Duration changeTimeout = TIMEOUT.parse(timeout);
+    ChainFsAdmin admin = getClient().getAdmin();
+    // A group without a leader is reported after the much shorter client.metadata.timeout.
+    admin.getClusterSummary();
+    admin.replaceMember(oldAddress, newAddress, changeTimeout);
   }
 }

@@ -161,6 +161,12 @@ public final class AsyncClient {
     return metadata.call(method, request, metadataTimeout);
   }
 
+  /** Like {@link #call(RpcMethod, MessageLite)}, for a request that may run for longer. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return metadata.call(method, request, timeout);
+  }
+
   /** Sends a request that the metadata leader applies once. */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> mutate(
       RpcMethod<Q, R> method, Function<CallId, Q> requestFactory) {
