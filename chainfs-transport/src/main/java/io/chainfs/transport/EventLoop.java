@@ -3,6 +3,7 @@ package io.chainfs.transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -37,6 +38,23 @@ public interface EventLoop extends Executor {
   void executeAfterBatch(Runnable task);
 
   Timer schedule(Duration delay, Runnable task);
+
+  /**
+   * Wraps a callback of {@link CompletableFuture#whenComplete}, so that what it throws is treated
+   * like the exception of a task. A future would store the exception, and nobody would see it.
+   */
+  default <T> BiConsumer<T, Throwable> guardCallback(BiConsumer<T, Throwable> callback) {
+    return (result, error) -> {
+      try {
+        callback.accept(result, error);
+      } catch (RuntimeException | Error e) {
+        execute(
+            () -> {
+              throw e;
+            });
+      }
+    };
+  }
 
   /** Returns a future that completes on this loop after the delay. */
   default CompletableFuture<Void> sleep(Duration delay) {

@@ -336,18 +336,21 @@ final class BlockWriter implements PipelineStream.Listener {
       Consumer<ChainFsException> errorHandler) {
     busy = true;
     call.whenComplete(
-        (response, error) -> {
-          busy = false;
-          if (aborted) {
-            return;
-          }
-          if (error == null) {
-            resultHandler.accept(response);
-          } else {
-            errorHandler.accept(ChainFsException.from(error));
-          }
-          file.advance();
-        });
+        context
+            .loop()
+            .guardCallback(
+                (response, error) -> {
+                  busy = false;
+                  if (aborted) {
+                    return;
+                  }
+                  if (error == null) {
+                    resultHandler.accept(response);
+                  } else {
+                    errorHandler.accept(ChainFsException.from(error));
+                  }
+                  file.advance();
+                }));
   }
 
   private void recordFailure(ChainFsException error) {

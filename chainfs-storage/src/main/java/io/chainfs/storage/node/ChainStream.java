@@ -318,13 +318,16 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
 
   private void continueAfter(CompletableFuture<Void> operation, Runnable nextStep) {
     operation.whenComplete(
-        (result, error) -> {
-          if (error != null) {
-            cancel(ChainFsException.from(error));
-          } else if (!ended) {
-            nextStep.run();
-          }
-        });
+        context
+            .loop()
+            .guardCallback(
+                (result, error) -> {
+                  if (error != null) {
+                    cancel(ChainFsException.from(error));
+                  } else if (!ended) {
+                    nextStep.run();
+                  }
+                }));
   }
 
   private boolean isWaitingForDisk() {

@@ -121,18 +121,19 @@ final class Membership {
     registration
         .registerNode(bootId, monitor.collectLoad())
         .whenComplete(
-            (tokenKey, error) -> {
-              if (closed) {
-                return;
-              }
-              if (error == null) {
-                access.startServing(tokenKey);
-                registered = true;
-                sendHeartbeat();
-              } else {
-                retryCall("Registration", ChainFsException.from(error), this::registerNode);
-              }
-            });
+            loop.guardCallback(
+                (tokenKey, error) -> {
+                  if (closed) {
+                    return;
+                  }
+                  if (error == null) {
+                    access.startServing(tokenKey);
+                    registered = true;
+                    sendHeartbeat();
+                  } else {
+                    retryCall("Registration", ChainFsException.from(error), this::registerNode);
+                  }
+                }));
   }
 
   private void requestHeartbeat() {
@@ -166,16 +167,17 @@ final class Membership {
     metadata
         .call(MembershipMethods.HEARTBEAT, request, HEARTBEAT_TIMEOUT)
         .whenComplete(
-            (response, error) -> {
-              if (closed) {
-                return;
-              }
-              if (error == null) {
-                applyResponse(request, response);
-              } else {
-                handleHeartbeatError(ChainFsException.from(error));
-              }
-            });
+            loop.guardCallback(
+                (response, error) -> {
+                  if (closed) {
+                    return;
+                  }
+                  if (error == null) {
+                    applyResponse(request, response);
+                  } else {
+                    handleHeartbeatError(ChainFsException.from(error));
+                  }
+                }));
   }
 
   private List<Long> listIdleOpenBlocksIfDue() {

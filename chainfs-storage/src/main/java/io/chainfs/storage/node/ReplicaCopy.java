@@ -190,19 +190,20 @@ final class ReplicaCopy implements ActiveReplica.Appender {
             policy.readTimeout().multipliedBy(attempt < order.size() ? 1 : RETRY_TIMEOUT_FACTOR))
         .thenApply(reply -> verifyReply(request, reply))
         .whenComplete(
-            (range, error) -> {
-              if (error == null) {
-                appendRanges(offset, range);
-              } else {
-                failedReplicaIds.add(source.getReplicaId());
-                readRange(
-                    offset,
-                    length,
-                    order,
-                    attempt + 1,
-                    source.getAddress() + ": " + ChainFsException.from(error).getMessage());
-              }
-            });
+            loop.guardCallback(
+                (range, error) -> {
+                  if (error == null) {
+                    appendRanges(offset, range);
+                  } else {
+                    failedReplicaIds.add(source.getReplicaId());
+                    readRange(
+                        offset,
+                        length,
+                        order,
+                        attempt + 1,
+                        source.getAddress() + ": " + ChainFsException.from(error).getMessage());
+                  }
+                }));
   }
 
   private static ByteBuf verifyReply(

@@ -66,13 +66,16 @@ final class Checkpointer {
       return;
     }
     earlierRecords.whenComplete(
-        (unused, error) -> {
-          if (error == null) {
-            disk.submit(Disk.Queue.WRITE, task);
-          } else {
-            task.snapshot.release();
-          }
-        });
+        store
+            .getLoop()
+            .guardCallback(
+                (unused, error) -> {
+                  if (error == null) {
+                    disk.submit(Disk.Queue.WRITE, task);
+                  } else {
+                    task.snapshot.release();
+                  }
+                }));
   }
 
   private int chooseReplayAge() {

@@ -65,16 +65,17 @@ final class FileDeletionQueue {
         .getDisk()
         .call(Disk.Queue.WRITE, directory -> deleteFiles(directory, names))
         .whenComplete(
-            (space, error) -> {
-              if (error != null) {
-                volume.fail(error);
-                return;
-              }
-              volume.setSpace(space);
-              batch.forEach(replicas::remove);
-              running = false;
-              scheduleBatch();
-            });
+            loop.guardCallback(
+                (space, error) -> {
+                  if (error != null) {
+                    volume.fail(error);
+                    return;
+                  }
+                  volume.setSpace(space);
+                  batch.forEach(replicas::remove);
+                  running = false;
+                  scheduleBatch();
+                }));
   }
 
   private static Directory.Space deleteFiles(Directory directory, List<ReplicaFileName> names)

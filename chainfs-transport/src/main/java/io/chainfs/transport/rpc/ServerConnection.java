@@ -134,7 +134,9 @@ final class ServerConnection implements ConnectionHandler {
     runningAttachmentBytes += call.attachmentBytes();
     runningAttachmentCallCount += call.hasAttachment() ? 1 : 0;
     try {
-      call.invocation().start().whenComplete((reply, error) -> finishCall(call, reply, error));
+      call.invocation()
+          .start()
+          .whenComplete(eventLoop.guardCallback((reply, error) -> finishCall(call, reply, error)));
     } catch (ChainFsException | RuntimeException e) {
       finishCall(call, null, e);
     }

@@ -3,6 +3,7 @@ package io.chainfs.transport.rpc;
 import static io.chainfs.protocol.NamespaceMethods.GET_STATUS;
 import static io.chainfs.protocol.StorageMethods.READ_REPLICA;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
@@ -174,6 +175,24 @@ class RpcTest {
 
     simulation.getNetwork().heal();
     reads.forEach(read -> simulation.await(read).attachment().release());
+  }
+
+  @Test
+  void exceptionWhileSendingAResponseReachesTheEventLoop() {
+    RpcServer faultyServer = new RpcServer(serverProcess.getEventLoop());
+    ByteBuf released = serverProcess.getAllocator().buffer().writeZero(1);
+    released.release();
+    faultyServer.registerWithAttachment(
+        READ_REPLICA,
+        ReadReplicaRequest::getLength,
+        (peer, request) ->
+            CompletableFuture.completedFuture(
+                new RpcReply<>(ReadReplicaResponse.getDefaultInstance(), released)));
+    serverProcess.listen("server:2", faultyServer::accept);
+    client.call("server:2", READ_REPLICA, ReadReplicaRequest.getDefaultInstance(), TIMEOUT);
+
+    assertThatThrownBy(() -> simulation.runFor(TIMEOUT))
+        .hasStackTraceContaining("ServerConnection.sendResponse");
   }
 
   @Test
