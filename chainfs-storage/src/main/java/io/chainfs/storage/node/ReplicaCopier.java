@@ -15,7 +15,7 @@ import java.util.Queue;
 /** Starts copies within a memory budget. Recovery copies are unpaced and never wait for repair. */
 final class ReplicaCopier {
   private static final ReplicaCopy.Policy RECOVERY_POLICY =
-      new ReplicaCopy.Policy(Duration.ofSeconds(1), byteCount -> 0);
+      new ReplicaCopy.Policy(Duration.ofSeconds(1), byteCount -> 0, true);
   private static final Duration REPAIR_READ_TIMEOUT = Duration.ofSeconds(3);
 
   private final EventLoop loop;
@@ -53,7 +53,7 @@ final class ReplicaCopier {
   }
 
   ReplicaCopy copyForRepair(ReplicaCopy.Task task) {
-    var policy = new ReplicaCopy.Policy(REPAIR_READ_TIMEOUT, this::reserveRepairBandwidth);
+    var policy = new ReplicaCopy.Policy(REPAIR_READ_TIMEOUT, this::reserveRepairBandwidth, false);
     return repairQueue.add(new ReplicaCopy(loop, rpc, store, task, policy));
   }
 

@@ -43,14 +43,18 @@ final class ReplicaCopy implements ActiveReplica.Appender {
    * How fast to copy.
    *
    * @param reserveBandwidth returns the nanoseconds to wait before reading a number of bytes
+   * @param urgent whether a long copy takes precedence over the flushes of other writers
    */
-  record Policy(Duration readTimeout, IntToLongFunction reserveBandwidth) {}
+  record Policy(Duration readTimeout, IntToLongFunction reserveBandwidth, boolean urgent) {}
 
   private static final int RANGE_BYTES = 512 << 10;
   static final int WINDOW_BYTES = 8 * RANGE_BYTES;
 
   /** A shorter copy uses the journal and a low-latency connection. */
   private static final int MIN_BULK_BYTES = 128 << 10;
+
+  /** Shorter copies gain nothing from longer sync steps; see journal/failure-stalls.md. */
+  private static final int MIN_EXPEDITED_BYTES = 16 << 20;
 
   /** Each source gets a second, longer attempt, so overload alone does not fail a copy. */
   private static final int ROUND_COUNT = 2;
@@ -227,6 +231,9 @@ final class ReplicaCopy implements ActiveReplica.Appender {
       try {
         task.replica().append(range, range.readerIndex(), range.readableBytes(), bulk);
         lastAppendNanos = loop.nanoTime();
+        if (policy.urgent() && task.length() > MIN_EXPEDITED_BYTES) {
+          store.expediteDirectWrites();
+        }
       } catch (ChainFsException e) {
         cancel(e);
       } finally {

@@ -83,6 +83,9 @@ public interface ReplicaStore {
    */
   boolean isSaturated(boolean direct);
 
+  /** Writes the recent direct appends at full speed, even if that delays journaled ones. */
+  void expediteDirectWrites();
+
   /** Sets the space, replica, disk and sync fields, and starts a new measurement interval. */
   void collectLoad(NodeLoad.Builder load);
 

@@ -22,6 +22,8 @@ final class WriteBackPolicy {
 
   private static final int SHORT_SYNC_STEP_BYTES = 512 << 10;
   private static final int LONG_SYNC_STEP_BYTES = 2 << 20;
+  private static final int URGENT_SYNC_STEP_BYTES = 4 << 20;
+  private static final Duration URGENT_PERIOD = Duration.ofMillis(100);
   private static final int LARGE_WRITE_BYTES = 1 << 20;
   private static final int SMALL_WRITE_BYTES = 16 << 10;
 
@@ -36,6 +38,7 @@ final class WriteBackPolicy {
   private long journalPosition;
   private double dueWriteCount;
   private long shortSyncStepEndNanos;
+  private long urgentEndNanos;
   private boolean journaledAppendSeen;
   private boolean finalizationScheduled;
   private boolean journaledSaturationReported;
@@ -47,6 +50,11 @@ final class WriteBackPolicy {
     this.bufferBytes = bufferBytes;
     this.saturationListener = saturationListener;
     shortSyncStepEndNanos = loop.nanoTime();
+    urgentEndNanos = shortSyncStepEndNanos;
+  }
+
+  void expediteDirectWrites() {
+    urgentEndNanos = loop.nanoTime() + URGENT_PERIOD.toNanos();
   }
 
   void onJournaledAppend() {
@@ -55,9 +63,12 @@ final class WriteBackPolicy {
 
   /**
    * Returns the most bytes that one file sync may cover. They enter the device queue together, so
-   * the step is short while flushes wait for journal writes.
+   * the step is short while flushes wait for journal writes, unless others wait for a copy.
    */
   int getSyncStepBytes() {
+    if (loop.nanoTime() - urgentEndNanos < 0) {
+      return URGENT_SYNC_STEP_BYTES;
+    }
     return loop.nanoTime() - shortSyncStepEndNanos < 0
         ? SHORT_SYNC_STEP_BYTES
         : LONG_SYNC_STEP_BYTES;
