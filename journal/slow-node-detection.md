@@ -4,7 +4,22 @@
 
 A node that is 10 times slower must leave its chains within 2 s, and an intermittently slow one within
 10 s, yet ten healthy minutes must evict nobody. The leader decides, because it sees all nodes and one
-decision then serves all writers. All figures here are from `SlowNodeTest`, with 12 simulated nodes.
+decision then serves all writers. The first attempts ran in `SlowNodeTest`, on 12 simulated nodes.
+
+## Heartbeats instead of timings in acks
+
+The starting design put each member's disk and forwarding time into every ack, for the writer to judge.
+That was not built, so these are reasons, not measurements:
+
+- A writer sees three nodes. It cannot tell one slow member from two fast ones, or learn how often
+  healthy nodes are outliers, which the attempts below show to be essential.
+- The cap on excluded nodes, placement and readmission need one decision. 500 writers that each judge
+  the same node have 500 chances of a false eviction.
+- Acks are cumulative and on the flush path. Timings would add clock reads and bytes to 1.2 million
+  acks per second, against 48 heartbeats per second on 12 nodes.
+
+The costs are a decision after about 1 s instead of a few flushes, none during an election, and no
+view of a client's own link. Writers still diagnose complete stalls themselves.
 
 ## Attempts
 
@@ -27,7 +42,38 @@ most of its links to at least two peers are slow; a node with slow links pings m
 nodes supply a baseline. A remembered baseline was rejected, because a slowdown of all nodes would
 then evict some. One node is evicted per evaluation, since that may explain its neighbors' links.
 
+## What real processes showed
+
+Single runs of `bench wal --prefill staggered` with 15 chains per node, on local clusters of 8 or 12
+nodes on 8-core virtual machines. Times run from the fault until the chains have moved.
+
+| `--fault` | Before | After | Change |
+|---|---|---|---|
+| `pause@2s,pause=45ms,period=50ms` | 8 s | 2 s | The 50 ms pause timer ran in phase with the fault. It now runs every 4 ms on a busy node, and pings have random intervals. |
+| `pause@2s,pause=10ms,period=20ms` | 5 s | 1.8 s | The same timer. The node was readmitted 11 s after the fault ended. |
+| `pause@2s` (100 ms per second) | Not in 14 s; 13 s with the new timer | 5 s | About a tenth of healthy sync samples were outliers, which raised the one threshold. Each measurement now has its own score. |
+| `pause@2s,count=` all nodes | No eviction | No eviction | |
+| `freeze-client@2s,duration=3s` | | No eviction | |
+
+Three more changes were not measured separately:
+
+- The peers' outlier rate started at 0 and took a minute to converge, so the threshold was lowest during
+  JIT compilation. It now starts as a plain mean, and saturation counts for some time after it ends.
+  This is the suspected cause of two false evictions in one of six early runs at peak load.
+- Saturation suppressed every eviction. A sync or pause of 150 ms now still counts.
+- An outlier cost 20 normal samples of probation, so a healthy node with noisy syncs stayed excluded
+  for 63 s, until the load ended. Only pauses keep that weight.
+
+## Single links
+
+One slow link blames neither end, and its chains used to stay slow until their blocks ended. The leader
+now names the peer in the upstream node's heartbeat response, and that node sets the downstream
+member's flag in its acks, so writers need no new logic. Placement does not know of it: a new block on
+that link moves at once, while it is empty. This is tested in the simulator only.
+
 ## Known gaps
 
-A single slow link blames nobody, and its chains stay slow until their blocks end. A node under much
-more bulk load than its peers is not judged. Only the journal device is measured.
+A node under much more bulk load than its peers is not judged. Only the journal device is measured, and
+no client's link. Real disks have correlated noise: on six separate 1-core virtual machines, a node
+without an injected fault was excluded for 25 s in a 4-minute run, at 2.9 ms per sync against 0.6 ms.
+`slow.node.floor` is the remedy on such hardware.

@@ -1,0 +1,80 @@
+# Stalls after a failure
+
+## Problem
+
+A kill should stall a writer for at most 200 ms and a freeze for 1 s. The first runs took 459 ms and
+1.58 s. All figures are from `bench wal` with default settings and JVMs that had run for under a minute.
+"VM" is a local cluster on an 8-core virtual machine, and "host" one of 12 nodes on 32 cores that
+other work shared, except at peak load. Unless stated, a node has about 15 chains.
+
+## Where a kill's time goes
+
+Slowest recovery of each run with `--prefill staggered`, in ms:
+
+| Run | Detection | Stamp | Copy | Commit | Resend |
+|---|---|---|---|---|---|
+| VM, first version | 53 | 91 | 221 | 71 | 0 |
+| VM, `-XDstringConcat=inline` | 44 | 134 | 257 | 71 | 0 |
+| VM, also recovery classes in the class archive, two runs | 66, 43 | 336, 108 | 137, 322 | 19, 24 | 0 |
+| Host, two runs | 69, 55 | 124, 79 | 149, 204 | 16, 14 | 0 |
+
+The guess was that class loading and linking dominate. It was wrong: neither change gained more than
+the noise, and three kills in one run stalled for 344, 354 and 315 ms, although hardly any class was
+loaded in the second. Both stay because they cost nothing at run time. **The 200 ms target is missed.**
+Not separated: the reconnection to the leader, the Raft log's syncs beside the copies on the one disk,
+and the copy path running uncompiled.
+
+Copies were synced in steps of 512 KiB, to protect other writers' flushes. Steps of 4 MiB, alternately
+on a VM:
+
+| Longest stall | 512 KiB | 4 MiB |
+|---|---|---|
+| Nearly full 128 MiB blocks | 5.1, 5.1 s | 3.1, 4.2 s |
+| Staggered 8 MiB blocks | 561, 498 ms | 610, 594 ms |
+
+So only recovery copies of more than 16 MiB use the long step.
+
+## When a silent member is blamed
+
+A healthy but saturated VM (12 nodes, 1,000 writers) shows false blames. Rebuilds in one run on each of
+two machines, where *T* is the ack timeout and *d* the latency of the first answer to a probe:
+
+| Wait for the other answers | Slower machine | Faster machine |
+|---|---|---|
+| *T* + 4*d* | 161 | 1 |
+| max(*T*, 4*d*), with *d* at least that node's longest recent pause | 346, 57 | |
+| Adaptive *T* + 4*d*, with the same *d* (chosen) | 4 | 0, 0 |
+
+The second row was meant to shorten freezes. It fed the overload with copies, and one run collapsed
+to 98 flushes/s. It gained nothing either: detection took 522 ms against 534 ms.
+
+## Other cases
+
+Single runs, on versions from the first to the last above.
+
+| Case | Hardware | Longest stall or result |
+|---|---|---|
+| Freeze | Host | 676 ms: detection 522, stamp 24, copy 115, commit 11 |
+| Freeze, with followers | VM | 1.44 s, 1.10 s; followers 1.11 s, 0.80 s |
+| Open pipelines while the leader is killed; frozen | VM | 20 ms; 49 ms |
+| Kill of one of 4 nodes at 2,000 writers, 1,500 chains | VM, saturated | 28.7 s, 20.7 s; no error |
+| Kill at 2,000 writers, 500 chains; two nodes at once | Host, no prefill | 1.2 s; 1.9 s |
+| Second kill after 100 ms | VM | 0.77 s |
+| Loss of one of three racks | VM | 1.02 s |
+| Kill 200 ms after the leader's | VM | 2.95 s, 1.26 s |
+| Creates while the leader is killed; frozen | VM | 1.02 s; 1.53 s |
+| Lease recovery of 1, 200, 2,000 files | VM | 38 ms, 296 ms, 3.7 s |
+| Rolling restart of all nodes | VM | 414 ms, 239 ms, no error |
+
+On six separate 1-core storage machines with a 2 ms round trip, 12 writers and one metadata member:
+
+| Fault on one node | Chains moved after | Highest latency | Readmitted after the fault's end |
+|---|---|---|---|
+| Disk limited to 100 operations/s | 1.7 s | 376 ms | 6 s |
+| 50 ms of delay | 1.7 s | 346 ms | 11 s |
+| 10% packet loss | 2.0 s | 831 ms | 27 s |
+| One-way partition from the other storage nodes | 2.7 s | 2.4 s | 13 s |
+
+The leader excluded the right node each time. The partition misses the 1 s target, because a writer
+blames a broken link's downstream end first and needs a second attempt if the upstream end is cut off.
+Replacing both ends at once would help only if the copy also stopped reading from them.
