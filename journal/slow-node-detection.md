@@ -55,6 +55,9 @@ nodes on 8-core virtual machines. Times run from the fault until the chains have
 | `pause@2s,count=` all nodes | No eviction | No eviction | |
 | `freeze-client@2s,duration=3s` | | No eviction | |
 
+With all changes, 200 writers on 8 nodes ran for 6 healthy minutes without a rebuild. Ten minutes at peak
+load were not run.
+
 Three more changes were not measured separately:
 
 - The peers' outlier rate started at 0 and took a minute to converge, so the threshold was lowest during
