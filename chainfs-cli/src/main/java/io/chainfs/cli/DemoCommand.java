@@ -44,7 +44,7 @@ final class DemoCommand implements Callable<Integer> {
       description = "The measured time. Default: ${DEFAULT-VALUE}.")
   String duration = DURATION.defaultText();
 
-  @Option(names = "--json", description = "Print one JSON object.")
+  @Option(names = "--json", description = "Print the complete report as one JSON object.")
   boolean json;
 
   DemoCommand(ClusterLauncher launcher) {
@@ -86,8 +86,7 @@ final class DemoCommand implements Callable<Integer> {
     if (json) {
       output.println(report.toJson());
     } else {
-      output.println();
-      report.printText(output);
+      DemoSummary.printSummary(report, output);
     }
     return report.hasViolations() ? ExitCode.SOFTWARE : ExitCode.OK;
   }

@@ -90,6 +90,14 @@ class ClusterCommandIT {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @Test
+  void demoEndsWithCompleteSummary() throws IOException {
+    assertThat(runner.expectSuccess("demo", "--directory", directory, "--duration=2s"))
+        .containsPattern("Flushes +[1-9]")
+        .contains("OK: no writer saw an error")
+        .doesNotContain("NaN");
+  }
+
   private List<String> listRunningNodes() throws IOException {
     return selectNames(runner.expectJson("cluster", "status", "-d", directory), "running");
   }
