@@ -44,6 +44,8 @@
     <google-java-format.version>1.28.0</google-java-format.version>
     <!-- JVM options of Surefire and Failsafe. -->
     <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+    <!-- One test JVM per eight cores, because a test may run a cluster of ten processes. -->
+    <forkCount>0.125C</forkCount>
     <!-- Lets -Dtest and -Dit.test name a class that only one module has. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>

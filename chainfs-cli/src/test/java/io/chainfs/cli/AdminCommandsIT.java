@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.chainfs.bench.support.Directories;
 import io.chainfs.cli.cluster.LocalCluster;
-import io.chainfs.cli.cluster.TemporaryCluster;
 import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.CommandRunner.Result;
@@ -83,7 +83,7 @@ class AdminCommandsIT {
     LocalCluster cluster = CLUSTER.getCluster();
     Path dataDirectory = cluster.getNode("metadata-0").getDataDirectory();
     cluster.kill();
-    TemporaryCluster.deleteRecursively(dataDirectory);
+    Directories.deleteRecursively(dataDirectory);
 
     runner.expectSuccess(
         "metadata",

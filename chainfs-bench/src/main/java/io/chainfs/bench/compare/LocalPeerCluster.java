@@ -1,29 +1,27 @@
 package io.chainfs.bench.compare;
 
-import io.chainfs.bench.support.ShutdownAction;
+import io.chainfs.bench.support.Cleanup;
+import io.chainfs.bench.support.Directories;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 
 /** A peer cluster on loopback. Closing kills it and deletes its data; the logs remain. */
 final class LocalPeerCluster implements AutoCloseable {
   private final Peer peer;
   private final Path directory;
   private final List<Path> serverDirectories = new CopyOnWriteArrayList<>();
-  private final ShutdownAction destroyAction;
+  private final Cleanup destroyAction;
 
-  LocalPeerCluster(Peer peer, Path directory) {
+  LocalPeerCluster(Peer peer, Path directory) throws IOException {
     this.peer = peer;
     this.directory = directory.toAbsolutePath();
-    destroyAction = new ShutdownAction(this::destroyCluster);
+    destroyAction = Cleanup.register(this::destroyCluster);
   }
 
   /** Returns the cluster's URI when it accepts writes. */
@@ -41,7 +39,7 @@ final class LocalPeerCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     destroyAction.close();
   }
 
@@ -55,24 +53,10 @@ final class LocalPeerCluster implements AutoCloseable {
     return serverDirectory;
   }
 
-  private synchronized void destroyCluster() {
-    try {
-      peer.close();
-      for (Path serverDirectory : serverDirectories) {
-        deleteTree(serverDirectory.resolve(Peer.DATA_DIRECTORY));
-      }
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
-  }
-
-  private static void deleteTree(Path root) throws IOException {
-    if (Files.exists(root)) {
-      try (Stream<Path> paths = Files.walk(root)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
+  private void destroyCluster() throws IOException {
+    peer.close();
+    for (Path serverDirectory : serverDirectories) {
+      Directories.deleteRecursively(serverDirectory.resolve(Peer.DATA_DIRECTORY));
     }
   }
 }

@@ -2,10 +2,11 @@ package io.chainfs.bench.fault;
 
 import io.chainfs.bench.ClusterControl;
 import io.chainfs.bench.ClusterControl.Node;
+import io.chainfs.bench.support.Cleanup;
 import io.chainfs.bench.support.ErrorLog;
-import io.chainfs.bench.support.ShutdownAction;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -63,11 +64,11 @@ final class FaultInjector {
     }
   }
 
-  private void freezeNodes(List<Node> nodes, long nanos) throws InterruptedException {
-    Runnable resumeNodes =
+  private void freezeNodes(List<Node> nodes, long nanos) throws IOException, InterruptedException {
+    Closeable resumeNodes =
         () ->
             nodes.forEach(node -> errors.runTask("resume", () -> cluster.resumeNode(node.name())));
-    try (ShutdownAction unused = new ShutdownAction(resumeNodes)) {
+    try (Cleanup unused = Cleanup.register(resumeNodes)) {
       applyConcurrently(nodes, cluster::pauseNode);
       Tasks.sleepUntil(System.nanoTime() + nanos);
     }
@@ -86,7 +87,7 @@ final class FaultInjector {
   }
 
   private void pausePeriodically(Fault fault, List<Node> nodes, long end)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     for (long now = System.nanoTime(); now < end; now = System.nanoTime()) {
       freezeNodes(nodes, Math.min(fault.pause().toNanos(), end - now));
       Tasks.sleepUntil(Math.min(end, now + fault.period().toNanos()));

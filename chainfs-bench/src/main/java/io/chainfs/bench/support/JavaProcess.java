@@ -8,12 +8,12 @@ import java.util.List;
 /** A child JVM that is killed on {@link #close} and when this JVM shuts down. */
 public final class JavaProcess implements AutoCloseable {
   private final Process process;
-  private final ShutdownAction killAction;
+  private final Cleanup killAction;
 
   public JavaProcess(ProcessBuilder builder) throws IOException {
     Process started = builder.start();
     process = started;
-    killAction = new ShutdownAction(() -> started.destroyForcibly().onExit().join());
+    killAction = Cleanup.register(() -> killProcess(started));
   }
 
   /** Builds a command for the Java installation that runs this process. */
@@ -37,6 +37,11 @@ public final class JavaProcess implements AutoCloseable {
 
   @Override
   public void close() {
-    killAction.close();
+    killProcess(process);
+    killAction.cancel();
+  }
+
+  private static void killProcess(Process process) {
+    process.destroyForcibly().onExit().join();
   }
 }

@@ -2,21 +2,15 @@ package io.chainfs.cli.cluster;
 
 import io.chainfs.transport.config.ConfigurationException;
 import io.chainfs.transport.netty.Addresses;
+import io.chainfs.transport.netty.PortReservations;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.ServerSocket;
 import java.util.OptionalInt;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Finds consecutive free loopback ports. */
 final class PortRanges {
-  private static final int FIRST_AUTOMATIC_PORT = 24_000;
-
-  /** From this port on, an outgoing connection could take a stopped node's port. */
-  private static final int FIRST_EPHEMERAL_PORT = 32_768;
-
   private static final int MAX_PORT = 65_535;
-  private static final int MAX_ATTEMPTS = 100;
 
   private PortRanges() {}
 
@@ -25,7 +19,9 @@ final class PortRanges {
     int portCount = spec.countPorts();
     int basePort = spec.basePort();
     if (basePort == ClusterSpec.ANY_PORT) {
-      return findFreeRange(portCount);
+      try (PortReservations ports = new PortReservations()) {
+        return ports.reserveNonEphemeralPorts(portCount);
+      }
     }
     int maxBasePort = MAX_PORT - portCount + 1;
     if (basePort < 1 || basePort > maxBasePort) {
@@ -43,20 +39,6 @@ final class PortRanges {
 
   static String formatAddress(int port) {
     return "127.0.0.1:" + port;
-  }
-
-  private static int findFreeRange(int portCount) throws IOException {
-    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      int basePort =
-          ThreadLocalRandom.current()
-              .nextInt(FIRST_AUTOMATIC_PORT, FIRST_EPHEMERAL_PORT - portCount);
-      if (findBoundPort(basePort, portCount).isEmpty()) {
-        return basePort;
-      }
-    }
-    throw new IOException(
-        "found no %d consecutive free ports between %d and %d; specify a base port"
-            .formatted(portCount, FIRST_AUTOMATIC_PORT, FIRST_EPHEMERAL_PORT));
   }
 
   private static OptionalInt findBoundPort(int basePort, int portCount) throws IOException {

@@ -1,12 +1,12 @@
 package io.chainfs.cli.cluster;
 
-import io.chainfs.cli.support.Cleanup;
+import io.chainfs.bench.support.Cleanup;
+import io.chainfs.bench.support.Directories;
+import io.chainfs.transport.netty.PortReservations;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /** A running local cluster that is killed and deleted on {@link #close} or JVM shutdown. */
 public final class TemporaryCluster implements Closeable {
@@ -22,9 +22,21 @@ public final class TemporaryCluster implements Closeable {
   public static TemporaryCluster start(Path parentDirectory, ClusterSpec spec) throws IOException {
     Path directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "chainfs-");
-    Cleanup cleanup = Cleanup.register(() -> deleteCluster(directory));
+    // The reservation keeps concurrent clusters off the ports of nodes that are not running.
+    PortReservations ports = new PortReservations();
+    Cleanup cleanup =
+        Cleanup.register(
+            () -> {
+              try (ports) {
+                deleteCluster(directory);
+              }
+            });
     try {
-      LocalCluster cluster = LocalCluster.prepare(directory, spec, /* temporary= */ true);
+      ClusterSpec boundSpec =
+          spec.basePort() == ClusterSpec.ANY_PORT
+              ? spec.withBasePort(ports.reserveNonEphemeralPorts(spec.countPorts()))
+              : spec;
+      LocalCluster cluster = LocalCluster.prepare(directory, boundSpec, /* temporary= */ true);
       cluster.start();
       return new TemporaryCluster(cluster, cleanup);
     } catch (IOException | RuntimeException e) {
@@ -47,15 +59,6 @@ public final class TemporaryCluster implements Closeable {
     if (ClusterManifest.read(directory).isPresent()) {
       LocalCluster.open(directory).kill();
     }
-    deleteRecursively(directory);
-  }
-
-  /** Deletes {@code directory} with its content. Does not follow symbolic links. */
-  public static void deleteRecursively(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
+    Directories.deleteRecursively(directory);
   }
 }

@@ -1,8 +1,8 @@
 package io.chainfs.cli.file;
 
+import io.chainfs.bench.support.Cleanup;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;
-import io.chainfs.cli.support.Cleanup;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.error.PathNotFoundException;
 import java.io.IOException;

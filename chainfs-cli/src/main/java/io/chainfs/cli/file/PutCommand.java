@@ -1,7 +1,7 @@
 package io.chainfs.cli.file;
 
+import io.chainfs.bench.support.Cleanup;
 import io.chainfs.cli.client.RemotePath;
-import io.chainfs.cli.support.Cleanup;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.CreateOptions;

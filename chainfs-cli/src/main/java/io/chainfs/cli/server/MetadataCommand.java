@@ -1,6 +1,6 @@
 package io.chainfs.cli.server;
 
-import io.chainfs.cli.support.Cleanup;
+import io.chainfs.bench.support.Cleanup;
 import io.chainfs.metadata.server.MetadataBackup;
 import io.chainfs.metadata.server.MetadataServer;
 import io.chainfs.transport.config.Settings;

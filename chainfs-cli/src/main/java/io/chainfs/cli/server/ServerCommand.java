@@ -1,6 +1,6 @@
 package io.chainfs.cli.server;
 
-import io.chainfs.cli.support.Cleanup;
+import io.chainfs.bench.support.Cleanup;
 import io.chainfs.cli.support.Logging;
 import io.chainfs.cli.support.TerminalText;
 import io.chainfs.transport.TransportSettings;

@@ -1,6 +1,6 @@
 package io.chainfs.cli.server;
 
-import io.chainfs.cli.support.Cleanup;
+import io.chainfs.bench.support.Cleanup;
 import io.chainfs.storage.server.StorageServer;
 import io.chainfs.transport.config.Settings;
 import java.io.IOException;

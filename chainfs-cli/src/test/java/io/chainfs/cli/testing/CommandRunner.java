@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.chainfs.cli.cluster.TemporaryCluster;
+import io.chainfs.bench.support.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /** Runs {@code bin/chainfs} of the packaged distribution. Requires Failsafe. */
 public final class CommandRunner {
   private static final Path INSTALLATION_DIRECTORY =
-      Path.of("target", "installation").toAbsolutePath();
+      Path.of(System.getProperty("chainfs.installation", "target/installation")).toAbsolutePath();
   private static boolean installed;
 
   private final Map<String, String> environment;
@@ -113,7 +113,7 @@ public final class CommandRunner {
     if (installed) {
       return;
     }
-    TemporaryCluster.deleteRecursively(Files.createDirectories(INSTALLATION_DIRECTORY));
+    Directories.deleteRecursively(INSTALLATION_DIRECTORY);
     Files.createDirectory(INSTALLATION_DIRECTORY);
     Process tar =
         new ProcessBuilder(

@@ -10,6 +10,9 @@ public final class LeaderSettings {
       Setting.ofDuration(
               "lease.timeout", "60s", "A lease that is not renewed for this long is recovered.")
           .withRange("500ms", "24h");
+
+  // random repairs a dead node from all nodes, but batches less and makes more triple failures lose
+  // data. Select it where repair time matters more than flush throughput. See journal/placement.md.
   public static final Setting<String> PLACEMENT_POLICY =
       Setting.ofChoice(
           "placement.policy",

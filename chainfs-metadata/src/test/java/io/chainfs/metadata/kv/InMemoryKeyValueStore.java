@@ -56,10 +56,6 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
     return appliedIndex;
   }
 
-  public int getEntryCount() {
-    return entries.size();
-  }
-
   /** Makes every batch durable. */
   public void sync() {
     undoLog.clear();

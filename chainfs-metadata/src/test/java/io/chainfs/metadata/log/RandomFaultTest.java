@@ -36,18 +36,18 @@ class RandomFaultTest extends GroupTestBase {
         .containsSubsequence(new TreeMap<>(acknowledged).values());
   }
 
-  private void injectFault(TestMember victim) throws IOException {
+  private void injectFault(TestMember faultyMember) throws IOException {
     switch (random.nextInt(4)) {
-      case 0 -> victim.stop();
-      case 1 -> group.isolate(victim);
-      default -> victim.crash();
+      case 0 -> faultyMember.stop();
+      case 1 -> group.isolate(faultyMember);
+      default -> faultyMember.crash();
     }
     group.commitValues(random.nextInt(1000));
-    if (!victim.isRunning()) {
+    if (!faultyMember.isRunning()) {
       if (random.nextInt(3) == 0) {
-        victim.wipeDisk();
+        faultyMember.wipeDisk();
       }
-      victim.start();
+      faultyMember.start();
     }
     group.heal();
   }

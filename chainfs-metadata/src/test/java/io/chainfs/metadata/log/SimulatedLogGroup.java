@@ -17,6 +17,9 @@ import java.util.function.Consumer;
  * pauses and partitions of the simulation.
  */
 public final class SimulatedLogGroup {
+  /** The maximum delay of a message or a sync. A commit takes two of them. */
+  private static final Duration MAX_MESSAGE_DELAY = Duration.ofMillis(1);
+
   /** {@code data} is null in the first entry of a term. */
   record Entry(long term, ByteString data) {}
 
@@ -31,7 +34,6 @@ public final class SimulatedLogGroup {
   private final Simulation simulation;
   private final Map<String, Disk> disks = new LinkedHashMap<>();
   private final Map<String, SimulatedLog> members = new LinkedHashMap<>();
-  private Duration maxMessageDelay = Duration.ofMillis(1);
 
   public SimulatedLogGroup(Simulation simulation, List<String> addresses) {
     this.simulation = simulation;
@@ -63,11 +65,6 @@ public final class SimulatedLogGroup {
         .orElse("");
   }
 
-  /** Sets the maximum delay of a message or a sync. A commit takes two of them. */
-  public void setMaxMessageDelay(Duration maxMessageDelay) {
-    this.maxMessageDelay = maxMessageDelay;
-  }
-
   /** Makes a member stand for election at once, which deposes the current leader. */
   public void forceElection(String address) {
     SimulatedLog member = members.get(address);
@@ -75,7 +72,7 @@ public final class SimulatedLogGroup {
   }
 
   Duration drawDelay() {
-    long maxNanos = maxMessageDelay.toNanos();
+    long maxNanos = MAX_MESSAGE_DELAY.toNanos();
     return Duration.ofNanos(simulation.getRandom().nextLong(maxNanos / 5, maxNanos + 1));
   }
 

@@ -22,7 +22,7 @@ import java.util.List;
 
 /** A state machine with registered nodes that applies one command per entry. */
 final class StateFixture {
-  static final int NODE_COUNT = 6;
+  static final int STORAGE_NODE_COUNT = 6;
   static final long INITIAL_SEQUENCE = 100;
   static final Caller ADMIN = Caller.getDefaultInstance();
   static final StateListener NO_LISTENER = new StateListener() {};
@@ -33,7 +33,7 @@ final class StateFixture {
   MetadataState state = new MetadataState(store, 64);
 
   StateFixture() {
-    for (int storageId = 1; storageId <= NODE_COUNT; storageId++) {
+    for (int storageId = 1; storageId <= STORAGE_NODE_COUNT; storageId++) {
       applyCommand(Commands.registerNode(storageId, 1, INITIAL_SEQUENCE));
     }
   }

@@ -108,7 +108,7 @@ class StatePropertyTest {
   private void advanceBlock(WriterHandle handle, String path, BlockRecord block) {
     if (block.getPendingStamp() == 0 || random.nextInt(4) == 0) {
       List<Long> chain =
-          random.longs(1, StateFixture.NODE_COUNT + 1).distinct().limit(3).boxed().toList();
+          random.longs(1, StateFixture.STORAGE_NODE_COUNT + 1).distinct().limit(3).boxed().toList();
       assertOutcome(
           Commands.allocatePipeline(handle, block.getBlockIndex(), block.getLength(), chain),
           block.getLength() == 0 || !Blocks.getValidReplicas(block).isEmpty());
@@ -325,7 +325,7 @@ class StatePropertyTest {
   }
 
   private long chooseStorageId() {
-    return random.nextLong(1, StateFixture.NODE_COUNT + 1);
+    return random.nextLong(1, StateFixture.STORAGE_NODE_COUNT + 1);
   }
 
   private <T> T chooseElement(List<T> elements) {

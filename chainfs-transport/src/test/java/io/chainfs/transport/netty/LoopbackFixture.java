@@ -11,8 +11,6 @@ import io.chainfs.transport.config.Settings;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Map;
 import java.util.Queue;
@@ -23,6 +21,8 @@ import java.util.function.Supplier;
 
 /** A real transport for tests. Closing it fails the test if a loop saw an uncaught error. */
 public final class LoopbackFixture implements AutoCloseable {
+  private static final PortReservations PORTS = new PortReservations();
+
   private final Queue<Throwable> uncaughtErrors = new ConcurrentLinkedQueue<>();
   private final NettyTransport transport;
 
@@ -33,9 +33,12 @@ public final class LoopbackFixture implements AutoCloseable {
   }
 
   public static String findFreeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    }
+    return reserveAddress(1);
+  }
+
+  /** Returns the address of the first of {@code portCount} ports, reserved until this JVM exits. */
+  public static String reserveAddress(int portCount) throws IOException {
+    return PortReservations.HOST + ":" + PORTS.reservePorts(portCount);
   }
 
   public static Socket openSocket(String address) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.netty.PortReservations;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
