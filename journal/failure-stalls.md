@@ -88,3 +88,7 @@ On six separate 1-core storage machines with a 2 ms round trip, 12 writers and o
 The leader excluded the right node each time. The partition misses the 1 s target, because a writer
 blames a broken link's downstream end first and needs a second attempt if the upstream end is cut off.
 Replacing both ends at once would help only if the copy also stopped reading from them.
+
+Probes therefore now report how long a member has heard no ping or pong from any peer, and the writer
+blames the silent end of a broken link. In the simulator, each position and direction then recovers
+within 1 s and keeps both healthy members. This was not measured again on separate machines.

@@ -87,6 +87,10 @@ record StallDiagnosis(
                   && members.get(index - 1).getDiskWaitMillis() == 0
                   && !members.get(index - 1).getCopying();
       if (packetsLost || acksLost) {
+        if (index > 0 && isCutOff(members.get(index - 1)) && !isCutOff(member)) {
+          return ChainFault.blameMember(
+              pipeline, index - 1, ErrorCode.TIMEOUT, "no other storage node reaches it");
+        }
         return ChainFault.blameMember(
             pipeline,
             index,
@@ -95,5 +99,9 @@ record StallDiagnosis(
       }
     }
     return null;
+  }
+
+  private boolean isCutOff(ProbeStreamResponse member) {
+    return member.getPeerSilenceMillis() >= timeout.toMillis();
   }
 }

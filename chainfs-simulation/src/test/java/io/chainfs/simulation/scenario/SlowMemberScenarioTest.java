@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowMemberScenarioTest extends Scenario {
@@ -27,6 +28,21 @@ class SlowMemberScenarioTest extends Scenario {
     simulation.runUntil(file.startFlush(1000)::isDone, Duration.ofSeconds(1));
     assertThat(file.locateChain()).containsAll(healthyMembers).doesNotContain(frozen);
     file.closeAndVerify();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,true", "1,true", "2,true", "0,false", "1,false", "2,false"})
+  void memberCutOffFromOtherNodesIsReplacedWithinOneSecond(int memberIndex, boolean outbound) {
+    ScenarioFile log = startLogs("first").get(0);
+    List<StorageHost> healthyMembers = new ArrayList<>(log.locateChain());
+    StorageHost cutOff = healthyMembers.remove(memberIndex);
+    for (StorageHost peer : cluster.getStorageHosts()) {
+      network.block((outbound ? cutOff : peer).getName(), (outbound ? peer : cutOff).getName());
+    }
+
+    simulation.runUntil(log.startFlush(1000)::isDone, Duration.ofSeconds(1));
+    assertThat(log.locateChain()).containsAll(healthyMembers).doesNotContain(cutOff);
+    log.closeAndVerify();
   }
 
   @Test

@@ -39,6 +39,7 @@ final class StreamService {
   private final LongObjectHashMap<ChainStream> streamsByStamp = new LongObjectHashMap<>();
   private Runnable firstStreamListener = () -> {};
   private boolean leaving;
+  private long lastPingNanos;
   private List<Long> slowPeerStorageIds = List.of();
 
   StreamService(
@@ -54,6 +55,7 @@ final class StreamService {
     this.replicas = replicas;
     this.copier = copier;
     this.links = links;
+    lastPingNanos = loop.nanoTime();
     this.pauses = pauses;
     context =
         new ChainStream.Context(
@@ -149,7 +151,8 @@ final class StreamService {
     closeIfNotReading(connection);
   }
 
-  private static void answerPing(Connection connection) {
+  private void answerPing(Connection connection) {
+    lastPingNanos = context.loop().nanoTime();
     connection.appendFrame(1).writeByte(FrameType.PONG);
     closeIfNotReading(connection);
   }
@@ -231,6 +234,7 @@ final class StreamService {
     ProbeStreamResponse.Builder response =
         ProbeStreamResponse.newBuilder()
             .setAckedLength(-1)
+            .setPeerSilenceMillis(getPeerSilenceMillis(nowNanos))
             .setNodeDiskWaitMillis(longestDiskWaitMillis)
             .setRecentPauseMillis(pauses.getRecentPauseMillis())
             .setThrottled(context.backpressure().wasRecentlyPaused());
@@ -239,6 +243,14 @@ final class StreamService {
       stream.describeProgress(response);
     }
     return response.build();
+  }
+
+  private int getPeerSilenceMillis(long nowNanos) {
+    long silenceNanos = nowNanos - lastPingNanos;
+    for (ChainLink link : links.listOpenLinks()) {
+      silenceNanos = Math.min(silenceNanos, link.getRoundTripMeter().getSilenceNanos(nowNanos));
+    }
+    return (int) Math.min(Integer.MAX_VALUE, silenceNanos / 1_000_000);
   }
 
   private List<ChainStream> listStreams() {

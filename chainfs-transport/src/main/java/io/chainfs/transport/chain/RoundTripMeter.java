@@ -5,6 +5,8 @@ import io.chainfs.protocol.message.LinkLatency;
 /** Times the pings of one link, one at a time. */
 public final class RoundTripMeter {
   private boolean pending;
+  private boolean answered;
+  private long lastPongNanos;
   private long startNanos;
   private long totalNanos;
   private int sampleCount;
@@ -23,7 +25,14 @@ public final class RoundTripMeter {
       pending = false;
       totalNanos += nowNanos - startNanos;
       sampleCount++;
+      answered = true;
+      lastPongNanos = nowNanos;
     }
+  }
+
+  /** Returns the time since the last pong, or {@code Long.MAX_VALUE} before the first. */
+  public long getSilenceNanos(long nowNanos) {
+    return answered ? nowNanos - lastPongNanos : Long.MAX_VALUE;
   }
 
   /** Returns the age of the unanswered ping, or 0. */
