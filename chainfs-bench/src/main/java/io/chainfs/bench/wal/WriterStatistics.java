@@ -6,8 +6,8 @@ import org.HdrHistogram.Histogram;
 
 /** The measurements of one writer. Recording neither allocates nor touches shared memory. */
 final class WriterStatistics {
-  private final Histogram recordLatency = Histograms.createHistogram();
-  private final Histogram flushLatency = Histograms.createHistogram();
+  private final BufferedHistogram recordLatency = new BufferedHistogram();
+  private final BufferedHistogram flushLatency = new BufferedHistogram();
   private final long bucketNanos;
   private final int[] maxMicrosByBucket;
   private long flushCount;
@@ -46,11 +46,12 @@ final class WriterStatistics {
   }
 
   void addTo(WalResult result) {
-    result.recordLatency.add(recordLatency);
-    result.flushLatency.add(flushLatency);
+    Histogram recordHistogram = recordLatency.getHistogram();
+    result.recordLatency.add(recordHistogram);
+    result.flushLatency.add(flushLatency.getHistogram());
     result.timeline.addWriter(maxMicrosByBucket);
     result.worstWriterP99Micros =
-        Math.max(result.worstWriterP99Micros, recordLatency.getValueAtPercentile(99));
+        Math.max(result.worstWriterP99Micros, recordHistogram.getValueAtPercentile(99));
     result.flushCount += flushCount;
     result.recordCount += recordCount;
     result.byteCount += byteCount;
