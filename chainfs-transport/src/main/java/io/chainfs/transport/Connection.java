@@ -8,6 +8,9 @@ import io.netty.buffer.ByteBuf;
  * method invokes the handler inside the call.
  */
 public interface Connection {
+  /** Up to this size, copying a payload is cheaper than another entry in the gathering write. */
+  int MAX_COPIED_PAYLOAD_BYTES = 8 << 10;
+
   /**
    * Queues a frame and returns the output buffer. The caller appends exactly {@code frameBytes} to
    * it, starting with the frame type, before any other call on this connection.

@@ -7,6 +7,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.transport.Connection;
 import io.chainfs.transport.chain.ChainLink;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -218,14 +219,17 @@ final class PipelineStream implements ChainLink.StreamListener {
         !bulk
             || endLength - awaitedLength >= BULK_SYNC_STEP_BYTES
             || (awaitedLength < syncLength && endLength >= syncLength);
-    ByteBuf header = context.headerBuffer().clear();
-    ChainFrames.writePacketHeader(
-        header,
-        flush ? ChainFrames.FLUSH : 0,
-        stamp,
-        sentLength,
-        Checksums.compute(segment.data(), payloadIndex, payloadBytes));
-    link.getConnection().sendFrame(header, segment.data(), payloadIndex, payloadBytes);
+    int flags = flush ? ChainFrames.FLUSH : 0;
+    int checksum = Checksums.compute(segment.data(), payloadIndex, payloadBytes);
+    if (payloadBytes <= Connection.MAX_COPIED_PAYLOAD_BYTES) {
+      ByteBuf frame = link.getConnection().appendFrame(ChainFrames.HEADER_BYTES + payloadBytes);
+      ChainFrames.writePacketHeader(frame, flags, stamp, sentLength, checksum);
+      frame.writeBytes(segment.data(), payloadIndex, payloadBytes);
+    } else {
+      ByteBuf header = context.headerBuffer().clear();
+      ChainFrames.writePacketHeader(header, flags, stamp, sentLength, checksum);
+      link.getConnection().sendFrame(header, segment.data(), payloadIndex, payloadBytes);
+    }
     sentLength = endLength;
     sentFrameCount++;
     if (flush) {

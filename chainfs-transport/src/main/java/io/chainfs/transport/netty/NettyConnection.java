@@ -8,7 +8,7 @@ import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.PeerIdentity;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,16 +21,25 @@ final class NettyConnection implements Connection {
   private ConnectionHandler handler;
   private @Nullable SocketHandler socket;
   private @Nullable PeerIdentity peer;
+
+  /** Set if this thread may write to the socket without the channel's pipeline. */
+  private @Nullable Socket directSocket;
+
+  /** Whether the channel may hold unwritten bytes, which a direct write must not overtake. */
+  private boolean channelWritePending;
+
   private boolean writable;
-  private boolean writeScheduled;
+  private int writeRequestCount;
+
+  /** True for links between nodes under load, on each of whose writes many flushes wait. */
+  private boolean previousWriteBatched;
+
   private boolean open = true;
 
   NettyConnection(
-      NettyEventLoop eventLoop,
-      ByteBufAllocator allocator,
-      Function<NettyConnection, ConnectionHandler> handlerFactory) {
+      NettyEventLoop eventLoop, Function<NettyConnection, ConnectionHandler> handlerFactory) {
     this.eventLoop = eventLoop;
-    this.output = new OutputQueue(allocator);
+    this.output = new OutputQueue(eventLoop.getOutputBufferPool());
     this.handler = handlerFactory.apply(this);
   }
 
@@ -48,7 +57,7 @@ final class NettyConnection implements Connection {
 
   @Override
   public long getQueuedBytes() {
-    return open ? output.getQueuedBytes() + (socket == null ? 0 : socket.getUnwrittenBytes()) : 0;
+    return open ? output.getQueuedBytes() + getChannelBytes() : 0;
   }
 
   @Override
@@ -100,6 +109,7 @@ final class NettyConnection implements Connection {
   /** Called once the socket is connected, and the peer verified if TLS is on. */
   void startWriting() {
     writable = true;
+    directSocket = requireNonNull(socket).findDirectSocket();
     scheduleWrite();
   }
 
@@ -124,14 +134,14 @@ final class NettyConnection implements Connection {
   }
 
   private void scheduleWrite() {
-    if (!writeScheduled) {
-      writeScheduled = true;
-      eventLoop.scheduleSocketWrite(socketWrite);
+    if (writeRequestCount++ == 0) {
+      eventLoop.scheduleSocketWrite(socketWrite, /* urgent= */ previousWriteBatched);
     }
   }
 
   private void writeOutput() {
-    writeScheduled = false;
+    previousWriteBatched = writeRequestCount > 1;
+    writeRequestCount = 0;
     if (open) {
       writeQueuedFrames();
     } else {
@@ -140,8 +150,27 @@ final class NettyConnection implements Connection {
   }
 
   private void writeQueuedFrames() {
-    if (writable && output.getQueuedBytes() > 0) {
+    if (!writable || output.getQueuedBytes() == 0) {
+      return;
+    }
+    // A closed descriptor's number may already belong to another file.
+    if (directSocket != null && directSocket.isOpen() && getChannelBytes() == 0) {
+      channelWritePending = false;
+      try {
+        output.sendTo(directSocket);
+      } catch (IOException e) {
+        writable = false;
+        requireNonNull(socket).fail(e);
+        return;
+      }
+    }
+    if (output.getQueuedBytes() > 0) {
+      channelWritePending = true;
       output.writeTo(requireNonNull(socket).getChannel());
     }
+  }
+
+  private long getChannelBytes() {
+    return channelWritePending ? requireNonNull(socket).getUnwrittenBytes() : 0;
   }
 }

@@ -10,6 +10,7 @@ import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
@@ -32,10 +33,11 @@ final class NettyEventLoop implements EventLoop {
   private final IoLoop ioLoop;
   private final Consumer<Throwable> uncaughtErrorHandler;
   private final SharedReadBuffer readBuffer;
+  private final OutputBufferPool outputBufferPool;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(TASK_QUEUE_CHUNK_SIZE);
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
-  private final Queue<Runnable> socketWrites = new ArrayDeque<>();
+  private final Deque<Runnable> socketWrites = new ArrayDeque<>();
   private volatile boolean started;
 
   NettyEventLoop(
@@ -45,6 +47,7 @@ final class NettyEventLoop implements EventLoop {
       Consumer<Throwable> uncaughtErrorHandler) {
     this.uncaughtErrorHandler = uncaughtErrorHandler;
     this.readBuffer = new SharedReadBuffer(allocator);
+    this.outputBufferPool = new OutputBufferPool(allocator);
     this.ioLoop = new IoLoop(threadFactory, handlerFactory);
   }
 
@@ -101,8 +104,13 @@ final class NettyEventLoop implements EventLoop {
     return true;
   }
 
-  void scheduleSocketWrite(Runnable write) {
-    socketWrites.add(write);
+  /** Urgent writes precede the others of their iteration. */
+  void scheduleSocketWrite(Runnable write, boolean urgent) {
+    if (urgent) {
+      socketWrites.addFirst(write);
+    } else {
+      socketWrites.addLast(write);
+    }
   }
 
   void reportError(Throwable error) {
@@ -111,6 +119,10 @@ final class NettyEventLoop implements EventLoop {
 
   SharedReadBuffer getReadBuffer() {
     return readBuffer;
+  }
+
+  OutputBufferPool getOutputBufferPool() {
+    return outputBufferPool;
   }
 
   ChannelFuture register(Channel channel) {
@@ -153,6 +165,7 @@ final class NettyEventLoop implements EventLoop {
         super.run();
       } finally {
         readBuffer.release();
+        outputBufferPool.release();
       }
     }
 

@@ -53,7 +53,7 @@ final class NettyNetwork implements Network {
 
   @Override
   public Connection connect(String address, TrafficClass trafficClass, ConnectionHandler handler) {
-    NettyConnection connection = new NettyConnection(eventLoop, getAllocator(), unused -> handler);
+    NettyConnection connection = new NettyConnection(eventLoop, unused -> handler);
     new Hello(trafficClass, userName).send(connection);
     try {
       openSocket(
@@ -81,8 +81,7 @@ final class NettyNetwork implements Network {
         maxConnections,
         channel -> {
           NettyConnection connection =
-              new NettyConnection(
-                  eventLoop, getAllocator(), accepted -> new HelloHandler(accepted, acceptor));
+              new NettyConnection(eventLoop, accepted -> new HelloHandler(accepted, acceptor));
           new SocketHandler(channel, connection, eventLoop, eventLoop)
               .register(
                   transport.getBackend(),

@@ -1,10 +1,13 @@
 package io.chainfs.transport.netty;
 
 import io.chainfs.protocol.Limits;
+import io.chainfs.transport.Connection;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -12,21 +15,20 @@ import java.util.Queue;
  * The frames that a connection has queued since its last socket write, coalesced in few buffers.
  */
 final class OutputQueue {
-  /** Up to this size, copying a payload is cheaper than another entry in the gathering write. */
-  private static final int MAX_COPIED_PAYLOAD_BYTES = 8 << 10;
-
-  private static final int MIN_BUFFER_BYTES = 512;
   private static final int MAX_BUFFER_BYTES = 32 << 10;
 
-  private final ByteBufAllocator allocator;
+  private final OutputBufferPool pool;
+
+  /** The buffers before {@code tail}. */
   private final Queue<ByteBuf> buffers = new ArrayDeque<>(2);
+
   private ByteBuf tail = Unpooled.EMPTY_BUFFER;
   private int expectedWriterIndex;
   private long queuedBytes;
   private long previousWriteBytes;
 
-  OutputQueue(ByteBufAllocator allocator) {
-    this.allocator = allocator;
+  OutputQueue(OutputBufferPool pool) {
+    this.pool = pool;
   }
 
   long getQueuedBytes() {
@@ -40,13 +42,31 @@ final class OutputQueue {
   void addFrame(ByteBuf header, ByteBuf payload, int payloadIndex, int payloadBytes) {
     int headerBytes = header.readableBytes();
     int frameBytes = headerBytes + payloadBytes;
-    boolean copied = payloadBytes <= MAX_COPIED_PAYLOAD_BYTES;
+    boolean copied = payloadBytes <= Connection.MAX_COPIED_PAYLOAD_BYTES;
     startFrame(frameBytes, copied ? frameBytes : headerBytes)
         .writeBytes(header, header.readerIndex(), headerBytes);
     if (copied) {
       tail.writeBytes(payload, payloadIndex, payloadBytes);
     } else {
+      closeTail();
       buffers.add(payload.retainedSlice(payloadIndex, payloadBytes));
+    }
+  }
+
+  /** Sends what the socket accepts, if all frames are in one buffer. The rest stays queued. */
+  void sendTo(Socket socket) throws IOException {
+    checkFrameComplete();
+    int byteCount = tail.readableBytes();
+    if (byteCount != queuedBytes) {
+      return;
+    }
+    ByteBuffer view = tail.internalNioBuffer(tail.readerIndex(), byteCount);
+    int sentBytes = socket.send(view, view.position(), view.limit());
+    tail.skipBytes(sentBytes);
+    queuedBytes -= sentBytes;
+    if (queuedBytes == 0) {
+      previousWriteBytes = byteCount;
+      pool.recycle(tail);
       resetTail();
     }
   }
@@ -55,7 +75,7 @@ final class OutputQueue {
     checkFrameComplete();
     previousWriteBytes = queuedBytes;
     queuedBytes = 0;
-    resetTail();
+    closeTail();
     while (!buffers.isEmpty()) {
       channel.write(buffers.remove(), channel.voidPromise());
     }
@@ -64,7 +84,7 @@ final class OutputQueue {
 
   void discard() {
     queuedBytes = 0;
-    resetTail();
+    closeTail();
     while (!buffers.isEmpty()) {
       buffers.remove().release();
     }
@@ -79,15 +99,20 @@ final class OutputQueue {
     }
     int requiredBytes = FrameDecoder.LENGTH_BYTES + inlineBytes;
     if (tail.writableBytes() < requiredBytes) {
-      long expectedBytes = Math.max(MIN_BUFFER_BYTES, Math.max(queuedBytes, previousWriteBytes));
-      tail =
-          allocator.directBuffer(
-              Math.max(requiredBytes, (int) Math.min(expectedBytes, MAX_BUFFER_BYTES)));
-      buffers.add(tail);
+      closeTail();
+      long expectedBytes = Math.max(queuedBytes, previousWriteBytes * 3 / 2);
+      tail = pool.acquire(Math.max(requiredBytes, (int) Math.min(expectedBytes, MAX_BUFFER_BYTES)));
     }
     queuedBytes += FrameDecoder.LENGTH_BYTES + frameBytes;
     expectedWriterIndex = tail.writerIndex() + requiredBytes;
     return tail.writeInt(frameBytes);
+  }
+
+  private void closeTail() {
+    if (tail.isReadable()) {
+      buffers.add(tail);
+    }
+    resetTail();
   }
 
   private void resetTail() {

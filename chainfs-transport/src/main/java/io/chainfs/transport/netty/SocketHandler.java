@@ -15,6 +15,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -101,6 +103,16 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
 
   Channel getChannel() {
     return channel;
+  }
+
+  /** Returns the descriptor of an unencrypted epoll socket on the connection's own loop. */
+  @Nullable Socket findDirectSocket() {
+    return socketLoop == connectionLoop
+            && channel.pipeline().get(SslHandler.class) == null
+            && channel instanceof EpollSocketChannel epollChannel
+            && epollChannel.fd() instanceof Socket descriptor
+        ? descriptor
+        : null;
   }
 
   long getUnwrittenBytes() {
