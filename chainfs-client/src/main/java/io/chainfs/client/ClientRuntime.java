@@ -67,7 +67,11 @@ final class ClientRuntime {
     if (instance == null) {
       Map<String, String> values = new HashMap<>();
       for (Setting<?> setting :
-          List.of(EVENT_LOOP_THREADS, BULK_THREADS, TransportSettings.IO_BACKEND)) {
+          List.of(
+              EVENT_LOOP_THREADS,
+              BULK_THREADS,
+              TransportSettings.IO_BACKEND,
+              TransportSettings.BATCH_INTERVAL)) {
         values.put(
             setting.key(),
             System.getProperty(ClientSettings.KEY_PREFIX + setting.key(), setting.defaultText()));

@@ -2,6 +2,7 @@ package io.chainfs.transport;
 
 import io.chainfs.transport.config.Setting;
 import io.chainfs.transport.config.Settings;
+import java.time.Duration;
 import java.util.List;
 
 /** Configuration keys of listeners, connections and TLS. */
@@ -52,6 +53,13 @@ public final class TransportSettings {
           "The socket API. auto selects epoll where it is available, and otherwise nio.",
           List.of("auto", "epoll", "io_uring", "nio"));
 
+  public static final Setting<Duration> BATCH_INTERVAL =
+      Setting.ofDuration(
+              "network.batch.interval",
+              "300us",
+              "The least time between the iterations of an event loop that receives more than 20,000 packets and acks per second.")
+          .withRange("0us", "10ms");
+
   public static final List<Setting<?>> ALL =
       List.of(
           LISTEN_ADDRESS,
@@ -63,7 +71,8 @@ public final class TransportSettings {
           USER_NAME,
           BULK_THREADS,
           MAX_CONNECTIONS,
-          IO_BACKEND);
+          IO_BACKEND,
+          BATCH_INTERVAL);
 
   private TransportSettings() {}
 

@@ -34,6 +34,7 @@ final class NettyEventLoop implements EventLoop {
   private final Consumer<Throwable> uncaughtErrorHandler;
   private final SharedReadBuffer readBuffer;
   private final OutputBufferPool outputBufferPool;
+  private final LoopPacer pacer;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(TASK_QUEUE_CHUNK_SIZE);
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
@@ -44,10 +45,12 @@ final class NettyEventLoop implements EventLoop {
       ThreadFactory threadFactory,
       IoHandlerFactory handlerFactory,
       ByteBufAllocator allocator,
+      Duration batchInterval,
       Consumer<Throwable> uncaughtErrorHandler) {
     this.uncaughtErrorHandler = uncaughtErrorHandler;
     this.readBuffer = new SharedReadBuffer(allocator);
     this.outputBufferPool = new OutputBufferPool(allocator);
+    this.pacer = new LoopPacer(batchInterval, System.nanoTime());
     this.ioLoop = new IoLoop(threadFactory, handlerFactory);
   }
 
@@ -125,6 +128,10 @@ final class NettyEventLoop implements EventLoop {
     return outputBufferPool;
   }
 
+  LoopPacer getPacer() {
+    return pacer;
+  }
+
   ChannelFuture register(Channel channel) {
     return ioLoop.register(channel);
   }
@@ -183,6 +190,10 @@ final class NettyEventLoop implements EventLoop {
       runTasks(tasks);
       runTasks(afterBatchTasks);
       runTasks(socketWrites);
+      long endNanos = nanoTime() + pacer.finishIteration(nanoTime());
+      while (nanoTime() - endNanos < 0) {
+        Thread.onSpinWait();
+      }
     }
   }
 }

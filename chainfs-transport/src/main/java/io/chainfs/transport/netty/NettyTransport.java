@@ -11,6 +11,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ public final class NettyTransport implements AutoCloseable {
   private record TlsFiles(Path directory, long modificationTimeMillis) {}
 
   private final IoBackend backend;
+  private final Duration batchInterval;
   private final ByteBufAllocator allocator;
   private final List<NettyEventLoop> loops;
   private final List<NettyEventLoop> bulkLoops;
@@ -57,13 +59,14 @@ public final class NettyTransport implements AutoCloseable {
       String threadName,
       int loopCount,
       int bulkThreadCount,
-      IoBackend backend,
+      Settings settings,
       Consumer<Throwable> uncaughtErrorHandler) {
     if (loopCount < 1 || bulkThreadCount < 0) {
       throw new IllegalArgumentException(
           "invalid loopCount=%d or bulkThreadCount=%d".formatted(loopCount, bulkThreadCount));
     }
-    this.backend = backend;
+    backend = IoBackend.select(settings);
+    batchInterval = settings.get(TransportSettings.BATCH_INTERVAL);
     allocator =
         new PooledByteBufAllocator(
             /* preferDirect= */ true,
@@ -114,7 +117,7 @@ public final class NettyTransport implements AutoCloseable {
       Settings settings,
       Consumer<Throwable> uncaughtErrorHandler) {
     return new NettyTransport(
-        threadName, loopCount, bulkThreadCount, IoBackend.select(settings), uncaughtErrorHandler);
+        threadName, loopCount, bulkThreadCount, settings, uncaughtErrorHandler);
   }
 
   /**
@@ -198,7 +201,11 @@ public final class NettyTransport implements AutoCloseable {
     return Stream.generate(
             () ->
                 new NettyEventLoop(
-                    threadFactory, backend.handlerFactory(), allocator, uncaughtErrorHandler))
+                    threadFactory,
+                    backend.handlerFactory(),
+                    allocator,
+                    batchInterval,
+                    uncaughtErrorHandler))
         .limit(count)
         .toList();
   }
