@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
@@ -190,10 +191,7 @@ final class NettyEventLoop implements EventLoop {
       runTasks(tasks);
       runTasks(afterBatchTasks);
       runTasks(socketWrites);
-      long endNanos = nanoTime() + pacer.finishIteration(nanoTime());
-      while (nanoTime() - endNanos < 0) {
-        Thread.onSpinWait();
-      }
+      LockSupport.parkNanos(pacer.finishIteration(nanoTime()));
     }
   }
 }
