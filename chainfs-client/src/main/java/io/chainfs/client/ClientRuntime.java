@@ -25,15 +25,18 @@ import org.slf4j.LoggerFactory;
  */
 final class ClientRuntime {
   private static final Logger logger = LoggerFactory.getLogger(ClientRuntime.class);
-  private static final String DEFAULT_THREAD_COUNT =
-      Integer.toString(Math.max(2, Math.min(16, Runtime.getRuntime().availableProcessors() / 2)));
+
+  // Few busy loops need fewer wake-ups than many half-idle ones. See journal/flush-path.md.
   private static final Setting<Integer> EVENT_LOOP_THREADS =
-      Setting.ofInt("client.event.loop.threads", DEFAULT_THREAD_COUNT, "Threads that run clients.")
+      Setting.ofInt(
+              "client.event.loop.threads",
+              computeDefaultThreadCount(4),
+              "Threads that run clients.")
           .withRange("1", "256");
   private static final Setting<Integer> BULK_THREADS =
       Setting.ofInt(
               "client.bulk.threads",
-              DEFAULT_THREAD_COUNT,
+              computeDefaultThreadCount(2),
               "Threads for the socket I/O of bulk transfers, and as many for their checksums.")
           .withRange("1", "256");
   private static final long MAX_READ_AHEAD_BUDGET_BYTES = 512 << 20;
@@ -99,6 +102,11 @@ final class ClientRuntime {
   /** Returns the threads for checksums and copies. */
   Executor getWorkerExecutor() {
     return readResources.checksumExecutor();
+  }
+
+  private static String computeDefaultThreadCount(int coresPerThread) {
+    int threadCount = Runtime.getRuntime().availableProcessors() / coresPerThread;
+    return Integer.toString(Math.max(2, Math.min(16, threadCount)));
   }
 
   private static ForkJoinWorkerThread createWorkerThread(ForkJoinPool pool) {
