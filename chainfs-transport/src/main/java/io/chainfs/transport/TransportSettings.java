@@ -60,6 +60,15 @@ public final class TransportSettings {
               "The least time between the iterations of an event loop that receives more than 20,000 packets and acks per second.")
           .withRange("0us", "10ms");
 
+  // Polling raises the peak flush rate by about a tenth, but takes a whole core per busy loop and
+  // gains nothing on a contended host. Turn it on for storage nodes with a core to spare. See
+  // journal/flush-path.md.
+  public static final Setting<Boolean> BUSY_POLL =
+      Setting.ofBoolean(
+          "network.busy.poll",
+          "false",
+          "Makes an event loop poll without sleeping where network.batch.interval would apply.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           LISTEN_ADDRESS,
@@ -72,7 +81,8 @@ public final class TransportSettings {
           BULK_THREADS,
           MAX_CONNECTIONS,
           IO_BACKEND,
-          BATCH_INTERVAL);
+          BATCH_INTERVAL,
+          BUSY_POLL);
 
   private TransportSettings() {}
 

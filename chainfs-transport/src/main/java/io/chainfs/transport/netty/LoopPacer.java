@@ -32,6 +32,10 @@ final class LoopPacer {
     }
   }
 
+  boolean isActive() {
+    return active;
+  }
+
   /** Returns the delay before the next iteration, in nanoseconds. */
   long finishIteration(long nowNanos) {
     long windowNanos = nowNanos - windowStartNanos;

@@ -1,6 +1,8 @@
 package io.chainfs.transport.netty;
 
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.Settings;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -36,6 +38,7 @@ final class NettyEventLoop implements EventLoop {
   private final SharedReadBuffer readBuffer;
   private final OutputBufferPool outputBufferPool;
   private final LoopPacer pacer;
+  private final boolean busyPoll;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(TASK_QUEUE_CHUNK_SIZE);
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
@@ -46,12 +49,16 @@ final class NettyEventLoop implements EventLoop {
       ThreadFactory threadFactory,
       IoHandlerFactory handlerFactory,
       ByteBufAllocator allocator,
-      Duration batchInterval,
+      Settings settings,
       Consumer<Throwable> uncaughtErrorHandler) {
     this.uncaughtErrorHandler = uncaughtErrorHandler;
     this.readBuffer = new SharedReadBuffer(allocator);
     this.outputBufferPool = new OutputBufferPool(allocator);
-    this.pacer = new LoopPacer(batchInterval, System.nanoTime());
+    this.busyPoll = settings.get(TransportSettings.BUSY_POLL);
+    this.pacer =
+        new LoopPacer(
+            busyPoll ? Duration.ZERO : settings.get(TransportSettings.BATCH_INTERVAL),
+            System.nanoTime());
     this.ioLoop = new IoLoop(threadFactory, handlerFactory);
   }
 
@@ -180,6 +187,7 @@ final class NettyEventLoop implements EventLoop {
     @Override
     protected boolean hasTasks() {
       return super.hasTasks()
+          || (busyPoll && pacer.isActive())
           || !tasks.isEmpty()
           || !afterBatchTasks.isEmpty()
           || !socketWrites.isEmpty();

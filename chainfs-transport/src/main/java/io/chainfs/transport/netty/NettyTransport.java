@@ -11,7 +11,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,7 @@ public final class NettyTransport implements AutoCloseable {
   private record TlsFiles(Path directory, long modificationTimeMillis) {}
 
   private final IoBackend backend;
-  private final Duration batchInterval;
+  private final Settings loopSettings;
   private final ByteBufAllocator allocator;
   private final List<NettyEventLoop> loops;
   private final List<NettyEventLoop> bulkLoops;
@@ -66,7 +65,7 @@ public final class NettyTransport implements AutoCloseable {
           "invalid loopCount=%d or bulkThreadCount=%d".formatted(loopCount, bulkThreadCount));
     }
     backend = IoBackend.select(settings);
-    batchInterval = settings.get(TransportSettings.BATCH_INTERVAL);
+    loopSettings = settings;
     allocator =
         new PooledByteBufAllocator(
             /* preferDirect= */ true,
@@ -204,7 +203,7 @@ public final class NettyTransport implements AutoCloseable {
                     threadFactory,
                     backend.handlerFactory(),
                     allocator,
-                    batchInterval,
+                    loopSettings,
                     uncaughtErrorHandler))
         .limit(count)
         .toList();
