@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * uncontended except for a log roll or a timeout, and is never held during I/O.
  */
 final class LogWriter {
-  private static final int MAX_BUFFER_SIZE = 256 * 1024;
+  /** After a stall, the buffer of every writer has this size. */
+  private static final int MAX_BUFFER_SIZE = 16 * 1024;
 
   private final RecordSchedule schedule;
   private final WriterStatistics statistics;
