@@ -153,6 +153,9 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     if (oversubscribed) {
       // Otherwise every process spends CPU time and memory on optimizing the same code.
       options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1"));
+    } else {
+      // Otherwise the first collections take page faults during their pauses.
+      options.add("-XX:+AlwaysPreTouch");
     }
     return options;
   }
