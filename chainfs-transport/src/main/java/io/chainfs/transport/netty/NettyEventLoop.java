@@ -199,7 +199,7 @@ final class NettyEventLoop implements EventLoop {
       runTasks(tasks);
       runTasks(afterBatchTasks);
       runTasks(socketWrites);
-      LockSupport.parkNanos(pacer.finishIteration(nanoTime()));
+      LockSupport.parkNanos(pacer.finishIteration(System.nanoTime()));
     }
   }
 }

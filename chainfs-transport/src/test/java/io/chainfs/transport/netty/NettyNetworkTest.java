@@ -146,6 +146,37 @@ class NettyNetworkTest {
   }
 
   @Test
+  void smallFramesStayInOrderWhileTheSocketFillsAndDrains() throws Exception {
+    Network server = fixture.getTransport().createNetwork(DEFAULTS);
+    String address = LoopbackFixture.findFreeAddress();
+    CompletableFuture<Connection> accepted = new CompletableFuture<>();
+    server.listen(
+        address,
+        connection -> {
+          connection.setReadPaused(true);
+          accepted.complete(connection);
+          return LoopbackFixture.createEchoHandler(connection);
+        });
+    RecordingPeer peer = fixture.connect(DEFAULTS, address, TrafficClass.LOW_LATENCY);
+    Connection connection = accepted.get();
+    Random random = new Random(1);
+    List<byte[]> frames = new ArrayList<>();
+    for (int laterCount = 0; laterCount < 500; ) {
+      byte[] frame = new byte[1 + random.nextInt(Connection.MAX_COPIED_PAYLOAD_BYTES)];
+      random.nextBytes(frame);
+      frame[0] = FrameType.PACKET;
+      frames.add(frame);
+      peer.sendFrame(frame);
+      if ((peer.getQueuedBytes() > 256 << 10 || laterCount > 0) && laterCount++ == 0) {
+        LoopbackFixture.runOnLoop(server, () -> connection.setReadPaused(false));
+      }
+    }
+    for (byte[] expected : frames) {
+      assertThat(Arrays.mismatch(peer.takeFrame(), expected)).isEqualTo(-1);
+    }
+  }
+
+  @Test
   void serverSeesTheClaimedUserOfAConnectionByHostName() throws Exception {
     CompletableFuture<PeerIdentity> identity = new CompletableFuture<>();
     String address =
