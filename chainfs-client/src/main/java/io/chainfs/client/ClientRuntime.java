@@ -70,11 +70,7 @@ final class ClientRuntime {
     if (instance == null) {
       Map<String, String> values = new HashMap<>();
       for (Setting<?> setting :
-          List.of(
-              EVENT_LOOP_THREADS,
-              BULK_THREADS,
-              TransportSettings.IO_BACKEND,
-              TransportSettings.BATCH_INTERVAL)) {
+          List.of(EVENT_LOOP_THREADS, BULK_THREADS, TransportSettings.IO_BACKEND)) {
         values.put(
             setting.key(),
             System.getProperty(ClientSettings.KEY_PREFIX + setting.key(), setting.defaultText()));

@@ -2,7 +2,6 @@ package io.chainfs.transport;
 
 import io.chainfs.transport.config.Setting;
 import io.chainfs.transport.config.Settings;
-import java.time.Duration;
 import java.util.List;
 
 /** Configuration keys of listeners, connections and TLS. */
@@ -53,22 +52,6 @@ public final class TransportSettings {
           "The socket API. auto selects epoll where it is available, and otherwise nio.",
           List.of("auto", "epoll", "io_uring", "nio"));
 
-  public static final Setting<Duration> BATCH_INTERVAL =
-      Setting.ofDuration(
-              "network.batch.interval",
-              "300us",
-              "The least time between the iterations of an event loop that receives more than 20,000 packets and acks per second.")
-          .withRange("0us", "10ms");
-
-  // Polling raises the peak flush rate by about a tenth, but takes a whole core per busy loop and
-  // gains nothing on a contended host. Turn it on for storage nodes with a core to spare. See
-  // journal/flush-path.md.
-  public static final Setting<Boolean> BUSY_POLL =
-      Setting.ofBoolean(
-          "network.busy.poll",
-          "false",
-          "Makes an event loop poll without sleeping where network.batch.interval would apply.");
-
   public static final List<Setting<?>> ALL =
       List.of(
           LISTEN_ADDRESS,
@@ -80,9 +63,7 @@ public final class TransportSettings {
           USER_NAME,
           BULK_THREADS,
           MAX_CONNECTIONS,
-          IO_BACKEND,
-          BATCH_INTERVAL,
-          BUSY_POLL);
+          IO_BACKEND);
 
   private TransportSettings() {}
 

@@ -122,7 +122,6 @@ final class NettyConnection implements Connection {
     if (!open) {
       return;
     }
-    eventLoop.getPacer().recordFrame(frame.getByte(frame.readerIndex()));
     try {
       handler.onFrame(frame);
     } catch (IOException e) {

@@ -1,8 +1,6 @@
 package io.chainfs.transport.netty;
 
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -18,7 +16,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
@@ -37,8 +34,6 @@ final class NettyEventLoop implements EventLoop {
   private final Consumer<Throwable> uncaughtErrorHandler;
   private final SharedReadBuffer readBuffer;
   private final OutputBufferPool outputBufferPool;
-  private final LoopPacer pacer;
-  private final boolean busyPoll;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(TASK_QUEUE_CHUNK_SIZE);
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
@@ -49,16 +44,10 @@ final class NettyEventLoop implements EventLoop {
       ThreadFactory threadFactory,
       IoHandlerFactory handlerFactory,
       ByteBufAllocator allocator,
-      Settings settings,
       Consumer<Throwable> uncaughtErrorHandler) {
     this.uncaughtErrorHandler = uncaughtErrorHandler;
     this.readBuffer = new SharedReadBuffer(allocator);
     this.outputBufferPool = new OutputBufferPool(allocator);
-    this.busyPoll = settings.get(TransportSettings.BUSY_POLL);
-    this.pacer =
-        new LoopPacer(
-            busyPoll ? Duration.ZERO : settings.get(TransportSettings.BATCH_INTERVAL),
-            System.nanoTime());
     this.ioLoop = new IoLoop(threadFactory, handlerFactory);
   }
 
@@ -136,10 +125,6 @@ final class NettyEventLoop implements EventLoop {
     return outputBufferPool;
   }
 
-  LoopPacer getPacer() {
-    return pacer;
-  }
-
   ChannelFuture register(Channel channel) {
     return ioLoop.register(channel);
   }
@@ -187,7 +172,6 @@ final class NettyEventLoop implements EventLoop {
     @Override
     protected boolean hasTasks() {
       return super.hasTasks()
-          || (busyPoll && pacer.isActive())
           || !tasks.isEmpty()
           || !afterBatchTasks.isEmpty()
           || !socketWrites.isEmpty();
@@ -199,7 +183,6 @@ final class NettyEventLoop implements EventLoop {
       runTasks(tasks);
       runTasks(afterBatchTasks);
       runTasks(socketWrites);
-      LockSupport.parkNanos(pacer.finishIteration(System.nanoTime()));
     }
   }
 }

@@ -45,7 +45,6 @@ public final class NettyTransport implements AutoCloseable {
   private record TlsFiles(Path directory, long modificationTimeMillis) {}
 
   private final IoBackend backend;
-  private final Settings loopSettings;
   private final ByteBufAllocator allocator;
   private final List<NettyEventLoop> loops;
   private final List<NettyEventLoop> bulkLoops;
@@ -58,14 +57,13 @@ public final class NettyTransport implements AutoCloseable {
       String threadName,
       int loopCount,
       int bulkThreadCount,
-      Settings settings,
+      IoBackend backend,
       Consumer<Throwable> uncaughtErrorHandler) {
     if (loopCount < 1 || bulkThreadCount < 0) {
       throw new IllegalArgumentException(
           "invalid loopCount=%d or bulkThreadCount=%d".formatted(loopCount, bulkThreadCount));
     }
-    backend = IoBackend.select(settings);
-    loopSettings = settings;
+    this.backend = backend;
     allocator =
         new PooledByteBufAllocator(
             /* preferDirect= */ true,
@@ -116,7 +114,7 @@ public final class NettyTransport implements AutoCloseable {
       Settings settings,
       Consumer<Throwable> uncaughtErrorHandler) {
     return new NettyTransport(
-        threadName, loopCount, bulkThreadCount, settings, uncaughtErrorHandler);
+        threadName, loopCount, bulkThreadCount, IoBackend.select(settings), uncaughtErrorHandler);
   }
 
   /**
@@ -200,11 +198,7 @@ public final class NettyTransport implements AutoCloseable {
     return Stream.generate(
             () ->
                 new NettyEventLoop(
-                    threadFactory,
-                    backend.handlerFactory(),
-                    allocator,
-                    loopSettings,
-                    uncaughtErrorHandler))
+                    threadFactory, backend.handlerFactory(), allocator, uncaughtErrorHandler))
         .limit(count)
         .toList();
   }
