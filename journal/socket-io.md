@@ -23,9 +23,11 @@ small payloads for long must copy them.
 
 ## io_uring
 
-`network.io.backend=io_uring` is off by default. Its reads are asynchronous, so it cannot use the
-shared buffer, and accepted bulk sockets do not change threads. It can batch the writes of one
-iteration into one system call, which is the reason to measure it.
+Netty's io_uring transport was built as `network.io.backend=io_uring` (commit 3c9bf9d) and removed. With
+2,000 asynchronous writers it reached 250,500 flushes/s at 91 µs of CPU time each in one run, where epoll
+reached 232,000 to 254,000 at 88 to 98 µs. It also corrupted the native heap: 8 of 16 JVMs that ran
+`NettyNetworkTest` three times aborted, mostly with glibc's `unaligned tcache chunk detected`, and none of 8
+without the io_uring library did. The faulty write was not located.
 
 ## Timeouts
 

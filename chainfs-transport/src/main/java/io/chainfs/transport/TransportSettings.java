@@ -43,14 +43,12 @@ public final class TransportSettings {
               "Accepted connections per listener. Further connections are closed.")
           .withRange("1", "1000000");
 
-  // io_uring batches system calls, but cannot share read buffers and is often disabled in
-  // containers. Select it only after measuring a gain. See journal/socket-io.md.
   public static final Setting<String> IO_BACKEND =
       Setting.ofChoice(
           "network.io.backend",
           "auto",
           "The socket API. auto selects epoll where it is available, and otherwise nio.",
-          List.of("auto", "epoll", "io_uring", "nio"));
+          List.of("auto", "epoll", "nio"));
 
   public static final List<Setting<?>> ALL =
       List.of(

@@ -15,22 +15,16 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUring;
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
-/** The kernel interface for socket I/O: epoll, io_uring, or the JDK's portable selector. */
+/** The kernel interface for socket I/O: epoll or the JDK's portable selector. */
 record IoBackend(
     IoHandlerFactory handlerFactory,
     Supplier<Channel> socketFactory,
     Supplier<Channel> serverSocketFactory,
-    KeepaliveOptions keepaliveOptions,
-    boolean readsSynchronously) {
+    KeepaliveOptions keepaliveOptions) {
   private static final int KEEPALIVE_IDLE_SECONDS = 15;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
   private static final int KEEPALIVE_PROBE_COUNT = 3;
@@ -41,7 +35,6 @@ record IoBackend(
   static IoBackend select(Settings settings) {
     return switch (settings.get(TransportSettings.IO_BACKEND)) {
       case "epoll" -> createEpoll();
-      case "io_uring" -> createIoUring();
       case "nio" -> createNio();
       default -> Epoll.isAvailable() ? createEpoll() : createNio();
     };
@@ -64,21 +57,7 @@ record IoBackend(
         new KeepaliveOptions(
             EpollChannelOption.TCP_KEEPIDLE,
             EpollChannelOption.TCP_KEEPINTVL,
-            EpollChannelOption.TCP_KEEPCNT),
-        true);
-  }
-
-  private static IoBackend createIoUring() {
-    checkAvailable("io_uring", IoUring.unavailabilityCause());
-    return new IoBackend(
-        IoUringIoHandler.newFactory(),
-        IoUringSocketChannel::new,
-        IoUringServerSocketChannel::new,
-        new KeepaliveOptions(
-            IoUringChannelOption.TCP_KEEPIDLE,
-            IoUringChannelOption.TCP_KEEPINTVL,
-            IoUringChannelOption.TCP_KEEPCNT),
-        false);
+            EpollChannelOption.TCP_KEEPCNT));
   }
 
   private static IoBackend createNio() {
@@ -89,8 +68,7 @@ record IoBackend(
         new KeepaliveOptions(
             NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
             NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
-            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT)),
-        true);
+            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT)));
   }
 
   private static void checkAvailable(String name, @Nullable Throwable cause) {

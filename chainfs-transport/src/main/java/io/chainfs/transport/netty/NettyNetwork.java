@@ -140,9 +140,7 @@ final class NettyNetwork implements Network {
       if (tls == null) {
         connection.setPeer(PeerIdentity.createUnauthenticated(hello.userName()));
       }
-      // A socket cannot change threads while io_uring has a read in flight on it.
-      if (hello.trafficClass() == TrafficClass.BULK
-          && transport.getBackend().readsSynchronously()) {
+      if (hello.trafficClass() == TrafficClass.BULK) {
         connection.moveSocket(transport.getNextBulkLoop());
       }
       connection.setHandler(acceptor.apply(connection));

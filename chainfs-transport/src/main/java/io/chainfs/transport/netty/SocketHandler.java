@@ -79,7 +79,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     if (tlsHandler != null) {
       channel.pipeline().addLast(tlsHandler);
-    } else if (backend.readsSynchronously()) {
+    } else {
       channel.config().setRecvByteBufAllocator(new ReadBufferSelector());
     }
     channel.pipeline().addLast(this);

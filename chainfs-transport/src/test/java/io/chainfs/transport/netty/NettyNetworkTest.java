@@ -3,7 +3,6 @@ package io.chainfs.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
@@ -16,7 +15,6 @@ import io.chainfs.transport.TrafficClass;
 import io.chainfs.transport.config.Settings;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.uring.IoUring;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -48,14 +46,7 @@ class NettyNetworkTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "auto,LOW_LATENCY",
-    "auto,BULK",
-    "nio,LOW_LATENCY",
-    "nio,BULK",
-    "io_uring,LOW_LATENCY",
-    "io_uring,BULK"
-  })
+  @CsvSource({"auto,LOW_LATENCY", "auto,BULK", "nio,LOW_LATENCY", "nio,BULK"})
   void framesOfAllSizesArriveInOrderAndRetainedSlicesStayIntact(
       String backend, TrafficClass trafficClass) throws Exception {
     selectBackend(backend);
@@ -77,7 +68,7 @@ class NettyNetworkTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"auto,LOW_LATENCY", "auto,BULK", "nio,BULK", "io_uring,BULK"})
+  @CsvSource({"auto,LOW_LATENCY", "auto,BULK", "nio,BULK"})
   void pausedReaderMakesFramesQueueAtTheSender(String backend, TrafficClass trafficClass)
       throws Exception {
     selectBackend(backend);
@@ -106,7 +97,7 @@ class NettyNetworkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"auto", "nio", "io_uring"})
+  @ValueSource(strings = {"auto", "nio"})
   void listenerBoundOnItsLoopClosesItsConnections(String backend) throws Exception {
     selectBackend(backend);
     Network server = fixture.getTransport().createNetwork(DEFAULTS);
@@ -279,7 +270,6 @@ class NettyNetworkTest {
   }
 
   private void selectBackend(String backend) {
-    assumeTrue(!backend.equals("io_uring") || IoUring.isAvailable());
     fixture.close();
     fixture = new LoopbackFixture(backend);
   }
