@@ -27,7 +27,15 @@ with simulated nodes, one seed, and one node per host:
 ## Decision
 
 Rings cost almost no balance. Their cost is repair: a dead node's blocks are read from about 16 peers
-in place of all nodes. Flush throughput and repair time were not compared on real nodes for this entry.
+in place of all nodes.
+
+| | Copysets | Random | Source |
+|---|---|---|---|
+| Flushes/s of 2,000 writers on 12 nodes | 232,000 to 252,000 | 211,000, in one run | [flush-path.md](flush-path.md) |
+| Triple failures that lose data on 12 nodes | 11% | 100% | Computed from the sets above |
+| The same on 400 nodes with 100 million blocks | 0.015% | nearly 100% | Computed, without repairs |
+| Sources for a dead node's repair on 400 nodes | 16 | 399 | Counted; repair was not timed for this entry |
+| Surviving members of its 15 open chains | On at most 16 nodes | On at most 30 | Counted; the burst was not timed |
 
 Replacements and repair targets ignore the rings. Following them would send all of a failure's copies
 to a few nodes while writers are stalled. So each failure adds sets outside the rings, and nothing moves

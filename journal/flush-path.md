@@ -1,0 +1,123 @@
+# The flush path at 2,000 writers
+
+## Problem
+
+The goal is 380,000 asynchronous flushes/s at a p99 of 10 ms. The first complete system reached about
+235,000 at 30 ms. The changes below reach 278,000 to 344,000 at 24 to 35 ms, so **the goal is missed**.
+Blocking writers gain nothing.
+
+All figures are from virtual machines with 32 AMD EPYC cores and one virtio disk with ext4, on JDK 17
+unless stated:
+
+```sh
+bin/chainfs cluster start -d D --storage-nodes 12
+bin/chainfs bench wal --directory D --writers 2000 --mode async --warmup 8s --duration 5s
+```
+
+The machines share their hosts. With unchanged code, the rate fell from 236,000 to 154,000 when steal
+time rose from 0.1 to 4 cores. The first run on a new machine always had much steal time. Differences
+below about 15% are not resolved.
+
+## Result
+
+Alternating runs of 402a8cf, and of the same commit with the changes that were kept:
+
+| Mode | Version | 1,000 flushes/s | p50, ms | p99, ms | CPU per flush, µs | Steal, cores |
+|---|---|---|---|---|---|---|
+| async | before | 154, 236, 232 | 19.1, 12.2, 12.5 | 40, 30, 31 | 125, 95, 98 | 4.1, 0.1, 0.3 |
+| async | after | 278, 344, 329 | 10.2, 7.1, 7.5 | 31, 24, 35 | 79, 66, 70 | 0.6, 0.0, 0.1 |
+| blocking | before | 117, 185, 200 | 26.1, 16.8, 15.4 | 169, 45, 43 | 192, 132, 128 | 2.7, 0.3, 0.0 |
+| blocking | after | 178, 187, 194 | 16.9, 16.0, 15.5 | 58, 53, 45 | 132, 131, 127 | 0.3, 0.1, 0.1 |
+
+Two later async runs gave 223,000 at a p99 of 67 ms, and 335,000 at 27 ms. The blocking p99 may have
+become slightly worse.
+
+## Roofline
+
+Per flush of 300 bytes, at 344,000 flushes/s. System calls are estimated from the TCP segment and disk
+counters, and copies are counted in the code.
+
+| Resource | Least possible with a connection per writer | Actual |
+|---|---|---|
+| TCP segments | 2 | 2.4 |
+| System calls | 4 | about 5.5 |
+| Context switches | near 0; 1 for a blocking caller | 0.22; 1.5 |
+| Payload copies in user space | 4: the client's window and three journals | 10: also three output buffers and three replica buffers |
+| Heap allocation on the nodes | 0 | About 50 MB per node in a whole run |
+| Disk bytes per record | 900 | 1,900: the journal, its padding, and write-back |
+| CPU time | about 25 µs, the kernel's half of the event loops' time | 66 µs |
+
+The 66 µs are 31 in the nodes' loops, 21 in the client's loops, 4 in the generator, 3 in the journal
+threads, 2 in write-back, and the rest in other threads. 400,000 flushes/s would need 26 cores, and each
+node's loop would be fully used. The disk writes 760 MB/s of its 1,250.
+
+## Where the time goes
+
+Means of sampled timestamps in one run at about 255,000 flushes/s:
+
+| Stage | ms |
+|---|---|
+| From the call to the client's loop and back | 0.3 |
+| Client to head and back | 1.8 |
+| Head to middle and back, with the wait for the slower journal | 1.7 |
+| Middle to tail and back, likewise | 1.8 |
+| The tail's journal: 1.5 cycles of 0.8 ms I/O and 0.5 ms thread handoffs | 2.0 |
+
+The first guess was the disk, and it was wrong: one run on tmpfs gave 243,000. A flush passes through
+eight iterations of loops that are 75 to 90% busy. Their profiles are flat. The largest item is waking
+other threads, at about 15%. The samples in Java fall on the first access to each object, which suggests
+cache misses.
+
+## Attempts
+
+Rates are in 1,000 flushes/s. *Phases* are intervals of 1 to 3 s within one run, switched by temporary code.
+
+| Change | By itself | Decision |
+|---|---|---|
+| Small writes bypass Netty's pipeline and allocator, and links between nodes are written first (ca9d705) | Adjacent phases with little steal time: 206 → 251, 242 → 280, 264 → 288, 291 → 335. With much: 136 → 125, 189 → 179. Blocking: 180 → 170. The bypass alone: 152 → 180, 171 → 173, 214 → 209. | Kept |
+| Fewer client loops (2c3e9ed) | 6 instead of 16: the same rate, and 29 instead of 39 µs of client CPU time. Time in the run queue is 4 cores with 16 loops, 1 to 2 with 12, and 0.2 with 8. | 8 on 32 cores. They are 90% busy at the best rate. |
+| The generator records latencies in groups (f6f1e07) | 5% of the client loops' samples before; not timed | Kept |
+| `AlwaysPreTouch` for local nodes (deda8d9) | First young collections of 20 to 33 ms instead of 24 to 34. Without it they took 52 to 82 ms on memory that the machine had probably never used; that case was not repeated. | Kept |
+| Busy loops sleep until 300 µs after their last iteration (a02ec7f, e0433c2) | Phases: 180, 173, 209 → 246, 175, 243. Whole runs: 223, 335 → 259, 295. Blocking phases at 500 µs: 173, 166, 162 → 183, 167, 159, with a p99 of 36 instead of 49 ms. | Removed in a616284 |
+| Nodes spin for that interval (81f36e0) | Phases on JDK 25: 276, 240, 265 → 291, 317, 319. With more steal time: 206, 219, 258 → 219, 243, 258. No gain if clients spin too. | Removed |
+| Nodes poll without sleeping (077931c, e0433c2) | One phase reached 375. Whole runs: 314, 341, for a whole core per node. | Removed |
+| io_uring | No gain; see [socket-io.md](socket-io.md) | Removed |
+| Random placement | 211 with 68 µs on the servers, against 232 to 252 with 53 to 56 µs | Copysets stay; see [placement.md](placement.md) |
+| `placement.fanout=1`, transparent huge pages, the parallel collector, Reno instead of BBR | Tried only together with other changes; no visible effect | Not used |
+| Pinning each loop to a core, as a diagnosis | 206, 219, 258 → 184, 252, 300 | The scheduler is not the main limit. |
+
+Pacing was at first credited with part of the result above. It had never been active: inside Netty's loop
+class, `nanoTime()` named Netty's clock, whose origin differs. An unchanged count of context switches showed it.
+
+## Other workloads
+
+Single async runs of 3 s after 3 to 6 s of warm-up, so compilation inflates the tails.
+
+| Workload | 1,000 flushes/s | p50, ms | p99, ms |
+|---|---|---|---|
+| 500 writers | 95 | 2.7 | 20 |
+| The same with `50B:9000,4KiB:999,256KiB:1` | 97 | 3.1 | 15 |
+| The same with 10 writers 100 times busier | 97 | 4.1 | 15 |
+| The same beside 1,500 idle writers | 97 | 2.4 | 17 |
+| The same with tenfold bursts of 100 ms | 95 | 6.7 | 23 |
+| 200 writers, 4 KiB; the disk writes 1,030 MB/s | 30 | 4.6 | 40 |
+| 4 writers, 256 KiB | 0.4 | 16 | 33 |
+| 60 writers, 200 followers of one log | 11 | 1.8; followers 16 | 15; followers 38 |
+| 2,000 logs that roll at once every 8 s, with verification, for 12 s | 133 | 26 | 208 |
+
+With blocking flushes, one writer had a p50 of 1.3 to 1.4 ms and a p99 of 4.6 to 5.3 ms, after only 800
+flushes of warm-up. 200 writers had 2.1 to 3.6 ms and 7 to 13 ms.
+
+Overload with 2,000 writers of 1 KiB exhausted a driver heap of 768 MiB. The generator's own buffers could
+grow to 500 MiB, and are now limited to 31 MiB (6eee2c7). The run was not repeated.
+
+## Open
+
+- **Three runs degraded about 30 s after the load began**, two of them to latencies of seconds, and a fourth
+  briefly. Others of that length did not. Journal writes took longer, while the third run's disk traffic
+  stayed at the usual rate. The host's own write-back is one candidate, and the growing page cache is
+  another: memory that the machine has never used is 6 times slower to touch. Neither is confirmed, and
+  neither is the store excluded.
+- A node's first young collections pause it for 20 to 30 ms, which delays a quarter of the writers.
+- Not built: `O_DIRECT` write-back, storing log bytes only once, a second thread per node for client
+  sockets, and sends from the flushing thread.
