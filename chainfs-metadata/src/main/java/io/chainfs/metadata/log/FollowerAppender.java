@@ -42,6 +42,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final long heartbeatIntervalMillis;
   private final Semaphore wakeUps = new Semaphore(0);
   private volatile boolean failing;
+  private volatile long sendingSnapshotIndex;
 
   FollowerAppender(
       RaftServer.Division division,
@@ -66,6 +67,11 @@ final class FollowerAppender extends LogAppenderBase {
     return unreachable ? Long.MAX_VALUE : getFollower().getNextIndex() - 1;
   }
 
+  /** Returns the index of the snapshot in transfer, or 0 if there is none. */
+  long getSendingSnapshotIndex() {
+    return sendingSnapshotIndex;
+  }
+
   boolean isResponsive() {
     return !failing
         && getFollower().getLastRpcResponseTime().elapsedTimeMs()
@@ -85,7 +91,12 @@ final class FollowerAppender extends LogAppenderBase {
         if (snapshot == null) {
           sendEntries();
         } else {
-          sendSnapshot(snapshot);
+          sendingSnapshotIndex = snapshot.getIndex();
+          try {
+            sendSnapshot(snapshot);
+          } finally {
+            sendingSnapshotIndex = 0;
+          }
         }
         awaitEntriesOrHeartbeat();
       } catch (InterruptedIOException e) {

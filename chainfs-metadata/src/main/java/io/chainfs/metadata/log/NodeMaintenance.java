@@ -20,6 +20,9 @@ final class NodeMaintenance {
   private static final long WITNESS_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long SYNC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Bounds the replay of small entries that do much work, such as reclamation and repair. */
+  private static final long SNAPSHOT_APPLY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final MemberContext context;
   private final RatisLog log;
   private final RaftNode node;
@@ -28,6 +31,7 @@ final class NodeMaintenance {
   private volatile List<String> witnessAddresses;
   private long witnessRefreshNanos = System.nanoTime();
   private long bytesAtSnapshot;
+  private long applyNanosAtSnapshot;
   private long syncedIndex;
   private long syncProgressNanos = System.nanoTime();
 
@@ -42,6 +46,7 @@ final class NodeMaintenance {
     log = context.log();
     snapshotThresholdBytes = context.settings().get(GroupSettings.SNAPSHOT_LOG_SIZE);
     bytesAtSnapshot = log.getAppliedBytes();
+    applyNanosAtSnapshot = log.getApplyNanos();
     witnessAddresses = sampleWitnesses();
   }
 
@@ -58,7 +63,9 @@ final class NodeMaintenance {
       node.transferLeadership();
     }
     // A restarted member knows only the witnesses that its latest snapshot names.
-    if (refreshWitnesses() || log.getAppliedBytes() - bytesAtSnapshot >= snapshotThresholdBytes) {
+    if (refreshWitnesses()
+        || log.getAppliedBytes() - bytesAtSnapshot >= snapshotThresholdBytes
+        || log.getApplyNanos() - applyNanosAtSnapshot >= SNAPSHOT_APPLY_NANOS) {
       createSnapshot();
       node.purgeLog();
     }
@@ -66,6 +73,7 @@ final class NodeMaintenance {
 
   void createSnapshot() throws IOException {
     bytesAtSnapshot = log.getAppliedBytes();
+    applyNanosAtSnapshot = log.getApplyNanos();
     TermIndex position = log.getAppliedPosition();
     if (position.getIndex() > node.getSnapshots().getLatest().getIndex()) {
       node.getSnapshots().createSnapshot(context.directory().getStore(), position);

@@ -299,6 +299,11 @@ final class RaftNode implements AutoCloseable {
 
   /** Deletes old snapshots and log segments, except those that a reachable follower still needs. */
   void purgeLog() throws IOException {
+    long oldestSnapshotIndex =
+        snapshots.deleteOldSnapshots(
+            transport.getRunningAppenders().stream()
+                .map(FollowerAppender::getSendingSnapshotIndex)
+                .toList());
     long requiredIndex =
         transport.getRunningAppenders().stream()
             .mapToLong(FollowerAppender::getRequiredIndex)
@@ -310,8 +315,7 @@ final class RaftNode implements AutoCloseable {
     // Ratis keeps a follower's divergent entries if they extend past an installed snapshot.
     // Retaining more entries than a tail can diverge rules that out.
     long retainedIndex = snapshots.getLatest().getIndex() - 2 * RatisProperties.MAX_PENDING_ENTRIES;
-    long purgeIndex =
-        Math.min(snapshots.deleteOldSnapshots(), Math.min(retainedIndex, requiredIndex - 1));
+    long purgeIndex = Math.min(oldestSnapshotIndex, Math.min(retainedIndex, requiredIndex - 1));
     // The file that holds the configuration must be durable before its entry is purged.
     directorySyncer.sync();
     division.getRaftLog().purge(purgeIndex);

@@ -40,6 +40,7 @@ final class RatisLog implements ReplicatedLog {
   private final Consumer<Throwable> fatalErrorHandler;
   private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_ENTRIES);
   private final AtomicLong appliedBytes = new AtomicLong();
+  private final AtomicLong applyNanos = new AtomicLong();
   private volatile @Nullable RaftNode node;
   private volatile TermIndex appliedPosition = TermIndex.valueOf(0, 0);
   private volatile long resignedTerm;
@@ -155,6 +156,11 @@ final class RatisLog implements ReplicatedLog {
     return appliedBytes.get();
   }
 
+  /** Returns the total time that the listener has spent applying entries. */
+  long getApplyNanos() {
+    return applyNanos.get();
+  }
+
   /** Ends the service's leadership in {@code term}. The Raft leadership is transferred later. */
   synchronized void resign(long term) {
     resignedTerm = Math.max(resignedTerm, term);
@@ -223,7 +229,9 @@ final class RatisLog implements ReplicatedLog {
   private void applyEntry(TermIndex position, @Nullable ByteString entry) {
     // A checkpoint may include entries beyond its position.
     if (entry != null && position.getIndex() > store.getAppliedIndex()) {
+      long startNanos = loop.nanoTime();
       requireNonNull(listener).applyEntry(position.getIndex(), entry);
+      applyNanos.addAndGet(loop.nanoTime() - startNanos);
     }
     appliedBytes.addAndGet(ENTRY_OVERHEAD_BYTES + (entry == null ? 0L : entry.size()));
     appliedPosition = position;

@@ -91,10 +91,17 @@ final class SnapshotStore {
     addSnapshot(position);
   }
 
-  /** Deletes all but the last two snapshots and returns the index of the oldest remaining one. */
-  synchronized long deleteOldSnapshots() throws IOException {
-    while (snapshots.size() > 2) {
-      FileUtils.deleteFully(getDirectory(snapshots.removeFirst().getTermIndex()));
+  /**
+   * Deletes all snapshots but the last two and those at {@code retainedIndexes}, and returns the
+   * index of the oldest remaining one.
+   */
+  synchronized long deleteOldSnapshots(List<Long> retainedIndexes) throws IOException {
+    for (SnapshotInfo snapshot :
+        List.copyOf(snapshots).subList(0, Math.max(0, snapshots.size() - 2))) {
+      if (!retainedIndexes.contains(snapshot.getIndex())) {
+        snapshots.remove(snapshot);
+        FileUtils.deleteFully(getDirectory(snapshot.getTermIndex()));
+      }
     }
     return snapshots.getFirst().getIndex();
   }

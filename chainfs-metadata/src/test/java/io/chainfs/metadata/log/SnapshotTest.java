@@ -82,6 +82,21 @@ class SnapshotTest extends GroupTestBase {
   }
 
   @Test
+  void onlyTheLastTwoSnapshotsAndThoseInTransferAreRetained() throws IOException {
+    Path root = directory.resolve("snapshots");
+    SnapshotStore snapshots = SnapshotStore.create(root);
+    for (int index = 1; index <= 6; index++) {
+      snapshots.publish(
+          Files.createDirectory(directory.resolve("source")), TermIndex.valueOf(1, index));
+    }
+
+    assertThat(snapshots.deleteOldSnapshots(List.of(2L))).isEqualTo(2);
+    assertThat(DurableFiles.listDirectory(root))
+        .containsExactly(root.resolve("1_2"), root.resolve("1_5"), root.resolve("1_6"));
+    assertThat(snapshots.deleteOldSnapshots(List.of())).isEqualTo(5);
+  }
+
+  @Test
   void incompleteSnapshotsAreDeletedAtRestart() throws IOException {
     TestMember member = group.start(1).get(0);
     member.stop();
