@@ -28,6 +28,10 @@ public interface ClusterControl extends Closeable {
   /** Returns all nodes, metadata members first. Makes no network calls. */
   List<Node> listNodes() throws IOException;
 
+  default boolean isRunning(String name) throws IOException {
+    return listNodes().stream().anyMatch(node -> node.name().equals(name) && node.running());
+  }
+
   /** Returns the name of the metadata leader, or empty if there is currently none. */
   Optional<String> findLeader() throws IOException;
 

@@ -25,12 +25,16 @@ final class FaultInjector {
   private final Consumer<FaultEvent> listener;
 
   FaultInjector(
-      ClusterControl cluster, Window window, ErrorLog errors, Consumer<FaultEvent> listener) {
+      ClusterControl cluster,
+      List<Node> allNodes,
+      Window window,
+      ErrorLog errors,
+      Consumer<FaultEvent> listener) {
     this.cluster = cluster;
     this.window = window;
     this.errors = errors;
     this.listener = listener;
-    selector = new NodeSelector(cluster);
+    selector = new NodeSelector(cluster, allNodes);
   }
 
   /** Waits for the time of {@code fault} and blocks until the fault has ended. */

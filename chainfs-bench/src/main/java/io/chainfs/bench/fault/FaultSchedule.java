@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class FaultSchedule {
   private final @Nullable ClusterControl cluster;
   private final List<Fault> faults;
+  private final List<ClusterControl.Node> allNodes;
   private final List<Thread> threads = new ArrayList<>();
   private final List<FaultEvent> events = new CopyOnWriteArrayList<>();
 
@@ -23,11 +24,12 @@ public final class FaultSchedule {
   public FaultSchedule(@Nullable ClusterControl cluster, List<Fault> faults) throws IOException {
     this.cluster = cluster;
     this.faults = faults;
+    allNodes = cluster == null ? List.of() : cluster.listNodes();
     for (Fault fault : faults) {
       if (cluster == null) {
         throw new IOException("--fault needs a local cluster: use --directory or --storage-nodes");
       }
-      new NodeSelector(cluster).selectNodes(fault);
+      new NodeSelector(cluster, allNodes).selectNodes(fault);
     }
   }
 
@@ -38,6 +40,7 @@ public final class FaultSchedule {
     FaultInjector injector =
         new FaultInjector(
             cluster,
+            allNodes,
             window,
             errors,
             event -> {

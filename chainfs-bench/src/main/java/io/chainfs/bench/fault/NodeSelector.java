@@ -15,54 +15,58 @@ final class NodeSelector {
   private final ClusterControl cluster;
   private final Set<String> selectedAddresses = new HashSet<>();
 
-  NodeSelector(ClusterControl cluster) {
+  /** Listed once, because a listing of 1,000 nodes takes seconds on a saturated host. */
+  private final List<Node> allNodes;
+
+  NodeSelector(ClusterControl cluster, List<Node> allNodes) {
     this.cluster = cluster;
+    this.allNodes = allNodes;
   }
 
   synchronized List<Node> selectNodes(Fault fault) throws IOException {
     if (fault.action() == Fault.Action.FREEZE_CLIENT) {
       return List.of();
     }
-    List<Node> candidates = listCandidates(fault.target());
-    if (candidates.isEmpty() || fault.count() > candidates.size()) {
+    List<Node> candidates = new ArrayList<>(listCandidates(fault.target()));
+    candidates.sort(Comparator.comparing(node -> selectedAddresses.contains(node.address())));
+    List<Node> nodes = new ArrayList<>();
+    for (Node node : candidates) {
+      if ((fault.count() == 0 || nodes.size() < fault.count()) && cluster.isRunning(node.name())) {
+        nodes.add(node);
+      }
+    }
+    if (nodes.isEmpty() || nodes.size() < fault.count()) {
       throw new IOException(
           "--fault count=%d: target=%s has %d running nodes"
-              .formatted(fault.count(), fault.target(), candidates.size()));
+              .formatted(fault.count(), fault.target(), nodes.size()));
     }
-    List<Node> nodes =
-        candidates.stream()
-            .sorted(Comparator.comparing(node -> selectedAddresses.contains(node.address())))
-            .limit(fault.count() == 0 ? candidates.size() : fault.count())
-            .toList();
     nodes.forEach(node -> selectedAddresses.add(node.address()));
     return nodes;
   }
 
   private List<Node> listCandidates(String target) throws IOException {
-    List<Node> running = cluster.listNodes().stream().filter(Node::running).toList();
     return switch (target) {
-      case "all" -> running;
-      case "storage" -> running.stream().filter(node -> node.role() == NodeRole.STORAGE).toList();
-      case "metadata" -> running.stream().filter(node -> node.role() == NodeRole.METADATA).toList();
+      case "all" -> allNodes;
+      case "storage" -> allNodes.stream().filter(node -> node.role() == NodeRole.STORAGE).toList();
+      case "metadata" ->
+          allNodes.stream().filter(node -> node.role() == NodeRole.METADATA).toList();
       case "leader" ->
           findNodes(
-              running,
               cluster
                   .findLeader()
                   .orElseThrow(() -> new IOException("--fault target=leader: there is no leader")));
-      default -> findNodes(running, target);
+      default -> findNodes(target);
     };
   }
 
-  private static List<Node> findNodes(List<Node> running, String names) throws IOException {
+  private List<Node> findNodes(String names) throws IOException {
     List<Node> nodes = new ArrayList<>();
     for (String name : names.split("\\+", -1)) {
-      nodes.add(
-          running.stream()
-              .filter(node -> node.name().equals(name))
-              .findAny()
-              .orElseThrow(
-                  () -> new IOException("--fault target=" + name + " is not a running node")));
+      List<Node> matches = allNodes.stream().filter(node -> node.name().equals(name)).toList();
+      if (matches.isEmpty() || !cluster.isRunning(name)) {
+        throw new IOException("--fault target=" + name + " is not a running node");
+      }
+      nodes.addAll(matches);
     }
     return nodes;
   }

@@ -1,5 +1,6 @@
 package io.chainfs.cli.cluster;
 
+import static io.chainfs.metadata.leader.LeaderSettings.HEARTBEAT_INTERVAL;
 import static io.chainfs.metadata.log.GroupSettings.CACHE_SIZE;
 import static io.chainfs.storage.node.NodeSettings.TRANSFER_BUFFER_SIZE;
 import static io.chainfs.storage.store.StoreSettings.BUFFER_SIZE;
@@ -32,6 +33,7 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
   private static final int METADATA_THREAD_COUNT = 128;
 
   private static final int OVERSUBSCRIBED_PROCESSES_PER_CORE = 4;
+  private static final int MAX_SMALL_CLUSTER_PROCESSES = 64;
 
   /** The host's write rate, and so the useful total journal size, grows with its cores. */
   private static final long JOURNAL_BYTES_PER_CORE = 128 * MIB;
@@ -43,9 +45,9 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
    */
   static ClusterSizing compute(ClusterSpec spec, HostResources host) throws IOException {
     int processCount = spec.storageNodeCount() + spec.metadataNodeCount();
-    boolean oversubscribed = processCount > OVERSUBSCRIBED_PROCESSES_PER_CORE * host.coreCount();
+    boolean oversubscribed = isOversubscribed(processCount, host.coreCount());
     long memoryBytes = (long) (host.memoryBytes() * MEMORY_FRACTION);
-    NodeSizing metadata = sizeMetadataNode(host, memoryBytes);
+    NodeSizing metadata = sizeMetadataNode(host, memoryBytes, processCount);
     long storageMemoryBytes = memoryBytes - spec.metadataNodeCount() * metadata.memoryBytes();
     NodeSizing storage =
         sizeStorageNode(spec, host, storageMemoryBytes / spec.storageNodeCount(), oversubscribed);
@@ -57,6 +59,15 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
             + Settings.of(spec.settings()).get(RESERVED_SIZE);
     sizing.checkFit(host, spec.metadataNodeCount(), spec.storageNodeCount(), diskBytes);
     return sizing;
+  }
+
+  /** Returns whether the periodic work of the storage nodes alone could saturate the host. */
+  static boolean isLargeCluster(int processCount, int coreCount) {
+    return processCount > MAX_SMALL_CLUSTER_PROCESSES && isOversubscribed(processCount, coreCount);
+  }
+
+  private static boolean isOversubscribed(int processCount, int coreCount) {
+    return processCount > OVERSUBSCRIBED_PROCESSES_PER_CORE * coreCount;
   }
 
   /** Throws unless {@code host} can run that many more nodes and has {@code diskBytes} free. */
@@ -87,7 +98,8 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     }
   }
 
-  private static NodeSizing sizeMetadataNode(HostResources host, long clusterMemoryBytes) {
+  private static NodeSizing sizeMetadataNode(
+      HostResources host, long clusterMemoryBytes, int processCount) {
     long heapBytes = clampToMebibytes(clusterMemoryBytes / 64, 128 * MIB, 2048 * MIB);
     List<String> jvmOptions = new ArrayList<>(List.of("-Xmx" + heapBytes / MIB + "m"));
     if (host.coreCount() <= 2) {
@@ -97,12 +109,17 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
       jvmOptions.add("-XX:ActiveProcessorCount=" + Math.min(host.coreCount(), 8));
     }
     long cacheBytes = heapBytes / 2;
+    Map<String, String> settings = new TreeMap<>();
+    settings.put(CACHE_SIZE.key(), cacheBytes / MIB + "MiB");
+    if (isLargeCluster(processCount, host.coreCount())) {
+      settings.put(HEARTBEAT_INTERVAL.key(), "3500ms");
+    }
     return new NodeSizing(
         METADATA_OVERHEAD_BYTES + heapBytes + cacheBytes,
         METADATA_THREAD_COUNT,
         128 * MIB,
         jvmOptions,
-        Map.of(CACHE_SIZE.key(), cacheBytes / MIB + "MiB"));
+        settings);
   }
 
   private static NodeSizing sizeStorageNode(

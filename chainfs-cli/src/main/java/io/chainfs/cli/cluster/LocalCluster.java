@@ -146,7 +146,7 @@ public final class LocalCluster {
           if (index >= windowSize) {
             probe.awaitListening(stoppedNodes.get(index - windowSize));
           }
-          stoppedNodes.get(index).start(temporary);
+          startProcess(stoppedNodes.get(index));
         }
         for (LocalNode node : stoppedNodes) {
           probe.awaitReady(node, members);
@@ -164,7 +164,7 @@ public final class LocalCluster {
   public synchronized void startNode(LocalNode node) throws IOException {
     try (FileChannel lockFile = openLockFile(directory)) {
       lockFile.lock();
-      node.start(temporary);
+      startProcess(node);
     }
   }
 
@@ -201,6 +201,15 @@ public final class LocalCluster {
   /** Sends SIGKILL to all nodes at once and waits for them to exit. The data stays. */
   public void kill() throws IOException {
     killNodes(nodes);
+  }
+
+  /** At equal priorities, 1,000 busy storage nodes leave the metadata leader a tenth of a core. */
+  private void startProcess(LocalNode node) throws IOException {
+    boolean lowPriority =
+        node.getRole() == ServerRole.STORAGE
+            && ClusterSizing.isLargeCluster(
+                nodes.size(), Runtime.getRuntime().availableProcessors());
+    node.start(temporary, lowPriority);
   }
 
   private List<LocalNode> selectNodes(ServerRole role, boolean running) throws IOException {

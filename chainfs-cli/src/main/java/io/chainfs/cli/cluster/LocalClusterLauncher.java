@@ -62,6 +62,11 @@ public final class LocalClusterLauncher implements ClusterLauncher {
     }
 
     @Override
+    public boolean isRunning(String name) throws IOException {
+      return getNode(name).isRunning();
+    }
+
+    @Override
     public Optional<String> findLeader() throws IOException {
       return cluster.findLeader().map(LocalNode::getName);
     }

@@ -24,6 +24,7 @@ public final class LocalNode {
   static final String DATA_DIRECTORY_NAME = "data";
   static final Duration STOP_TIMEOUT = Duration.ofMinutes(2);
 
+  private static final String LOW_PRIORITY_NICENESS = "19";
   private static final List<String> COMMON_JVM_OPTIONS =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -32,8 +33,9 @@ public final class LocalNode {
           // A class archive at a randomized address is copied instead of shared.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:ArchiveRelocationMode=0",
-          // Write-back of the memory-mapped counter file can stall a safepoint on a busy disk.
-          "-XX:+PerfDisableSharedMem");
+          // Write-back of the memory-mapped counter file can stall a safepoint on a busy disk, and
+          // sampling the counters wakes an idle JVM 20 times per second.
+          "-XX:-UsePerfData");
 
   private final String name;
   private final ServerRole role;
@@ -126,15 +128,16 @@ public final class LocalNode {
    * Starts the process unless it is running.
    *
    * @param temporary whether the process exits when this JVM does
+   * @param lowPriority whether the process yields the CPU to others
    */
-  synchronized void start(boolean temporary) throws IOException {
+  synchronized void start(boolean temporary, boolean lowPriority) throws IOException {
     if (isRunning()) {
       return;
     }
     Files.createDirectories(directory);
     settings.store(configurationFile);
     ProcessBuilder builder =
-        new ProcessBuilder(createCommand(temporary))
+        new ProcessBuilder(createCommand(temporary, lowPriority))
             .redirectErrorStream(true)
             .redirectOutput(consoleFile.toFile());
     // Each glibc arena retains freed memory, and the default is eight arenas per core.
@@ -142,6 +145,9 @@ public final class LocalNode {
     Optional<ProcessIdentity> identity = ProcessIdentity.find(builder.start().pid());
     if (identity.isPresent()) {
       identity.get().writeRecord(processFile);
+      if (lowPriority) {
+        lowerSessionPriority(identity.get().pid());
+      }
     }
     checkRunning();
   }
@@ -178,10 +184,31 @@ public final class LocalNode {
     }
   }
 
-  private List<String> createCommand(boolean temporary) {
+  /**
+   * With autogroups (see sched(7)), only the niceness of a session counts between sessions. Linux
+   * allows an unprivileged user one change per 100 ms. The node also works if this fails.
+   */
+  private static void lowerSessionPriority(long pid) throws IOException {
+    Path file = Path.of("/proc", Long.toString(pid), "autogroup");
+    Polling.waitUntil(
+        Duration.ofMillis(300),
+        () -> {
+          try {
+            Files.writeString(file, LOW_PRIORITY_NICENESS);
+            return true;
+          } catch (IOException e) {
+            return !Files.exists(file);
+          }
+        });
+  }
+
+  private List<String> createCommand(boolean temporary, boolean lowPriority) {
     List<String> command = new ArrayList<>();
     // In its own session, the node does not receive the terminal's SIGINT or SIGHUP.
     command.add("setsid");
+    if (lowPriority) {
+      command.addAll(List.of("nice", "-n", LOW_PRIORITY_NICENESS));
+    }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON_JVM_OPTIONS);
     command.addAll(jvmOptions);

@@ -6,6 +6,13 @@ import java.util.List;
 
 /** Configuration keys of the leader's cluster management. */
 public final class LeaderSettings {
+  public static final Setting<Duration> HEARTBEAT_INTERVAL =
+      Setting.ofDuration(
+              "heartbeat.interval",
+              "250ms",
+              "The least time between a node's heartbeats, which also paces its pings. A longer one saves CPU time, but delays the detection of slow nodes and the record that reveals an old disk.")
+          .withRange("250ms", "3500ms");
+
   public static final Setting<Duration> LEASE_TIMEOUT =
       Setting.ofDuration(
               "lease.timeout", "60s", "A lease that is not renewed for this long is recovered.")
@@ -76,6 +83,7 @@ public final class LeaderSettings {
 
   public static final List<Setting<?>> ALL =
       List.of(
+          HEARTBEAT_INTERVAL,
           LEASE_TIMEOUT,
           PLACEMENT_POLICY,
           PLACEMENT_FANOUT,

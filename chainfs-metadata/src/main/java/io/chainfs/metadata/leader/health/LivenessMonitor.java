@@ -149,6 +149,6 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
   }
 
   private int getIdleIntervalMillis() {
-    return HeartbeatIntervals.getIdleMillis(registry.getNodes().size());
+    return registry.heartbeatIntervals.getIdleMillis(registry.getNodes().size());
   }
 }

@@ -122,8 +122,8 @@ public final class MembershipService {
     int nodeCount = registry.getNodes().size();
     int intervalMillis =
         node.hasTraffic() || node.draining || response.getRunProbes()
-            ? HeartbeatIntervals.getActiveMillis(nodeCount)
-            : HeartbeatIntervals.getIdleMillis(nodeCount);
+            ? registry.heartbeatIntervals.getActiveMillis(nodeCount)
+            : registry.heartbeatIntervals.getIdleMillis(nodeCount);
     liveness.recordHeartbeat(node, intervalMillis);
     return response
         .setIntervalMillis(intervalMillis)

@@ -42,9 +42,11 @@ public final class NodeRegistry {
   private final List<Node> nodes = new ArrayList<>();
   private final Map<String, Integer> nodeCountsByRack = new HashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
+  final HeartbeatIntervals heartbeatIntervals;
 
   public NodeRegistry(LeaderRuntime runtime) {
     this.runtime = runtime;
+    heartbeatIntervals = new HeartbeatIntervals(runtime.getContext().getSettings());
     runtime.getView().getNodes().forEach(this::addNode);
   }
 

@@ -230,7 +230,7 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
   }
 
   private int getIntervalMillis() {
-    return HeartbeatIntervals.getActiveMillis(registry.getNodes().size());
+    return registry.heartbeatIntervals.getActiveMillis(registry.getNodes().size());
   }
 
   /** The cap keeps one long pause from counting as many samples. */
