@@ -24,6 +24,12 @@ public interface KeyValueStore {
   /** Visits the keys in {@code [startKey, endKey)} in ascending order. */
   void scan(byte[] startKey, byte[] endKey, Visitor visitor);
 
+  /**
+   * Fills the store's cache by running {@code lookups} on other threads, and waits for them. A
+   * lookup only reads. A store may skip lookups, and ignores their failures.
+   */
+  default void prefetch(List<Runnable> lookups) {}
+
   /** Atomically applies the mutations in order and records {@code appliedIndex}. */
   void write(List<Mutation> mutations, long appliedIndex);
 

@@ -30,6 +30,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private final Path workingDirectory;
   private final RocksDbOptions options;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final PrefetchPool prefetchPool = new PrefetchPool();
   private RocksDB database;
   private volatile long appliedIndex;
   private volatile @Nullable IOException failure;
@@ -80,6 +81,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     } catch (RocksDBException e) {
       throw toUncheckedException(e);
     }
+  }
+
+  @Override
+  public void prefetch(List<Runnable> lookups) {
+    prefetchPool.runLookups(lookups);
   }
 
   @Override
@@ -167,6 +173,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   public synchronized void close() {
     closed = true;
     database.close();
+    prefetchPool.close();
     writeOptions.close();
     options.close();
   }

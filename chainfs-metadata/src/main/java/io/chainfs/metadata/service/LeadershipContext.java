@@ -47,6 +47,10 @@ final class LeadershipContext implements LeaderContext {
     batcher.completeBatch(entry, results);
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   void close() {
     closed = true;
     ChainFsException error = dependencies.createNotLeaderError();

@@ -14,6 +14,7 @@ import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.NamespaceReader;
 import io.chainfs.metadata.state.Permissions;
+import io.chainfs.metadata.state.Prefetcher;
 import io.chainfs.metadata.state.SubtreeCheck;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
@@ -32,6 +33,7 @@ import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.RpcServer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Turns clients' calls into commands and queries, for one leadership. */
@@ -47,15 +49,17 @@ final class NamespaceHandlers {
   private final MetadataState state;
   private final Leader leader;
   private final ReclaimDriver reclaimDriver;
+  private final QueryBatcher queryBatcher;
   private final long defaultBlockSize;
   private @Nullable BlockTokens tokens;
 
   NamespaceHandlers(
-      LeaderContext context, MetadataState state, Leader leader, ReclaimDriver reclaimDriver) {
+      LeadershipContext context, MetadataState state, Leader leader, ReclaimDriver reclaimDriver) {
     this.context = context;
     this.state = state;
     this.leader = leader;
     this.reclaimDriver = reclaimDriver;
+    this.queryBatcher = new QueryBatcher(context, state.getPrefetcher());
     this.defaultBlockSize = context.getSettings().get(ServiceSettings.BLOCK_SIZE);
   }
 
@@ -107,14 +111,18 @@ final class NamespaceHandlers {
                 RequestClass.NAMESPACE));
 
     NamespaceReader reader = state.getReader();
+    Prefetcher prefetcher = state.getPrefetcher();
     registerQuery(
         NamespaceMethods.GET_STATUS,
-        RequestClass.NAMESPACE,
+        request -> queryBatcher.awaitRead(() -> prefetcher.readPath(request.getPath())),
         (caller, request) -> reader.getStatus(caller, request.getPath()));
-    registerQuery(NamespaceMethods.LIST_DIRECTORY, RequestClass.BULK, reader::listDirectory);
+    registerQuery(
+        NamespaceMethods.LIST_DIRECTORY,
+        request -> context.awaitReadBarrier(RequestClass.BULK),
+        reader::listDirectory);
     registerQuery(
         NamespaceMethods.LOCATE_BLOCKS,
-        RequestClass.NAMESPACE,
+        request -> queryBatcher.awaitRead(() -> prefetcher.readFile(request)),
         (caller, request) ->
             reader.locateBlocks(caller, request, leader::isDegraded, this::createReadToken));
   }
@@ -135,13 +143,11 @@ final class NamespaceHandlers {
   }
 
   private <Q extends MessageLite, R extends MessageLite> void registerQuery(
-      RpcMethod<Q, R> method, RequestClass requestClass, Query<Q, R> query) {
+      RpcMethod<Q, R> method, Function<Q, CompletableFuture<Void>> barrier, Query<Q, R> query) {
     registerHandler(
         method,
         (peer, request) ->
-            context
-                .awaitReadBarrier(requestClass)
-                .thenCompose(unused -> runQuery(query, peer, request)));
+            barrier.apply(request).thenCompose(unused -> runQuery(query, peer, request)));
   }
 
   private static <Q, R> CompletableFuture<R> runQuery(

@@ -71,15 +71,22 @@ final class FileBlockIndex {
     if (first != null && offset < first.getLength()) {
       extents.add(new Extent(0, first));
     }
-    Key start = createBlockKey(file.getFileId(), offset + 1);
-    Key end = createBlockKey(file.getFileId(), file.getSealedLength() + 1);
-    int rowLimit = Math.min(limit - extents.size(), file.getSealedBlockCount() - 1);
-    for (RecordStore.Row<Int64Record> row : records.scan(Table.FILE_BLOCKS, start, end, rowLimit)) {
+    for (RecordStore.Row<Int64Record> row :
+        scanBlockIds(records, file, offset, limit - extents.size())) {
       BlockRecord block = blocks.getBlock(row.value().getValue());
       long endOffset = row.key().getLongAfter(Table.FILE_BLOCKS.createKey(file.getFileId()));
       extents.add(new Extent(endOffset - block.getLength(), block));
     }
     return extents;
+  }
+
+  /** Returns the rows of the blocks after the first that end beyond {@code offset}. */
+  static List<RecordStore.Row<Int64Record>> scanBlockIds(
+      RecordStore records, Inode file, long offset, int limit) {
+    Key start = createBlockKey(file.getFileId(), offset + 1);
+    Key end = createBlockKey(file.getFileId(), file.getSealedLength() + 1);
+    return records.scan(
+        Table.FILE_BLOCKS, start, end, Math.min(limit, file.getSealedBlockCount() - 1));
   }
 
   /** Removes a block of an unlinked file. */

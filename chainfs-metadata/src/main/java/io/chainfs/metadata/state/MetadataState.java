@@ -31,6 +31,7 @@ public final class MetadataState implements StateView {
   private final Reclaimer reclaimer;
   private final CommandDispatcher dispatcher;
   private final NamespaceReader reader;
+  private final Prefetcher prefetcher;
   private long appliedIndex;
 
   /** Loads the node records and open files. {@code cacheCapacity} is a number of records. */
@@ -39,6 +40,7 @@ public final class MetadataState implements StateView {
     reclaimer = new Reclaimer(tables);
     dispatcher = new CommandDispatcher(tables, reclaimer);
     reader = new NamespaceReader(tables);
+    prefetcher = new Prefetcher(store, tables);
     appliedIndex = store.getAppliedIndex();
   }
 
@@ -70,6 +72,7 @@ public final class MetadataState implements StateView {
   /** Writes the entry's effects as one batch, notifies the listener, and returns the results. */
   public List<CommandResult> applyEntry(long index, LogEntry entry, StateListener listener) {
     checkFormatVersion("a log entry", entry.getFormatVersion());
+    prefetcher.prefetchEntry(entry);
     tables.counters.beginEntry(entry);
     List<CommandResult> results = dispatcher.applyCommands(entry);
     tables.counters.storeSummary();
@@ -77,6 +80,10 @@ public final class MetadataState implements StateView {
     appliedIndex = index;
     tables.notifications.deliverEvents(listener);
     return results;
+  }
+
+  public Prefetcher getPrefetcher() {
+    return prefetcher;
   }
 
   public NamespaceReader getReader() {
@@ -142,6 +149,11 @@ public final class MetadataState implements StateView {
   @Override
   public @Nullable BlockRecord getBlock(long blockId) {
     return tables.blocks.findBlock(blockId);
+  }
+
+  @Override
+  public void prefetchBlocks(List<Long> blockIds) {
+    prefetcher.prefetchBlocks(blockIds);
   }
 
   @Override

@@ -128,6 +128,10 @@ final class RecordStore {
     }
   }
 
+  boolean isCached(Key key) {
+    return cache.containsKey(key);
+  }
+
   long getWriteCount() {
     return writeCount;
   }
@@ -145,7 +149,10 @@ final class RecordStore {
   }
 
   private void cacheValue(Table<?> table, Key key, MessageLite value) {
-    if (table.cached() && cache.put(key, value) == null && cache.size() > cacheCapacity) {
+    if (cacheCapacity > 0
+        && table.cached()
+        && cache.put(key, value) == null
+        && cache.size() > cacheCapacity) {
       cache.remove(cache.keySet().iterator().next());
     }
   }

@@ -42,6 +42,9 @@ public interface StateView {
 
   @Nullable BlockRecord getBlock(long blockId);
 
+  /** Speeds up the {@link #getBlock} calls that follow. */
+  void prefetchBlocks(List<Long> blockIds);
+
   /** Returns the sealed and then the open blocks of a file that the caller may read. */
   List<BlockRecord> listFileBlocks(Caller caller, String path, int startBlockIndex, int limit)
       throws ChainFsException;

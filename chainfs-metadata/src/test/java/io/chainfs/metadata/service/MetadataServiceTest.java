@@ -1,5 +1,6 @@
 package io.chainfs.metadata.service;
 
+import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
 import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
 import static io.chainfs.protocol.message.ErrorCode.NOT_LEADER;
 import static io.chainfs.protocol.message.ErrorCode.OVERLOADED;
@@ -7,10 +8,13 @@ import static io.chainfs.protocol.message.ErrorCode.PERMISSION_DENIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.kv.InMemoryKeyValueStore;
+import io.chainfs.metadata.kv.KeyValueStore.Mutation;
 import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.StartRecoveryCommand;
+import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
@@ -26,6 +30,7 @@ import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorResponse;
+import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocatedBlock;
@@ -303,6 +308,36 @@ class MetadataServiceTest {
         .containsExactly(2L, 3L, 1L);
     assertThat(block.getDegradedReplicaIdsList())
         .containsExactly(block.getReplicas(2).getReplicaId());
+  }
+
+  @Test
+  void queriesOnALargeStateAreAnsweredAcrossBatches() throws Exception {
+    StateSummary summary =
+        leader.context.getView().getSummary().toBuilder().setFileCount(50_000_000).build();
+    for (String address : ADDRESSES) {
+      InMemoryKeyValueStore store = group.getStore(address);
+      store.write(
+          List.of(new Mutation(new byte[] {'S'}, summary.toByteArray())), store.getAppliedIndex());
+      store.sync();
+      processes.get(address).crash();
+    }
+    startMembers();
+    simulation.await(createFile("/0"));
+    assertThat(leader.context.getView().getSummary().getFileCount()).isEqualTo(50_000_001);
+
+    List<CompletableFuture<FileInfo>> calls = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      calls.add(
+          channel.call(
+              NamespaceMethods.GET_STATUS,
+              PathRequest.newBuilder().setPath("/" + index % 2).build(),
+              TIMEOUT));
+    }
+
+    for (int index = 0; index < calls.size(); index += 2) {
+      assertThat(simulation.await(calls.get(index)).getPath()).isEqualTo("/0");
+      assertThat(simulation.awaitFailure(calls.get(index + 1)).getCode()).isEqualTo(FILE_NOT_FOUND);
+    }
   }
 
   @Test

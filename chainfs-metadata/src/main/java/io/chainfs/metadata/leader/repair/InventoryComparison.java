@@ -83,6 +83,9 @@ final class InventoryComparison {
 
   private NavigableMap<Long, BlockRecord> readValidReplicas(
       List<StateView.IndexedReplica> indexPage) {
+    runtime
+        .getView()
+        .prefetchBlocks(indexPage.stream().map(StateView.IndexedReplica::blockId).toList());
     NavigableMap<Long, BlockRecord> blocksByReplicaId = new TreeMap<>();
     for (StateView.IndexedReplica indexed : indexPage) {
       BlockRecord block = requireNonNull(runtime.getView().getBlock(indexed.blockId()));

@@ -84,6 +84,7 @@ final class NodeScanner implements NodeRegistry.Listener {
     StateView view = runtime.getView();
     long cursor = requireNonNull(cursors.remove(storageId));
     List<StateView.IndexedReplica> page = view.listReplicas(storageId, cursor, REPLICAS_PER_STEP);
+    view.prefetchBlocks(page.stream().map(StateView.IndexedReplica::blockId).toList());
     List<CompletableFuture<?>> updates = new ArrayList<>();
     for (StateView.IndexedReplica replica : page) {
       updates.add(queueIfUnderReplicated(replica.blockId()));

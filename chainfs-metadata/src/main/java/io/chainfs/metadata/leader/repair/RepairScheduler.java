@@ -104,6 +104,7 @@ final class RepairScheduler {
   private void examinePage(int priority) {
     StateView view = runtime.getView();
     List<Long> blockIds = view.listRepairs(priority, cursors[priority], BLOCKS_PER_STEP);
+    view.prefetchBlocks(blockIds);
     int busyCount = 0;
     for (long blockId : blockIds) {
       cursors[priority] = blockId;
