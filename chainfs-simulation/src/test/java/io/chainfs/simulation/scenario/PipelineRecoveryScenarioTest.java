@@ -145,26 +145,6 @@ class PipelineRecoveryScenarioTest extends Scenario {
         .containsExactly((long) BLOCK_BYTES, 5000L);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void replicaWhoseSealPacketIsLostIsSealedWithinSeconds(int memberIndex) {
-    file.writeAndFlush(100);
-    // Lets the leader's initial inventory comparisons end.
-    simulation.runFor(REPAIR_DURATION);
-    StorageHost member = file.locateChain().get(memberIndex);
-    CompletableFuture<SimulatedFrame> sealPacket =
-        interceptOnce(
-            frame -> isSealPacket(frame) && frame.getDestination().equals(member.getName()),
-            SimulatedFrame::hold);
-    file.closeAndVerify();
-    assertThat(member.getStore().listOpenReplicas()).hasSize(1);
-
-    simulation.await(sealPacket).resetConnection();
-    simulation.runUntil(
-        () -> member.getStore().listOpenReplicas().isEmpty(), Duration.ofSeconds(20));
-    file.verifyReplicas();
-  }
-
   @Test
   void survivorWithABlockedDiskKeepsSendingHeartbeatsAndIsReplaced() {
     file.writeAndFlush(100);

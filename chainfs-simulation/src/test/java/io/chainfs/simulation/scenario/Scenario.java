@@ -23,9 +23,19 @@ abstract class Scenario {
   static final Duration REPAIR_DURATION = Duration.ofSeconds(60);
 
   final Simulation simulation = new Simulation(1);
-  final SimulatedCluster cluster = SimulatedCluster.start(simulation, new ClusterOptions());
-  final SimulatedNetwork network = cluster.getNetwork();
-  final ScenarioFile file = new ScenarioFile(cluster, "log");
+  final SimulatedCluster cluster;
+  final SimulatedNetwork network;
+  final ScenarioFile file;
+
+  Scenario() {
+    this(new ClusterOptions());
+  }
+
+  Scenario(ClusterOptions options) {
+    cluster = SimulatedCluster.start(simulation, options);
+    network = cluster.getNetwork();
+    file = new ScenarioFile(cluster, "log");
+  }
 
   /** Applies the action to the next matching frame, and completes with that frame. */
   CompletableFuture<SimulatedFrame> interceptOnce(

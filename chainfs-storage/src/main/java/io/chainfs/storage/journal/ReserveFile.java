@@ -29,6 +29,7 @@ public final class ReserveFile {
             zeros.clear().limit((int) Math.min(zeros.capacity(), reserveBytes - position)));
       }
       file.sync();
+      directory.sync();
     } catch (ResourceExhaustedException filledMeanwhile) {
       directory.delete(NAME);
     }
