@@ -47,6 +47,16 @@ class FileCommandsIT {
     client.close();
   }
 
+  /** Storage nodes recognize a full disk by the text of the error. */
+  @Test
+  void systemErrorsAreNotTranslated() throws IOException {
+    Path invalidPath = Files.createFile(directory.resolve("file")).resolve("child");
+    CommandRunner germanRunner = new CommandRunner(Map.of("LANGUAGE", "de"));
+
+    assertThat(germanRunner.runCommand("ls", "--config", invalidPath, "/").errorOutput())
+        .contains("Not a directory");
+  }
+
   @Test
   void directoryTreeSurvivesRoundTrip() throws IOException {
     byte[] content = new byte[(3 << 20) + 17];
