@@ -1,6 +1,7 @@
 package io.chainfs.cli.cluster;
 
 import static io.chainfs.metadata.leader.LeaderSettings.HEARTBEAT_INTERVAL;
+import static io.chainfs.metadata.leader.LeaderSettings.SLOW_NODE_FLOOR;
 import static io.chainfs.metadata.log.GroupSettings.CACHE_SIZE;
 import static io.chainfs.storage.node.NodeSettings.TRANSFER_BUFFER_SIZE;
 import static io.chainfs.storage.store.StoreSettings.BUFFER_SIZE;
@@ -113,6 +114,8 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     settings.put(CACHE_SIZE.key(), cacheBytes / MIB + "MiB");
     if (isLargeCluster(processCount, host.coreCount())) {
       settings.put(HEARTBEAT_INTERVAL.key(), "3500ms");
+      // Waiting for a core would otherwise count as slowness.
+      settings.put(SLOW_NODE_FLOOR.key(), "2s");
     }
     return new NodeSizing(
         METADATA_OVERHEAD_BYTES + heapBytes + cacheBytes,
