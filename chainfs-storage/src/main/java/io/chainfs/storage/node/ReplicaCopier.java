@@ -12,17 +12,23 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
-/** Starts copies within a memory budget. Recovery copies are unpaced and never wait for repair. */
+/**
+ * Starts copies within a memory budget. A copy that stalls a writer is unpaced, and never waits for
+ * a precopy or for repair.
+ */
 final class ReplicaCopier {
   private static final ReplicaCopy.Policy RECOVERY_POLICY =
       new ReplicaCopy.Policy(Duration.ofSeconds(1), byteCount -> 0, true);
-  private static final Duration REPAIR_READ_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration BACKGROUND_READ_TIMEOUT = Duration.ofSeconds(3);
+  private static final ReplicaCopy.Policy PRECOPY_POLICY =
+      new ReplicaCopy.Policy(BACKGROUND_READ_TIMEOUT, byteCount -> 0, false);
 
   private final EventLoop loop;
   private final RpcClient rpc;
   private final ReplicaStore store;
   private final long repairBytesPerSecond;
   private final CopyQueue recoveryQueue;
+  private final CopyQueue precopyQueue;
   private final CopyQueue repairQueue;
   private long nextRepairNanos;
 
@@ -36,6 +42,9 @@ final class ReplicaCopier {
     recoveryQueue =
         new CopyQueue(
             bufferBytes, meters.counter("chainfs.storage.copied.bytes", "purpose", "recovery"));
+    precopyQueue =
+        new CopyQueue(
+            bufferBytes / 8, meters.counter("chainfs.storage.copied.bytes", "purpose", "precopy"));
     repairQueue =
         new CopyQueue(
             bufferBytes / 4, meters.counter("chainfs.storage.copied.bytes", "purpose", "repair"));
@@ -43,9 +52,13 @@ final class ReplicaCopier {
   }
 
   ReplicaCopy copyPrefix(Replica replica, Pipeline pipeline, long length) {
-    return copyForRecovery(
-        new ReplicaCopy.Task(
-            replica, pipeline.getSourcesList(), pipeline.getCommittedStamp(), length));
+    return copyForRecovery(createPrefixTask(replica, pipeline, length));
+  }
+
+  /** The writer still flushes on its old chain, so few bytes are in flight beside its packets. */
+  ReplicaCopy precopyPrefix(Replica replica, Pipeline pipeline, long length) {
+    ReplicaCopy.Task task = createPrefixTask(replica, pipeline, length);
+    return precopyQueue.add(new ReplicaCopy(loop, rpc, store, task, PRECOPY_POLICY));
   }
 
   ReplicaCopy copyForRecovery(ReplicaCopy.Task task) {
@@ -53,8 +66,15 @@ final class ReplicaCopier {
   }
 
   ReplicaCopy copyForRepair(ReplicaCopy.Task task) {
-    var policy = new ReplicaCopy.Policy(REPAIR_READ_TIMEOUT, this::reserveRepairBandwidth, false);
+    var policy =
+        new ReplicaCopy.Policy(BACKGROUND_READ_TIMEOUT, this::reserveRepairBandwidth, false);
     return repairQueue.add(new ReplicaCopy(loop, rpc, store, task, policy));
+  }
+
+  private static ReplicaCopy.Task createPrefixTask(
+      Replica replica, Pipeline pipeline, long length) {
+    return new ReplicaCopy.Task(
+        replica, pipeline.getSourcesList(), pipeline.getCommittedStamp(), length);
   }
 
   private long reserveRepairBandwidth(int byteCount) {

@@ -218,7 +218,7 @@ final class StreamService {
     Replica replica =
         replicas.getOrCreate(replicaId, pipeline.getBlockId(), pipeline.getCommittedStamp());
     replicas.supersede(replica, pipeline.getStamp());
-    ReplicaCopy copy = copier.copyPrefix(replica, pipeline, request.getLength());
+    ReplicaCopy copy = copier.precopyPrefix(replica, pipeline, request.getLength());
     replicas.activate(replica).setAppender(copy);
     return copy.getResult()
         .thenCompose(copied -> replica.sync())
