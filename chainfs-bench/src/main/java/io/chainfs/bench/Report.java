@@ -96,6 +96,15 @@ public final class Report {
     return root.toString();
   }
 
+  public void printJsonOrText(PrintWriter output, boolean json) {
+    if (json) {
+      output.println(toJson());
+      output.flush();
+    } else {
+      printText(output);
+    }
+  }
+
   public void printText(PrintWriter output) {
     root.properties().forEach(field -> printNode(output, "", field.getKey(), field.getValue()));
     output.flush();

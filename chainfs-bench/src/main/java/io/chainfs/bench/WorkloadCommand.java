@@ -104,13 +104,7 @@ public abstract class WorkloadCommand implements Callable<Integer> {
         report = runAgainst(cluster.getUri(), cluster);
       }
     }
-    PrintWriter output = spec.commandLine().getOut();
-    if (json) {
-      output.println(report.toJson());
-      output.flush();
-    } else {
-      report.printText(output);
-    }
+    report.printJsonOrText(spec.commandLine().getOut(), json);
     return report.hasViolations() ? 1 : 0;
   }
 

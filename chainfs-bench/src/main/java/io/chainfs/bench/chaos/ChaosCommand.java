@@ -16,7 +16,6 @@ import io.chainfs.bench.chaos.history.Recorder;
 import io.chainfs.bench.support.OptionValues;
 import io.chainfs.protocol.Limits;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,13 +117,7 @@ public final class ChaosCommand implements Callable<Integer> {
       historyPath = recordHistory(checker);
     }
     Report report = checker.finishReport().put("history", historyPath.toString());
-    PrintWriter output = spec.commandLine().getOut();
-    if (json) {
-      output.println(report.toJson());
-      output.flush();
-    } else {
-      report.printText(output);
-    }
+    report.printJsonOrText(spec.commandLine().getOut(), json);
     return checker.hasViolations() ? 1 : 0;
   }
 

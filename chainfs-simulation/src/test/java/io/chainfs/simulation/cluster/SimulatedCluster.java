@@ -68,10 +68,6 @@ public final class SimulatedCluster {
     return simulation.getNetwork();
   }
 
-  public SimulatedLogGroup getLogGroup() {
-    return logGroup;
-  }
-
   /** Returns the registry that all servers share, so its counters are cluster-wide sums. */
   public MeterRegistry getMeters() {
     return meters;

@@ -2,17 +2,14 @@ package io.chainfs.simulation.scenario;
 
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.FrameType;
-import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.Frames;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.SimulatedHost;
-import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import io.chainfs.transport.simulation.SimulatedNetwork;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -66,18 +63,6 @@ abstract class Scenario {
   static boolean isSealPacket(SimulatedFrame frame) {
     return frame.getType() == FrameType.PACKET
         && (ChainFrames.getFlags(Frames.wrap(frame)) & ChainFrames.SEAL) != 0;
-  }
-
-  /** Runs until the writer opens a stream, and returns its members before they hear of it. */
-  List<StorageHost> awaitNextChain() {
-    SimulatedFrame frame =
-        simulation.await(interceptOnce(this::isWriterOpenStream, unchanged -> {}));
-    return Frames.parseControlMessage(frame, OpenStream.parser())
-        .getPipeline()
-        .getMembersList()
-        .stream()
-        .map(cluster::getStorageHost)
-        .toList();
   }
 
   boolean isWriterOpenStream(SimulatedFrame frame) {

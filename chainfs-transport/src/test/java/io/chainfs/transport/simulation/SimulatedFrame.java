@@ -132,10 +132,6 @@ public final class SimulatedFrame {
     bytes[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
   }
 
-  public void replaceBytes(byte[] replacement) {
-    bytes = replacement;
-  }
-
   /** Replaces the message of a request, or turns a response into a successful one. */
   public void replaceMessage(MessageLite message) {
     bytes =
