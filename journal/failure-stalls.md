@@ -66,14 +66,14 @@ Single runs, on versions from the first to the last above.
 | Lease recovery of 1, 200, 2,000 files | VM | 38 ms, 296 ms, 3.7 s |
 | Rolling restart of all nodes | VM | 414 ms, 239 ms, no error |
 
-`docs/fault-latency.svg` shows the last version on the host. The highest latencies were 212 and 336 ms
+`docs/images/fault-latency.svg` shows the last version on the host. The highest latencies were 212 and 336 ms
 after the kills and 725 ms after the freeze, and 651 ms for followers. Latency settled 2.9 s after the
 slow node began, although its chains had moved after 1.5 s, and 4.8 s after the periodic pauses began.
 
 ```sh
 chainfs bench wal --directory D --writers 60 --prefill staggered --followers 6 --followed-writers 6 \
     --duration 21s --fault kill@2s --fault kill@4s --fault freeze@6s \
-    --fault pause@9s,pause=45ms,period=50ms --fault pause@13s --plot docs/fault-latency.svg
+    --fault pause@9s,pause=45ms,period=50ms --fault pause@13s --plot docs/images/fault-latency.svg
 ```
 
 On six separate 1-core storage machines with a 2 ms round trip, 12 writers and one metadata member:

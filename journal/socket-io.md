@@ -27,7 +27,8 @@ Netty's io_uring transport was built as `network.io.backend=io_uring` (commit 3c
 2,000 asynchronous writers it reached 250,500 flushes/s at 91 µs of CPU time each in one run, where epoll
 reached 232,000 to 254,000 at 88 to 98 µs. It also corrupted the native heap: 8 of 16 JVMs that ran
 `NettyNetworkTest` three times aborted, mostly with glibc's `unaligned tcache chunk detected`, and none of 8
-without the io_uring library did. The faulty write was not located.
+without the io_uring library did. The faulty write was not located. On JDK 25, each of three socket tests
+also aborted within 25 s when looped alone on io_uring, while epoll completed 1,782 iterations of them.
 
 ## Timeouts
 
