@@ -22,7 +22,9 @@ The guess was that class loading and linking dominate. It was wrong: neither cha
 the noise, and three kills in one run stalled for 344, 354 and 315 ms, although hardly any class was
 loaded in the second. Both stay because they cost nothing at run time. **The 200 ms target is missed.**
 Not separated: the reconnection to the leader, the Raft log's syncs beside the copies on the one disk,
-and the copy path running uncompiled.
+and the copy path running uncompiled. Three kills on the otherwise idle host stalled for 442, 287 and 354 ms,
+with medians of 61 ms for detection, 43 for the stamp, 115 for the copy and 21 for the commit. Detection is
+only the wait for the connection reset, so it is probably the kernel freeing the killed process's memory.
 
 Copies were synced in steps of 512 KiB, to protect other writers' flushes. Steps of 4 MiB, alternately
 on a VM:

@@ -67,3 +67,12 @@ the store's durable length.
 The last two rows remain gaps. The file length check and chunk checksums probably mask the first.
 The second needs an outage of 10 s on the one member that holds unflushed bytes, and occurred once
 in 6,000 seeds.
+
+## Findings of the long runs
+
+Neither lost data or gave a wrong answer. `NoUnexpectedErrors` found both.
+
+| Seeds | Commit | Failure | Fix |
+|---|---|---|---|
+| 32,000 | `03b6f6f` | 1037768: a null pointer while the leader answered a registration whose node was no longer on record | The response no longer needs the node's record. |
+| 45,000 | `015dc92` | 2032011: a bit flip turned stamp 976 into 978, another stream of the same link. That stream was ended, and the real one then refused a gap. | A corrupt packet ends a stream only if its offset matches too. Otherwise it closes the link. |

@@ -347,6 +347,10 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
         .setCopying(prefixCopy != null);
   }
 
+  long getReceivedLength() {
+    return receivedLength;
+  }
+
   long getStamp() {
     return stamp;
   }

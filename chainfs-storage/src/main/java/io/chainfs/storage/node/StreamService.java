@@ -140,7 +140,8 @@ final class StreamService {
           new ChainFsException(
               ErrorCode.CHECKSUM_MISMATCH,
               "corrupt packet at offset=" + ChainFrames.getOffset(frame));
-      if (stream == null) {
+      // A corrupt stamp may name another stream, so the offset must match too.
+      if (stream == null || stream.getReceivedLength() != ChainFrames.getOffset(frame)) {
         throw error;
       }
       stream.cancel(error);
