@@ -70,3 +70,29 @@ One run of a three-node cluster on Linux 7.3, with `storage.journal.size=16MiB` 
 | The same, with 0 bytes free | `SIGKILL` and start | The node freed its reserve, registered with all replicas and executed a deletion. |
 | ext4 on a sparse file in a full tmpfs | The sync fails, with `EIO` | The node stopped and the write was not acknowledged. After `e2fsck` it returned with all earlier replicas. |
 | ramfs as the journal directory | No `O_DIRECT`, then `SIGKILL` | The node logged the fallback, accepted writes and restarted with all replicas. |
+
+## Buffer ownership
+
+One run on five storage nodes had `-Dio.netty.leakDetection.level=paranoid` in every process, an 8 MiB
+journal and an 8 MiB read budget. It verified 34 GB, with no leak report and no error. Netty reports only
+buffers that the garbage collector has found, so a run of this length can miss a leak.
+
+```
+chainfs bench wal --writers 20 --interval 20ms --record-size 50B:900,4KiB:99,256KiB:1 --warmup 2s \
+  --duration 16s --roll-interval 5s --followers 4 --stream-writers 1 --stream-readers 2 \
+  --stream-size 64MiB --fault kill@4s
+```
+
+## Speed changes from `baseline` to 85f51cd
+
+Reading them found no defect. None changes when a byte counts as durable or when it is acked.
+
+| Change | Risk | Why it is safe |
+|---|---|---|
+| Small writes go straight to the socket | Overtaking queued bytes; a reused descriptor number | It applies only while the channel holds nothing, and on the thread that closes the descriptor. The rest of a partial write goes through the channel. |
+| Output buffers are reused | Reuse while Netty holds one | Only a buffer that was sent completely and directly is reused. |
+| Larger sync steps and a separate queue for copies | An ack before the sync | They change sizes and order only. Every step still ends with its sync. |
+| Slow-node and slow-link rules | A chain below three copies | They only choose the member that the unchanged rebuild replaces. |
+| Parallel prefetch of metadata | A race on the record cache; a stale read; a closed RocksDB handle | The workers use a `RecordStore` without a cache, and the loop waits for them. Queries run after their read barrier and fail when the leadership ends. |
+| More frequent snapshots, and deletion during a transfer | Purging entries that are needed | The purge index is still at most the oldest retained snapshot. A transfer whose snapshot disappears fails and starts again. |
+| `heartbeat.interval` | Later detection of an old disk | The default is unchanged, and the setting's description names the cost. |
