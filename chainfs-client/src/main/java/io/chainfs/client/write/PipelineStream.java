@@ -121,7 +121,7 @@ final class PipelineStream implements ChainLink.StreamListener {
   /** Fails the stream after a stall, and drops a connection that may be stuck. */
   void failStalled(ChainFault fault) {
     if (fault.memberIndexes().isEmpty() || fault.memberIndexes().contains(0)) {
-      link.getConnection().close();
+      link.closeIfSilent(context.ackTimeout());
     }
     fail(fault);
   }

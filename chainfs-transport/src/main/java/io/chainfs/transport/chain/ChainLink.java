@@ -16,6 +16,7 @@ import io.chainfs.transport.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 
 /** A connection from a writer or a member to the next member, with the streams that use it. */
@@ -37,6 +38,8 @@ public final class ChainLink implements ConnectionHandler {
   private final RoundTripMeter roundTripMeter = new RoundTripMeter();
   private final Connection connection;
   private long lastUseNanos;
+  private boolean acked;
+  private long lastAckNanos;
 
   ChainLink(Network network, ReplicaLocation peer, boolean bulk) {
     this.loop = network.getEventLoop();
@@ -68,6 +71,15 @@ public final class ChainLink implements ConnectionHandler {
   public void sendPing() {
     if (roundTripMeter.startSample(loop.nanoTime())) {
       connection.appendFrame(1).writeByte(FrameType.PING);
+    }
+  }
+
+  /**
+   * Closes the connection, which fails all its streams, unless an ack arrived in {@code period}.
+   */
+  public void closeIfSilent(Duration period) {
+    if (!acked || loop.nanoTime() - lastAckNanos >= period.toNanos()) {
+      connection.close();
     }
   }
 
@@ -124,6 +136,8 @@ public final class ChainLink implements ConnectionHandler {
       throw new ChainFsException(
           ErrorCode.CHECKSUM_MISMATCH, "corrupt ack from " + peer.getAddress());
     }
+    acked = true;
+    lastAckNanos = loop.nanoTime();
     StreamListener listener = streams.get(ChainFrames.getStamp(frame));
     if (listener != null) {
       listener.onAck(ChainFrames.getOffset(frame), ChainFrames.getFlags(frame));
