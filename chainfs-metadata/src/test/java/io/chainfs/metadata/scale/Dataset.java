@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * the simulated nodes agree without sharing data. Files, blocks and replicas are indexed from 0.
  */
 final class Dataset {
-  static final int NODE_COUNT = 400;
+  static final int STORAGE_NODE_COUNT = 400;
   static final int BLOCKS_PER_FILE = 2;
   static final int REPLICAS_PER_FILE = BLOCKS_PER_FILE * Limits.REPLICA_COUNT;
   static final int FILES_PER_SHARD = 10_000;
@@ -32,7 +32,8 @@ final class Dataset {
   /** Chains are consecutive nodes of a ring, as with the default {@code placement.fanout}. */
   private final int[][] rings = new int[4][];
 
-  private final long[] storageIds = new Random(1).longs(NODE_COUNT, 1, Long.MAX_VALUE).toArray();
+  private final long[] storageIds =
+      new Random(1).longs(STORAGE_NODE_COUNT, 1, Long.MAX_VALUE).toArray();
   private final int fileCount;
   private final URI firstNode;
 
@@ -44,7 +45,8 @@ final class Dataset {
     }
     this.fileCount = fileCount;
     firstNode = URI.create("//" + firstNodeAddress);
-    List<Integer> nodeIndexes = new ArrayList<>(IntStream.range(0, NODE_COUNT).boxed().toList());
+    List<Integer> nodeIndexes =
+        new ArrayList<>(IntStream.range(0, STORAGE_NODE_COUNT).boxed().toList());
     for (int ringIndex = 0; ringIndex < rings.length; ringIndex++) {
       Collections.shuffle(nodeIndexes, new Random(ringIndex));
       rings[ringIndex] = nodeIndexes.stream().mapToInt(Integer::intValue).toArray();
@@ -88,9 +90,9 @@ final class Dataset {
   int getNodeIndex(int replicaIndex) {
     int chainIndex =
         new SplittableRandom(replicaIndex / Limits.REPLICA_COUNT)
-            .nextInt(rings.length * NODE_COUNT);
-    return rings[chainIndex / NODE_COUNT][
-        (chainIndex + replicaIndex % Limits.REPLICA_COUNT) % NODE_COUNT];
+            .nextInt(rings.length * STORAGE_NODE_COUNT);
+    return rings[chainIndex / STORAGE_NODE_COUNT][
+        (chainIndex + replicaIndex % Limits.REPLICA_COUNT) % STORAGE_NODE_COUNT];
   }
 
   List<Long> getChain(int blockIndex) {

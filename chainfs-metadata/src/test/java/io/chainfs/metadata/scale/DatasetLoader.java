@@ -117,7 +117,7 @@ public final class DatasetLoader {
 
   private void createNodesAndDirectories() {
     MetadataState state = new MetadataState(base, 4096);
-    for (int nodeIndex = 0; nodeIndex < Dataset.NODE_COUNT; nodeIndex++) {
+    for (int nodeIndex = 0; nodeIndex < Dataset.STORAGE_NODE_COUNT; nodeIndex++) {
       Shard.applyCommand(
           state, 0, Command.newBuilder().setRegisterNode(dataset.createRegistration(nodeIndex, 1)));
     }

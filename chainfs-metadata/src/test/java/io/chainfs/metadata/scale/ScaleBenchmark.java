@@ -80,11 +80,11 @@ public final class ScaleBenchmark {
   private void startNodes(Network network, List<String> metadataAddresses)
       throws InterruptedException {
     List<IntStream.Builder> inventories =
-        Stream.generate(IntStream::builder).limit(Dataset.NODE_COUNT).toList();
+        Stream.generate(IntStream::builder).limit(Dataset.STORAGE_NODE_COUNT).toList();
     for (int index = 0; index < dataset.getFileCount() * Dataset.REPLICAS_PER_FILE; index++) {
       inventories.get(dataset.getNodeIndex(index)).add(index);
     }
-    for (int nodeIndex = 0; nodeIndex < Dataset.NODE_COUNT; nodeIndex++) {
+    for (int nodeIndex = 0; nodeIndex < Dataset.STORAGE_NODE_COUNT; nodeIndex++) {
       var registration = dataset.createRegistration(nodeIndex, 0);
       int[] replicaIndexes = inventories.get(nodeIndex).build().toArray();
       SimulatedNode node =
@@ -96,7 +96,7 @@ public final class ScaleBenchmark {
     }
     callNodes(nodes.size(), SimulatedNode::start);
     ClusterSummary summary =
-        waitUntil(current -> current.getWritableNodeCount() == Dataset.NODE_COUNT);
+        waitUntil(current -> current.getWritableNodeCount() == Dataset.STORAGE_NODE_COUNT);
     output.accept("%d files, %d blocks".formatted(summary.getFileCount(), summary.getBlockCount()));
   }
 
