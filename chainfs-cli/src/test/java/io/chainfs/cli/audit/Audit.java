@@ -1,0 +1,91 @@
+package io.chainfs.cli.audit;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingLong;
+
+import io.chainfs.cli.audit.HistoryChecker.Outage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The command line of the independent check. Faults come from outside; see docs/testing.md. */
+public final class Audit {
+  private Audit() {}
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    if (arguments.length == 5 && arguments[0].equals("record")) {
+      System.exit(
+          recordHistory(
+              Path.of(arguments[1]),
+              arguments[2],
+              Integer.parseInt(arguments[3]),
+              Duration.ofSeconds(Long.parseLong(arguments[4]))));
+    } else if (arguments.length == 3 && arguments[0].equals("check")) {
+      System.exit(
+          checkHistory(
+              parseFile(arguments[1], Call::parseLine),
+              parseFile(arguments[2], Outage::parseLine)));
+    }
+    System.err.println("usage: Audit record HISTORY_FILE URI WRITER_COUNT SECONDS");
+    System.err.println("       Audit check HISTORY_FILE OUTAGES_FILE");
+    System.exit(2);
+  }
+
+  private static int recordHistory(Path historyFile, String uri, int writerCount, Duration duration)
+      throws InterruptedException {
+    try (Recorder recorder = new Recorder(historyFile)) {
+      new Workload(recorder, uri, writerCount).run(duration);
+      System.out.printf(
+          "flushCount=%d writtenBytes=%d%n",
+          recorder.flushCount.sum(), recorder.writtenBytes.sum());
+      return 0;
+    } catch (IOException | ExecutionException | TimeoutException e) {
+      System.out.println("The run is incomplete: " + e);
+      return 1;
+    }
+  }
+
+  private static int checkHistory(List<Call> history, List<Outage> outages) {
+    history.stream()
+        .collect(
+            groupingBy(
+                call -> call.operation() + " " + call.outcome(),
+                TreeMap::new,
+                summarizingLong(Call::getDurationNanos)))
+        .forEach(
+            (kind, durations) ->
+                System.out.printf(
+                    "%-32s count=%-8d maxMillis=%d%n",
+                    kind, durations.getCount(), durations.getMax() / 1_000_000));
+    List<Violation> violations = HistoryChecker.findViolations(history, outages);
+    violations.stream()
+        .collect(groupingBy(Violation::check))
+        .forEach(
+            (check, group) -> {
+              System.out.printf("%s count=%d%n", check, group.size());
+              group.stream()
+                  .limit(5)
+                  .forEach(
+                      violation ->
+                          System.out.printf(
+                              "  %.300s: %.300s%n", violation.call(), violation.reason()));
+            });
+    System.out.printf(
+        "lineCount=%d outageCount=%d violationCount=%d%n",
+        history.size(), outages.size(), violations.size());
+    return violations.isEmpty() && !history.isEmpty() ? 0 : 1;
+  }
+
+  private static <T> List<T> parseFile(String path, Function<String, T> parser) throws IOException {
+    try (Stream<String> lines = Files.lines(Path.of(path))) {
+      return lines.map(parser).toList();
+    }
+  }
+}
