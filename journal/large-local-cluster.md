@@ -55,3 +55,9 @@ selected. The slowest of these recoveries followed a stall of the shared disk.
 On the same VM, 10,000 clients each flushed every 5 s without errors or recoveries. A storage node had
 about 880 sockets in a cluster of 12 and 220 in one of 48: one per stream that it heads, and a few links.
 The leader had 2,300, because a client closes its connection between lease renewals.
+
+## Repeated runs
+
+| Nodes | Cadence | Ready | Idle cores | PSS idle / after load | Threads | Flushes/s | p50 / p99 / max | After one kill |
+|---|---|---|---|---|---|---|---|---|
+| 1,000 | 2 s | 67 s | 2.44 | 44 / 47 MiB | 20 | 1,000 | 3.1 / 96 / 922 ms | 14 ms |
