@@ -1,0 +1,14 @@
+# The metadata of 10 PB
+
+## First measurements
+
+Three members on 8-core VMs, 400 simulated nodes, 64 callers, operations per second.
+
+| Blocks | Stat | Locate | Create and close |
+|---|---|---|---|
+| 20,000 | 13,715–16,409 | 9,740–11,325 | 1,950–2,310 |
+| 1 million | 8,387–9,048 | 5,818–6,239 | 1,753–1,855 |
+| 10 million | 8,273–10,398 | 5,564–6,121 | 1,957–2,161 |
+| 100 million | 6,517–7,366 | 3,524–3,873 | 1,931 |
+
+A real node with 753,857 replicas was ready 6.2, 6.2 and 6.7 s after a start with a cold page cache.
