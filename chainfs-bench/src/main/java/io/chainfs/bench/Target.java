@@ -2,6 +2,7 @@ package io.chainfs.bench;
 
 import io.chainfs.bench.backend.BackendClient;
 import io.chainfs.bench.backend.BackendConfiguration;
+import io.chainfs.bench.proxy.ProxyNetwork;
 import io.chainfs.bench.support.ErrorLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,26 +18,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runDirectory a new directory for the files of the run, which makes their content unique
  * @param cluster process control, if the servers are a local ChainFS cluster
+ * @param network the proxies that carry the cluster's traffic, if a fault needs them
  * @param additionalPids other server processes on this machine whose CPU time counts
  */
 public record Target(
     BackendConfiguration backend,
     String runDirectory,
     @Nullable ClusterControl cluster,
+    @Nullable ProxyNetwork network,
     List<Long> additionalPids) {
   private static final int REPLICA_COUNT = 3;
 
   /** Creates a target whose run directory is below the path of the backend's URI. */
   public static Target create(
-      BackendConfiguration backend, @Nullable ClusterControl cluster, List<Long> additionalPids) {
+      BackendConfiguration backend,
+      @Nullable ClusterControl cluster,
+      @Nullable ProxyNetwork network,
+      List<Long> additionalPids) {
     String parent = backend.uri().getPath().replaceAll("/+$", "");
-    return new Target(backend, parent + "/bench-" + UUID.randomUUID(), cluster, additionalPids);
+    return new Target(
+        backend, parent + "/bench-" + UUID.randomUUID(), cluster, network, additionalPids);
   }
 
   public static Target forCluster(ClusterControl cluster) {
     return create(
         new BackendConfiguration(BackendConfiguration.CHAINFS, cluster.getUri(), Map.of()),
         cluster,
+        null,
         List.of());
   }
 

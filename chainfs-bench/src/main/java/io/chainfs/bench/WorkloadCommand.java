@@ -2,6 +2,8 @@ package io.chainfs.bench;
 
 import io.chainfs.bench.backend.Backend;
 import io.chainfs.bench.backend.BackendConfiguration;
+import io.chainfs.bench.fault.Fault;
+import io.chainfs.bench.proxy.ProxyNetwork;
 import io.chainfs.transport.TransportSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -84,6 +86,10 @@ public abstract class WorkloadCommand implements Callable<Integer> {
   /** Throws {@link IllegalArgumentException} if an option value is invalid. */
   protected abstract void validateOptions();
 
+  protected List<Fault> listFaults() {
+    return List.of();
+  }
+
   protected abstract Report runWorkload(Target target, Backend backend, PrintWriter progress)
       throws IOException, InterruptedException;
 
@@ -98,10 +104,12 @@ public abstract class WorkloadCommand implements Callable<Integer> {
     }
     Report report;
     if (remoteUri != null) {
-      report = runAgainst(remoteUri, null);
+      report = runAgainst(remoteUri, null, null);
     } else {
-      try (ClusterControl cluster = openCluster()) {
-        report = runAgainst(cluster.getUri(), cluster);
+      boolean proxied = directory == null && listFaults().stream().anyMatch(Fault::needsProxies);
+      try (ProxyNetwork network = proxied ? new ProxyNetwork() : null;
+          ClusterControl cluster = openCluster(network)) {
+        report = runAgainst(cluster.getUri(), cluster, network);
       }
     }
     report.printJsonOrText(spec.commandLine().getOut(), json);
@@ -127,7 +135,7 @@ public abstract class WorkloadCommand implements Callable<Integer> {
     return remoteUri;
   }
 
-  private ClusterControl openCluster() throws IOException {
+  private ClusterControl openCluster(@Nullable ProxyNetwork network) throws IOException {
     if (directory != null) {
       return parent.getLauncher().attach(directory);
     }
@@ -135,12 +143,17 @@ public abstract class WorkloadCommand implements Callable<Integer> {
     spec.commandLine()
         .getErr()
         .printf("Starting %d storage and %d metadata nodes%n", nodeCount, metadataNodeCount);
+    Map<String, String> settings = new LinkedHashMap<>(serverSettings);
+    if (network != null) {
+      settings.putAll(network.startProxies(nodeCount, metadataNodeCount));
+    }
     return parent
         .getLauncher()
-        .startTemporary(temporaryDirectory, nodeCount, metadataNodeCount, serverSettings);
+        .startTemporary(temporaryDirectory, nodeCount, metadataNodeCount, settings);
   }
 
-  private Report runAgainst(URI clusterUri, @Nullable ClusterControl cluster)
+  private Report runAgainst(
+      URI clusterUri, @Nullable ClusterControl cluster, @Nullable ProxyNetwork network)
       throws IOException, InterruptedException {
     Map<String, String> settings = new HashMap<>(clientSettings);
     if (cluster != null && backendName.equals(BackendConfiguration.CHAINFS)) {
@@ -155,7 +168,7 @@ public abstract class WorkloadCommand implements Callable<Integer> {
     BackendConfiguration configuration =
         new BackendConfiguration(backendName, clusterUri, settings);
     return runWorkload(
-        Target.create(configuration, cluster, serverPids),
+        Target.create(configuration, cluster, network, serverPids),
         configuration.createBackend(),
         spec.commandLine().getErr());
   }

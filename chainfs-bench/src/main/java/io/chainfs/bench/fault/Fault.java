@@ -19,6 +19,10 @@ import java.util.Map;
  * @param target {@code storage}, {@code metadata}, {@code all}, {@code leader} or a node name
  * @param count the number of nodes to select from {@code target}; 0 selects all of them
  * @param duration the time until the nodes restart or resume; 0 for the rest of the run
+ * @param delay the latency that a slow disk or link adds
+ * @param peers the other side of a partition: {@code all}, {@code storage}, {@code metadata} or
+ *     {@code clients}
+ * @param direction the node's blocked traffic: {@code both}, {@code inbound} or {@code outbound}
  */
 public record Fault(
     Action action,
@@ -27,12 +31,17 @@ public record Fault(
     int count,
     Duration duration,
     Duration pause,
-    Duration period)
+    Duration period,
+    Duration delay,
+    String peers,
+    String direction)
     implements Serializable {
   public static final String OPTION_DESCRIPTION =
       "ACTION@TIME[,KEY=VALUE]...; repeatable. Actions: kill, terminate, freeze, freeze-client, pause,"
-          + " rolling-restart. Keys: target (storage, metadata, all, leader, or node names joined by"
-          + " +), count, duration, pause, period. Example: freeze@5s,count=2,duration=10s";
+          + " rolling-restart, slow-disk, slow-link, partition. Keys: target (storage, metadata,"
+          + " all, leader, or node names joined by +), count, duration, pause, period, delay, peers"
+          + " (all, storage, metadata, clients), direction (both, inbound, outbound)."
+          + " Example: freeze@5s,count=2,duration=10s";
 
   /** What happens to the selected nodes. */
   public enum Action {
@@ -44,7 +53,13 @@ public record Fault(
     /** Freezes the nodes for {@code pause} in every {@code period}. */
     PAUSE,
     /** Terminates and restarts one node at a time, and waits for {@code period} after each. */
-    ROLLING_RESTART
+    ROLLING_RESTART,
+    /** Adds {@code delay} to each journal write. */
+    SLOW_DISK,
+    /** Adds {@code delay} to everything that the nodes send. */
+    SLOW_LINK,
+    /** Blocks the traffic between the nodes and {@code peers} in {@code direction}. */
+    PARTITION
   }
 
   /** The picocli converter. */
@@ -74,7 +89,15 @@ public record Fault(
     Setting<Duration> duration = Setting.ofDuration("duration", "0s", "Length of the fault.");
     Setting<Duration> pause = Setting.ofDuration("pause", "100ms", "Length of one pause.");
     Setting<Duration> period = Setting.ofDuration("period", "1s", "Repetition period.");
-    settings.validate(List.of(target, count, duration, pause, period));
+    Setting<Duration> delay =
+        Setting.ofDuration("delay", "50ms", "Added latency.").withRange("1us", "10s");
+    Setting<String> peers =
+        Setting.ofChoice(
+            "peers", "all", "Other side.", List.of("all", "storage", "metadata", "clients"));
+    Setting<String> direction =
+        Setting.ofChoice(
+            "direction", "both", "Blocked traffic.", List.of("both", "inbound", "outbound"));
+    settings.validate(List.of(target, count, duration, pause, period, delay, peers, direction));
     checkArgument(
         action != Action.PAUSE || settings.get(pause).compareTo(settings.get(period)) < 0,
         "pause must be shorter than period: " + text);
@@ -88,7 +111,15 @@ public record Fault(
         settings.get(count),
         settings.get(duration),
         settings.get(pause),
-        settings.get(period));
+        settings.get(period),
+        settings.get(delay),
+        settings.get(peers),
+        settings.get(direction));
+  }
+
+  /** Returns whether the cluster's traffic must pass through proxies. */
+  public boolean needsProxies() {
+    return action == Action.SLOW_LINK || action == Action.PARTITION;
   }
 
   /** Throws {@link IllegalArgumentException} unless each fault starts during the measurement. */

@@ -1,16 +1,24 @@
 package io.chainfs.bench.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.bench.ClusterControl;
 import io.chainfs.bench.ClusterControl.Node;
+import io.chainfs.bench.proxy.Partition;
+import io.chainfs.bench.proxy.ProxyNetwork;
 import io.chainfs.bench.support.Cleanup;
 import io.chainfs.bench.support.ErrorLog;
+import io.chainfs.bench.support.OptionValues;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Executes faults on a local cluster. No node stays frozen after the window. Thread-safe. */
 final class FaultInjector {
@@ -19,6 +27,8 @@ final class FaultInjector {
   }
 
   private final ClusterControl cluster;
+  private final @Nullable ProxyNetwork network;
+  private final List<Node> allNodes;
   private final NodeSelector selector;
   private final Window window;
   private final ErrorLog errors;
@@ -26,11 +36,14 @@ final class FaultInjector {
 
   FaultInjector(
       ClusterControl cluster,
+      @Nullable ProxyNetwork network,
       List<Node> allNodes,
       Window window,
       ErrorLog errors,
       Consumer<FaultEvent> listener) {
     this.cluster = cluster;
+    this.network = network;
+    this.allNodes = allNodes;
     this.window = window;
     this.errors = errors;
     this.listener = listener;
@@ -56,6 +69,9 @@ final class FaultInjector {
       case FREEZE_CLIENT -> freezeCurrentProcess(fault.duration());
       case PAUSE -> pausePeriodically(fault, nodes, end);
       case ROLLING_RESTART -> restartSequentially(fault, nodes);
+      case SLOW_DISK -> JournalDelay.delayWrites(nodes, fault.delay(), end);
+      case SLOW_LINK -> delayTraffic(nodes, fault.delay(), end);
+      case PARTITION -> partitionNodes(fault, nodes, end);
     }
   }
 
@@ -111,6 +127,42 @@ final class FaultInjector {
       restartNode(node.name());
       Tasks.sleepUntil(Math.min(window.end(), System.nanoTime() + fault.period().toNanos()));
     }
+  }
+
+  private void delayTraffic(List<Node> nodes, Duration delay, long end)
+      throws InterruptedException {
+    ProxyNetwork proxies = requireNonNull(network);
+    nodes.forEach(node -> proxies.setDelay(node.name(), delay));
+    Tasks.sleepUntil(end);
+    nodes.forEach(node -> proxies.setDelay(node.name(), Duration.ZERO));
+  }
+
+  private void partitionNodes(Fault fault, List<Node> nodes, long end) throws InterruptedException {
+    ProxyNetwork proxies = requireNonNull(network);
+    Set<String> peers = listEndpoints(fault.peers());
+    nodes.forEach(node -> peers.remove(node.name()));
+    boolean outbound = !fault.direction().equals("inbound");
+    boolean inbound = !fault.direction().equals("outbound");
+    List<Partition> partitions =
+        nodes.stream().map(node -> new Partition(node.name(), peers, outbound, inbound)).toList();
+    partitions.forEach(proxies::addPartition);
+    Tasks.sleepUntil(end);
+    partitions.forEach(
+        partition -> proxies.removePartition(partition, /* resetConnections= */ false));
+  }
+
+  private Set<String> listEndpoints(String group) {
+    Set<String> names = new HashSet<>();
+    boolean all = group.equals("all");
+    if (all || group.equals(Partition.CLIENTS)) {
+      names.add(Partition.CLIENTS);
+    }
+    for (Node node : allNodes) {
+      if (all || group.equals(OptionValues.formatEnum(node.role()))) {
+        names.add(node.name());
+      }
+    }
+    return names;
   }
 
   private void restartNode(String name) throws IOException {

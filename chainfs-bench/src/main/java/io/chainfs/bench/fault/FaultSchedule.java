@@ -1,6 +1,7 @@
 package io.chainfs.bench.fault;
 
 import io.chainfs.bench.ClusterControl;
+import io.chainfs.bench.proxy.ProxyNetwork;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;
@@ -15,19 +16,27 @@ import org.jspecify.annotations.Nullable;
 /** Runs the faults of one measurement, each on its own thread so that they can overlap. */
 public final class FaultSchedule {
   private final @Nullable ClusterControl cluster;
+  private final @Nullable ProxyNetwork network;
   private final List<Fault> faults;
   private final List<ClusterControl.Node> allNodes;
   private final List<Thread> threads = new ArrayList<>();
   private final List<FaultEvent> events = new CopyOnWriteArrayList<>();
 
   /** Throws if the target of a fault does not exist. */
-  public FaultSchedule(@Nullable ClusterControl cluster, List<Fault> faults) throws IOException {
+  public FaultSchedule(
+      @Nullable ClusterControl cluster, @Nullable ProxyNetwork network, List<Fault> faults)
+      throws IOException {
     this.cluster = cluster;
+    this.network = network;
     this.faults = faults;
     allNodes = cluster == null ? List.of() : cluster.listNodes();
     for (Fault fault : faults) {
       if (cluster == null) {
         throw new IOException("--fault needs a local cluster: use --directory or --storage-nodes");
+      }
+      if (fault.needsProxies() && network == null) {
+        throw new IOException(
+            "slow-link and partition need a temporary cluster: use --storage-nodes");
       }
       new NodeSelector(cluster, allNodes).selectNodes(fault);
     }
@@ -40,6 +49,7 @@ public final class FaultSchedule {
     FaultInjector injector =
         new FaultInjector(
             cluster,
+            network,
             allNodes,
             window,
             errors,

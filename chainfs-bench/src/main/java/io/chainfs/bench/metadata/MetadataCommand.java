@@ -116,6 +116,11 @@ public final class MetadataCommand extends WorkloadCommand {
   private final Report report = new Report();
 
   @Override
+  protected List<Fault> listFaults() {
+    return faults;
+  }
+
+  @Override
   protected void validateOptions() {
     checkRange("--threads", threadCount, 1, 10_000);
     checkRange("--file-size", fileSize, 0, 1L << 30);
@@ -159,7 +164,7 @@ public final class MetadataCommand extends WorkloadCommand {
   private void measureSmallFiles(Target target, List<BackendClient> clients, PrintWriter progress)
       throws IOException, InterruptedException {
     SmallFiles files = new SmallFiles(clients, target.runDirectory(), fileSize);
-    FaultSchedule schedule = new FaultSchedule(target.cluster(), faults);
+    FaultSchedule schedule = new FaultSchedule(target.cluster(), target.network(), faults);
     Window createWindow = startWindow();
     schedule.start(createWindow, errors, progress);
     measureOperation(Operation.CREATE, createWindow, progress, files::createFile);

@@ -56,7 +56,7 @@ public final class WalBenchmark {
   }
 
   Report run() throws IOException, InterruptedException {
-    FaultSchedule faults = new FaultSchedule(target.cluster(), options.faults);
+    FaultSchedule faults = new FaultSchedule(target.cluster(), target.network(), options.faults);
     target.checkFreeSpace(estimatePeakBytes());
     try (ClientPool clients = new ClientPool(backend);
         Closeable unused = () -> Tasks.closeAll(groups)) {

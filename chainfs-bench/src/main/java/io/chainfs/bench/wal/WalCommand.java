@@ -4,8 +4,10 @@ import io.chainfs.bench.Report;
 import io.chainfs.bench.Target;
 import io.chainfs.bench.WorkloadCommand;
 import io.chainfs.bench.backend.Backend;
+import io.chainfs.bench.fault.Fault;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -21,6 +23,11 @@ import picocli.CommandLine.Mixin;
     })
 public final class WalCommand extends WorkloadCommand {
   @Mixin private WalOptions options = new WalOptions();
+
+  @Override
+  protected List<Fault> listFaults() {
+    return options.faults;
+  }
 
   @Override
   protected void validateOptions() {

@@ -23,12 +23,18 @@ class FaultScheduleTest {
 
   private void runFaults(int windowSeconds, String... faults) throws Exception {
     FaultSchedule schedule =
-        new FaultSchedule(new RecordingCluster(), Stream.of(faults).map(Fault::parse).toList());
+        new FaultSchedule(
+            new RecordingCluster(), null, Stream.of(faults).map(Fault::parse).toList());
     ErrorLog errors = new ErrorLog();
     Window window = Window.startAt(Instant.now(), Duration.ZERO, Duration.ofSeconds(windowSeconds));
     schedule.start(window, errors, new PrintWriter(Writer.nullWriter()));
     schedule.awaitEvents();
     errors.throwFirstError();
+  }
+
+  @Test
+  void refusesPartitionWithoutProxies() {
+    assertThatThrownBy(() -> runFaults(1, "partition@0s")).hasMessageContaining("--storage-nodes");
   }
 
   @Test

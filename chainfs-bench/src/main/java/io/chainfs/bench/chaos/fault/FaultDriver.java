@@ -5,6 +5,8 @@ import io.chainfs.bench.ClusterControl.Node;
 import io.chainfs.bench.ClusterControl.NodeRole;
 import io.chainfs.bench.chaos.history.Event.FaultInjected;
 import io.chainfs.bench.chaos.history.Recorder;
+import io.chainfs.bench.proxy.Partition;
+import io.chainfs.bench.proxy.ProxyNetwork;
 import io.chainfs.bench.support.OptionValues;
 import io.chainfs.bench.support.Tasks;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.chainfs.bench.chaos.fault;
+package io.chainfs.bench.proxy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -6,25 +6,34 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Forwards one direction of a proxied connection. While that direction is blocked, it holds back
  * bytes and the close, as TCP does when packets are lost. Confined to the channels' event loop.
  */
 final class ProxyRelay extends ChannelInboundHandlerAdapter {
+  private record HeldBuffer(ByteBuf bytes, long dueNanos) {}
+
   private final Channel input;
   private final Channel output;
   private final BooleanSupplier blockCondition;
-  private final Queue<ByteBuf> heldBuffers = new ArrayDeque<>();
+  private final Supplier<Duration> delay;
+  private final Queue<HeldBuffer> heldBuffers = new ArrayDeque<>();
   private boolean blocked;
+  private boolean timerScheduled;
 
-  ProxyRelay(Channel input, Channel output, BooleanSupplier blockCondition) {
+  ProxyRelay(
+      Channel input, Channel output, BooleanSupplier blockCondition, Supplier<Duration> delay) {
     this.input = input;
     this.output = output;
     this.blockCondition = blockCondition;
+    this.delay = delay;
   }
 
   /** Evaluates the block condition again. Any thread may call this. */
@@ -44,7 +53,7 @@ final class ProxyRelay extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    heldBuffers.add((ByteBuf) message);
+    heldBuffers.add(new HeldBuffer((ByteBuf) message, System.nanoTime() + delay.get().toNanos()));
     forwardBuffers();
   }
 
@@ -65,11 +74,31 @@ final class ProxyRelay extends ChannelInboundHandlerAdapter {
       return;
     }
     while (!heldBuffers.isEmpty()) {
-      output.writeAndFlush(heldBuffers.remove()).addListener(written -> updateAutoRead());
+      long remainingNanos = heldBuffers.element().dueNanos() - System.nanoTime();
+      if (remainingNanos > 0 && output.isOpen()) {
+        scheduleForwarding(remainingNanos);
+        break;
+      }
+      output.writeAndFlush(heldBuffers.remove().bytes()).addListener(written -> updateAutoRead());
     }
     updateAutoRead();
-    if (!input.isOpen()) {
+    if (!input.isOpen() && heldBuffers.isEmpty()) {
       output.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  private void scheduleForwarding(long delayNanos) {
+    if (!timerScheduled) {
+      timerScheduled = true;
+      input
+          .eventLoop()
+          .schedule(
+              () -> {
+                timerScheduled = false;
+                forwardBuffers();
+              },
+              delayNanos,
+              TimeUnit.NANOSECONDS);
     }
   }
 

@@ -1,4 +1,4 @@
-package io.chainfs.bench.chaos.fault;
+package io.chainfs.bench.proxy;
 
 import io.chainfs.bench.ClusterControl.Node;
 import io.chainfs.bench.ClusterControl.NodeRole;
@@ -8,12 +8,12 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Blocks the traffic from {@code node} to {@code peers}, the traffic back, or both. */
-record Partition(String node, Set<String> peers, boolean outbound, boolean inbound) {
+public record Partition(String node, Set<String> peers, boolean outbound, boolean inbound) {
   /** The name of the endpoint that stands for all clients. */
-  static final String CLIENTS = "clients";
+  public static final String CLIENTS = "clients";
 
   /** Selects as peers all endpoints, all nodes, the metadata members, or a random subset. */
-  static Partition generate(String node, List<Node> nodes, Random random) {
+  public static Partition generate(String node, List<Node> nodes, Random random) {
     Set<String> peers = new TreeSet<>(Set.of(CLIENTS));
     nodes.forEach(peer -> peers.add(peer.name()));
     peers.remove(node);

@@ -1,4 +1,4 @@
-package io.chainfs.bench.chaos.fault;
+package io.chainfs.bench.proxy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +50,20 @@ class ProxyNetworkTest {
   @AfterEach
   void closeSockets() throws IOException {
     Tasks.closeAll(List.of(caller, callee, network));
+  }
+
+  @Test
+  void delayAppliesToBytesAndPreservesTheirOrder() throws IOException {
+    Duration delay = Duration.ofMillis(100);
+    network.setDelay("storage-0", delay);
+    long startNanos = System.nanoTime();
+    callee.getOutputStream().write(1);
+    callee.getOutputStream().write(2);
+    callee.close();
+
+    assertThat(caller.getInputStream().read()).isEqualTo(1);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(delay);
+    assertThat(caller.getInputStream().readAllBytes()).containsExactly(2);
   }
 
   @Test

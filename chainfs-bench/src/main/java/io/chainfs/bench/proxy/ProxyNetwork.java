@@ -1,4 +1,4 @@
-package io.chainfs.bench.chaos.fault;
+package io.chainfs.bench.proxy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,6 +22,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,8 +33,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Partitions a local cluster without privileges. Each node advertises the address of a TCP proxy,
- * and claims its own name as its user name, so a connection's HELLO frame identifies its origin.
+ * Partitions and delays the traffic of a local cluster without privileges. Each node advertises the
+ * address of a TCP proxy, and claims its own name as its user name, so a connection's HELLO frame
+ * identifies its origin.
  */
 public final class ProxyNetwork implements Closeable {
   private static final String USER_PREFIX = "chaos-node-";
@@ -46,6 +48,7 @@ public final class ProxyNetwork implements Closeable {
           NioIoHandler.newFactory());
   private final PortReservations ports = new PortReservations();
   private final List<Partition> partitions = new CopyOnWriteArrayList<>();
+  private final Map<String, Duration> delaysBySender = new ConcurrentHashMap<>();
   private final Set<ProxyRelay> relays = ConcurrentHashMap.newKeySet();
 
   /** Starts the proxies, and returns the cluster settings that route all traffic through them. */
@@ -64,15 +67,20 @@ public final class ProxyNetwork implements Closeable {
     return settings;
   }
 
-  void addPartition(Partition partition) {
+  public void addPartition(Partition partition) {
     partitions.add(partition);
     updateRelays(false);
   }
 
   /** With {@code resetConnections}, the bytes that were held back are lost instead of delayed. */
-  void removePartition(Partition partition, boolean resetConnections) {
+  public void removePartition(Partition partition, boolean resetConnections) {
     partitions.remove(partition);
     updateRelays(resetConnections);
+  }
+
+  /** Delays everything that {@code node} sends from now on. */
+  public void setDelay(String node, Duration delay) {
+    delaysBySender.put(node, delay);
   }
 
   @Override
@@ -151,7 +159,8 @@ public final class ProxyNetwork implements Closeable {
             output,
             () ->
                 partitions.stream()
-                    .anyMatch(partition -> partition.blocksTraffic(sender, receiver)));
+                    .anyMatch(partition -> partition.blocksTraffic(sender, receiver)),
+            () -> delaysBySender.getOrDefault(sender, Duration.ZERO));
     input.pipeline().addLast(relay);
     relays.add(relay);
     relay.updateBlocking(false);
