@@ -12,3 +12,6 @@ Three members on 8-core VMs, 400 simulated nodes, 64 callers, operations per sec
 | 100 million | 6,517–7,366 | 3,524–3,873 | 1,931 |
 
 A real node with 753,857 replicas was ready 6.2, 6.2 and 6.7 s after a start with a cold page cache.
+
+At 100 million blocks, mutations resumed 1,137, 1,000 and 918 ms after a kill of the leader, and 1,959,
+1,026 and 1,251 ms after a freeze. Listing a million entries took 8.0 s.
