@@ -3,14 +3,17 @@ package io.chainfs.cli.audit;
 import static java.util.stream.Collectors.joining;
 
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.CreateOptions;
 import java.io.IOException;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.random.RandomGenerator;
 
-/** A request on the empty subdirectories of one directory, and its sequential specification. */
+/** A request on the entries of one directory, and its sequential specification. */
 record NamespaceRequest(Kind kind, String name, String destination, int mode) {
   enum Kind {
     CREATE,
+    CREATE_OPEN_FILE,
     DELETE,
     RENAME,
     REPLACE,
@@ -20,12 +23,24 @@ record NamespaceRequest(Kind kind, String name, String destination, int mode) {
   }
 
   static final NamespaceRequest LISTING = new NamespaceRequest(Kind.LIST, "-", "-", 0);
+  static final List<Kind> SUBDIRECTORY_KINDS =
+      List.of(
+          Kind.CREATE,
+          Kind.DELETE,
+          Kind.RENAME,
+          Kind.REPLACE,
+          Kind.SET_MODE,
+          Kind.GET_MODE,
+          Kind.LIST);
+  static final List<Kind> OPEN_FILE_KINDS =
+      List.of(
+          Kind.CREATE_OPEN_FILE, Kind.DELETE, Kind.RENAME, Kind.SET_MODE, Kind.GET_MODE, Kind.LIST);
   private static final int NAME_COUNT = 4;
 
-  static NamespaceRequest generateRequest(RandomGenerator random) {
+  static NamespaceRequest generateRequest(List<Kind> kinds, RandomGenerator random) {
     int nameIndex = random.nextInt(NAME_COUNT);
     return new NamespaceRequest(
-        Kind.values()[random.nextInt(Kind.values().length)],
+        kinds.get(random.nextInt(kinds.size())),
         "n" + nameIndex,
         "n" + (nameIndex + random.nextInt(1, NAME_COUNT)) % NAME_COUNT,
         random.nextInt(01000));
@@ -42,6 +57,7 @@ record NamespaceRequest(Kind kind, String name, String destination, int mode) {
     String path = directory + "/" + name;
     switch (kind) {
       case CREATE -> client.createDirectories(path, mode);
+      case CREATE_OPEN_FILE -> client.create(path, CreateOptions.DEFAULT.withMode(mode)).abort();
       case DELETE -> client.delete(path, mode % 2 == 0);
       case RENAME, REPLACE ->
           client.rename(path, directory + "/" + destination, kind == Kind.REPLACE);
@@ -60,14 +76,18 @@ record NamespaceRequest(Kind kind, String name, String destination, int mode) {
 
   /** Updates {@code modes}, and returns the expected response or error code. */
   String applyRequest(SortedMap<String, Integer> modes) {
-    if (kind != Kind.CREATE && kind != Kind.LIST && !modes.containsKey(name)) {
+    if (kind != Kind.CREATE
+        && kind != Kind.CREATE_OPEN_FILE
+        && kind != Kind.LIST
+        && !modes.containsKey(name)) {
       return "FILE_NOT_FOUND";
     }
-    if (kind == Kind.RENAME && modes.containsKey(destination)) {
+    if ((kind == Kind.RENAME && modes.containsKey(destination))
+        || (kind == Kind.CREATE_OPEN_FILE && modes.containsKey(name))) {
       return "FILE_ALREADY_EXISTS";
     }
     switch (kind) {
-      case CREATE -> modes.putIfAbsent(name, mode);
+      case CREATE, CREATE_OPEN_FILE -> modes.putIfAbsent(name, mode);
       case DELETE -> modes.remove(name);
       case RENAME, REPLACE -> modes.put(destination, modes.remove(name));
       case SET_MODE -> modes.put(name, mode);

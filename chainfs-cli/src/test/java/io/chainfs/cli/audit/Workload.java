@@ -25,7 +25,8 @@ import java.util.stream.Stream;
 
 /** The clients of one run. Each has its own {@link ChainFsClient} with default settings. */
 final class Workload {
-  private static final long RECORD_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+  private static final long RECORD_INTERVAL_NANOS =
+      MILLISECONDS.toNanos(Long.getLong("audit.record.interval.millis", 5));
   private static final long COMPLETION_TIMEOUT_NANOS = SECONDS.toNanos(90);
   private static final long MAX_RETAINED_BYTES = 2L << 30;
   private static final long STREAM_BYTES = 2_000_000_000;
@@ -61,7 +62,8 @@ final class Workload {
     addActors(8, 5, this::contendForFile);
     addActors(2, 2, this::deleteOpenFile);
     addActors(1, 2, this::streamFile);
-    addActors(3, 4, this::raceInDirectory);
+    addActors(2, 4, clients -> raceInDirectory(clients, NamespaceRequest.SUBDIRECTORY_KINDS));
+    addActors(2, 4, clients -> raceInDirectory(clients, NamespaceRequest.OPEN_FILE_KINDS));
     addActors(16, 1, clients -> deleteOldestFile(clients.get(0)));
     List<ChainFsClient> verifiers = connectClients(32);
 
@@ -218,7 +220,7 @@ final class Workload {
             });
   }
 
-  private void raceInDirectory(List<ChainFsClient> clients) {
+  private void raceInDirectory(List<ChainFsClient> clients, List<NamespaceRequest.Kind> kinds) {
     String path = createPath("namespace");
     Call creation =
         recorder.runCall(
@@ -241,7 +243,8 @@ final class Workload {
                             recordRequest(
                                 client,
                                 path,
-                                NamespaceRequest.generateRequest(ThreadLocalRandom.current()));
+                                NamespaceRequest.generateRequest(
+                                    kinds, ThreadLocalRandom.current()));
                             sleepMillis(drawInteger(0, 10));
                           }
                         }))

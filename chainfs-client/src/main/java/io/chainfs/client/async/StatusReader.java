@@ -12,15 +12,16 @@ import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryRequest;
+import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.transport.rpc.MetadataChannel;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Reads statuses and listings, and completes the lengths of open files from storage nodes. */
 final class StatusReader {
@@ -37,9 +38,18 @@ final class StatusReader {
   }
 
   CompletableFuture<FileStatus> getStatus(String path, LengthMode lengthMode) {
+    Map<Long, Long> lengthsByFileId = new HashMap<>();
     return metadata
         .call(NamespaceMethods.GET_STATUS, PathRequest.newBuilder().setPath(path).build(), timeout)
-        .thenCompose(file -> completeStatus(file.getPath(), file, lengthMode));
+        .thenCompose(
+            file ->
+                resolveLengths(List.of(file), lengthMode, lengthsByFileId)
+                    .thenCompose(
+                        complete ->
+                            complete
+                                ? completedFuture(
+                                    createStatus(file.getPath(), file, lengthsByFileId))
+                                : getStatus(path, lengthMode)));
   }
 
   CompletableFuture<DirectoryPage> listDirectory(
@@ -50,70 +60,93 @@ final class StatusReader {
             .setStartAfter(startAfter)
             .setLimit(limit)
             .build();
-    String pathPrefix = path.endsWith("/") ? path : path + "/";
+    return readPage(request, lengthMode, new HashMap<>());
+  }
+
+  /**
+   * Lists again if an open file is deleted before its length is known, because the other entries
+   * alone may never have been the directory's content. The lengths found so far are reused.
+   */
+  private CompletableFuture<DirectoryPage> readPage(
+      ListDirectoryRequest request, LengthMode lengthMode, Map<Long, Long> lengthsByFileId) {
     return metadata
         .call(NamespaceMethods.LIST_DIRECTORY, request, timeout)
         .thenCompose(
-            page -> {
-              List<FileInfo> files = page.getEntriesList();
-              String lastName =
-                  files.isEmpty() ? startAfter : files.get(files.size() - 1).getPath();
-              return completeEntries(pathPrefix, files.iterator(), lengthMode, new ArrayList<>())
-                  .thenApply(entries -> new DirectoryPage(entries, page.getHasMore(), lastName));
-            });
+            page ->
+                resolveLengths(page.getEntriesList(), lengthMode, lengthsByFileId)
+                    .thenCompose(
+                        complete ->
+                            complete
+                                ? completedFuture(createPage(request, page, lengthsByFileId))
+                                : readPage(request, lengthMode, lengthsByFileId)));
   }
 
-  private CompletableFuture<List<FileStatus>> completeEntries(
-      String pathPrefix,
-      Iterator<FileInfo> files,
-      LengthMode lengthMode,
-      List<FileStatus> entries) {
-    if (!files.hasNext()) {
-      return completedFuture(List.copyOf(entries));
+  /** Adds the missing lengths of open files. Completes with false if one of them was deleted. */
+  private CompletableFuture<Boolean> resolveLengths(
+      List<FileInfo> files, LengthMode lengthMode, Map<Long, Long> lengthsByFileId) {
+    if (lengthMode == LengthMode.SEALED) {
+      return completedFuture(true);
     }
-    List<CompletableFuture<Optional<FileStatus>>> batch = new ArrayList<>();
-    for (int pendingCount = 0; files.hasNext() && pendingCount < MAX_CONCURRENT_LENGTH_COUNT; ) {
-      FileInfo file = files.next();
-      CompletableFuture<FileStatus> status =
-          completeStatus(pathPrefix + file.getPath(), file, lengthMode);
-      pendingCount += status.isDone() ? 0 : 1;
-      batch.add(status.thenApply(Optional::of).exceptionallyCompose(StatusReader::omitDeletedFile));
+    Predicate<FileInfo> lacksLength =
+        file -> file.getOpen() && !lengthsByFileId.containsKey(file.getFileId());
+    return resolveBatches(files.stream().filter(lacksLength).toList(), lengthsByFileId)
+        .thenApply(resolved -> files.stream().noneMatch(lacksLength));
+  }
+
+  private CompletableFuture<Void> resolveBatches(
+      List<FileInfo> files, Map<Long, Long> lengthsByFileId) {
+    if (files.isEmpty()) {
+      return completedFuture(null);
     }
-    return CompletableFuture.allOf(batch.toArray(CompletableFuture<?>[]::new))
+    int batchSize = Math.min(files.size(), MAX_CONCURRENT_LENGTH_COUNT);
+    return CompletableFuture.allOf(
+            files.stream()
+                .limit(batchSize)
+                .map(file -> resolveLength(file, lengthsByFileId))
+                .toArray(CompletableFuture<?>[]::new))
         .thenCompose(
-            completed -> {
-              batch.forEach(status -> status.join().ifPresent(entries::add));
-              return completeEntries(pathPrefix, files, lengthMode, entries);
-            });
+            resolved -> resolveBatches(files.subList(batchSize, files.size()), lengthsByFileId));
   }
 
-  private static CompletableFuture<Optional<FileStatus>> omitDeletedFile(Throwable error) {
-    return ChainFsException.from(error).getCode() == ErrorCode.FILE_NOT_FOUND
-        ? completedFuture(Optional.empty())
-        : failedFuture(error);
-  }
-
-  private CompletableFuture<FileStatus> completeStatus(
-      String path, FileInfo file, LengthMode lengthMode) {
-    FileStatus sealedStatus = createStatus(path, file, file.getSealedLength());
-    if (!file.getOpen() || lengthMode == LengthMode.SEALED) {
-      return completedFuture(sealedStatus);
-    }
+  private CompletableFuture<Void> resolveLength(FileInfo file, Map<Long, Long> lengthsByFileId) {
     return readSession
         .resolveLength(file)
-        .thenApply(length -> createStatus(path, file, length))
+        // Storage nodes tell lengths only to clients that may read the file.
         .exceptionallyCompose(
             error ->
-                switch (ChainFsException.from(error).getCode()) {
-                  // The file was deleted meanwhile, and another may have its path.
-                  case FILE_NOT_FOUND -> getStatus(path, lengthMode);
-                  // Storage nodes tell lengths only to clients that may read the file.
-                  case PERMISSION_DENIED -> completedFuture(sealedStatus);
-                  default -> failedFuture(error);
-                });
+                hasCode(error, ErrorCode.PERMISSION_DENIED)
+                    ? completedFuture(file.getSealedLength())
+                    : failedFuture(error))
+        .thenAccept(length -> lengthsByFileId.put(file.getFileId(), length))
+        .exceptionallyCompose(
+            error ->
+                hasCode(error, ErrorCode.FILE_NOT_FOUND)
+                    ? completedFuture(null)
+                    : failedFuture(error));
   }
 
-  private static FileStatus createStatus(String path, FileInfo file, long length) {
+  private static boolean hasCode(Throwable error, ErrorCode code) {
+    return ChainFsException.from(error).getCode() == code;
+  }
+
+  private static DirectoryPage createPage(
+      ListDirectoryRequest request, ListDirectoryResponse page, Map<Long, Long> lengthsByFileId) {
+    String pathPrefix = request.getPath() + (request.getPath().endsWith("/") ? "" : "/");
+    List<FileInfo> files = page.getEntriesList();
+    return new DirectoryPage(
+        files.stream()
+            .map(file -> createStatus(pathPrefix + file.getPath(), file, lengthsByFileId))
+            .toList(),
+        page.getHasMore(),
+        files.isEmpty() ? request.getStartAfter() : files.get(files.size() - 1).getPath());
+  }
+
+  private static FileStatus createStatus(
+      String path, FileInfo file, Map<Long, Long> lengthsByFileId) {
+    long length =
+        file.getOpen()
+            ? Math.max(file.getSealedLength(), lengthsByFileId.getOrDefault(file.getFileId(), 0L))
+            : file.getSealedLength();
     return new FileStatus(
         path,
         file.getFileId(),

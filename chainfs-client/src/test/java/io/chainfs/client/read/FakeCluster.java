@@ -86,7 +86,11 @@ final class FakeCluster {
         NamespaceMethods.LIST_DIRECTORY,
         (peer, request) ->
             completedFuture(
-                ListDirectoryResponse.newBuilder().addEntries(getFile().setPath("file")).build()));
+                fileDeleted
+                    ? ListDirectoryResponse.getDefaultInstance()
+                    : ListDirectoryResponse.newBuilder()
+                        .addEntries(getFile().setPath("file"))
+                        .build()));
     server.register(
         NamespaceMethods.REPORT_CORRUPT_REPLICA,
         (peer, request) -> {
