@@ -128,6 +128,9 @@ public final class NamespaceReader {
             .setStamp(block.getStamp());
     List<ReplicaLocation> trailingReplicas = new ArrayList<>();
     for (ReplicaRecord replica : Blocks.getValidReplicas(block)) {
+      if (block.getSealed() && tables.nodes.isReplaced(replica.getStorageId())) {
+        continue;
+      }
       boolean degraded = isDegraded.test(replica.getStorageId());
       if (degraded) {
         located.addDegradedReplicaIds(replica.getReplicaId());

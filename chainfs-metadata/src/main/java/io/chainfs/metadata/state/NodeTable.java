@@ -58,6 +58,11 @@ final class NodeTable {
         .build();
   }
 
+  /** Returns whether another storage ID has registered at the node's address. */
+  boolean isReplaced(long storageId) {
+    return requireNonNull(nodes.get(storageId)).getReplaced();
+  }
+
   /** Returns whether the replica counts toward its block's replication. */
   boolean isCounted(ReplicaRecord replica) {
     NodeRecord node = requireNonNull(nodes.get(replica.getStorageId()));

@@ -1,0 +1,87 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.client.DirectoryPage;
+import io.chainfs.client.FileStatus;
+import io.chainfs.client.LengthMode;
+import io.chainfs.client.async.AsyncClient;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.transport.simulation.SimulatedFrame;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Statuses, listings and block locations during faults and concurrent changes. */
+class StatusScenarioTest extends Scenario {
+  private final AsyncClient client = cluster.getDefaultClient().getClient();
+
+  @Test
+  void statusFailsIfNoMemberIsReachable() {
+    file.writeAndFlush(BLOCK_BYTES + 100);
+    cluster.getStorageHosts().forEach(StorageHost::crash);
+
+    assertThat(simulation.awaitFailure(client.getStatus("/log", LengthMode.FLUSHED)).getCode())
+        .isEqualTo(ErrorCode.BLOCK_UNAVAILABLE);
+  }
+
+  @Test
+  void listingDuringALogRollIsNotEmpty() {
+    List<FileStatus> entries =
+        listRootDuring(
+            () -> {
+              new ScenarioFile(cluster, "next").writeAndFlush(70);
+              simulation.await(client.delete("/log", /* recursive= */ false));
+            });
+
+    assertThat(entries).map(FileStatus::length).containsExactly(70L);
+  }
+
+  @Test
+  void listingDuringAReplacementHasTheFileOnce() {
+    new ScenarioFile(cluster, "next").closeAndVerify();
+    List<FileStatus> entries =
+        listRootDuring(
+            () -> {
+              file.closeAndVerify();
+              simulation.await(client.rename("/next", "/log", /* overwrite= */ true));
+            });
+
+    assertThat(entries).map(FileStatus::path).containsExactly("/log");
+  }
+
+  @Test
+  void locationsOmitADiskThatWasReplaced() {
+    file.writeAndFlush(100);
+    file.closeAndVerify();
+    StorageHost wiped = file.locateChain().get(0);
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(StorageMethods.COPY_REPLICA)) {
+            frame.drop();
+          }
+        });
+    wiped.wipe();
+    wiped.start();
+    simulation.runUntil(wiped::isReady);
+
+    assertThat(simulation.await(client.getBlockLocations("/log", 0, 100)).get(0).addresses())
+        .hasSize(2)
+        .doesNotContain(wiped.getAddress());
+  }
+
+  /** Runs {@code change} after the names are listed and before the lengths are resolved. */
+  private List<FileStatus> listRootDuring(Runnable change) {
+    file.writeAndFlush(100);
+    CompletableFuture<DirectoryPage> page =
+        cluster.startClient("lister").getClient().listDirectory("/", "", 0, LengthMode.FLUSHED);
+    SimulatedFrame request =
+        holdNextFrame(frame -> frame.isRequest(NamespaceMethods.LOCATE_BLOCKS));
+    change.run();
+    request.release();
+    return simulation.await(page).entries();
+  }
+}
