@@ -9,13 +9,13 @@ import io.chainfs.metadata.message.AppendCommand;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.CreateCommand;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.NamespaceReader;
 import io.chainfs.metadata.state.Permissions;
 import io.chainfs.metadata.state.Prefetcher;
-import io.chainfs.metadata.state.SubtreeCheck;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -50,6 +50,7 @@ final class NamespaceHandlers {
   private final Leader leader;
   private final ReclaimDriver reclaimDriver;
   private final QueryBatcher queryBatcher;
+  private final SubtreeGuard subtreeGuard;
   private final long defaultBlockSize;
   private @Nullable BlockTokens tokens;
 
@@ -60,6 +61,7 @@ final class NamespaceHandlers {
     this.leader = leader;
     this.reclaimDriver = reclaimDriver;
     this.queryBatcher = new QueryBatcher(context, state.getPrefetcher());
+    this.subtreeGuard = new SubtreeGuard(context);
     this.defaultBlockSize = context.getSettings().get(ServiceSettings.BLOCK_SIZE);
   }
 
@@ -86,29 +88,30 @@ final class NamespaceHandlers {
     registerHandler(
         NamespaceMethods.COMMIT,
         (peer, request) ->
-            proposeCommand(
-                createCommand(peer, request.getCall()).setCommit(request.toBuilder().clearCall()),
-                RequestClass.RECOVERY));
+            context
+                .propose(
+                    createCommand(peer, request.getCall())
+                        .setCommit(request.toBuilder().clearCall())
+                        .build(),
+                    RequestClass.RECOVERY)
+                .thenApply(result -> Empty.getDefaultInstance()));
     registerHandler(
         NamespaceMethods.CREATE_DIRECTORIES,
         (peer, request) ->
             proposeCommand(
                 createCommand(peer, request.getCall())
-                    .setCreateDirectories(request.toBuilder().clearCall()),
-                RequestClass.NAMESPACE));
+                    .setCreateDirectories(request.toBuilder().clearCall())));
     registerHandler(
         NamespaceMethods.RENAME,
         (peer, request) ->
             proposeCommand(
-                createCommand(peer, request.getCall()).setRename(request.toBuilder().clearCall()),
-                RequestClass.NAMESPACE));
+                createCommand(peer, request.getCall()).setRename(request.toBuilder().clearCall())));
     registerHandler(
         NamespaceMethods.SET_ATTRIBUTES,
         (peer, request) ->
             proposeCommand(
                 createCommand(peer, request.getCall())
-                    .setSetAttributes(request.toBuilder().clearCall()),
-                RequestClass.NAMESPACE));
+                    .setSetAttributes(request.toBuilder().clearCall())));
 
     NamespaceReader reader = state.getReader();
     Prefetcher prefetcher = state.getPrefetcher();
@@ -190,8 +193,8 @@ final class NamespaceHandlers {
   }
 
   private CompletableFuture<OpenWriterResponse> openWriter(Command.Builder command) {
-    return context
-        .propose(command.build(), RequestClass.NAMESPACE)
+    return subtreeGuard
+        .proposeChange(command.build())
         .thenApply(
             result -> {
               OpenWriterResponse.Builder response = result.getWriter().toBuilder();
@@ -221,42 +224,23 @@ final class NamespaceHandlers {
   }
 
   private CompletableFuture<Empty> deletePath(PeerIdentity peer, DeleteRequest request) {
-    Command.Builder command =
-        createCommand(peer, request.getCall()).setDelete(request.toBuilder().clearCall());
+    Command command =
+        createCommand(peer, request.getCall()).setDelete(request.toBuilder().clearCall()).build();
     RequestClass requestClass = request.getRecursive() ? RequestClass.BULK : RequestClass.NAMESPACE;
-    CompletableFuture<Command> checked =
+    CompletableFuture<CommandResult> applied =
         request.getRecursive() && command.getCaller().getRestricted()
-            ? checkSubtree(
+            ? subtreeGuard.proposeDelete(
                 command,
                 state.getReader().createSubtreeCheck(command.getCaller(), request.getPath()))
-            : CompletableFuture.completedFuture(command.build());
-    return checked
-        .thenCompose(delete -> context.propose(delete, requestClass))
+            : context.propose(command, requestClass);
+    return applied
         .thenCompose(reclaimDriver::awaitFencing)
         .thenApply(unused -> Empty.getDefaultInstance());
   }
 
-  /** Runs before the proposal, because one log entry cannot visit a whole subtree. */
-  private CompletableFuture<Command> checkSubtree(Command.Builder command, SubtreeCheck check) {
-    return context
-        .awaitReadBarrier(RequestClass.BULK)
-        .thenCompose(
-            unused -> {
-              try {
-                if (!check.checkNextPage()) {
-                  return checkSubtree(command, check);
-                }
-              } catch (ChainFsException e) {
-                command.setRejection(e.toResponse());
-              }
-              return CompletableFuture.completedFuture(command.build());
-            });
-  }
-
-  private CompletableFuture<Empty> proposeCommand(
-      Command.Builder command, RequestClass requestClass) {
-    return context
-        .propose(command.build(), requestClass)
+  private CompletableFuture<Empty> proposeCommand(Command.Builder command) {
+    return subtreeGuard
+        .proposeChange(command.build())
         .thenApply(result -> Empty.getDefaultInstance());
   }
 

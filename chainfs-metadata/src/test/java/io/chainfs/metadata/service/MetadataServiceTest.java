@@ -290,6 +290,49 @@ class MetadataServiceTest {
   }
 
   @Test
+  void recursiveDeleteNeverRemovesAProtectedDirectoryThatArrivesDuringItsCheck() {
+    SimulatedProcess user = simulation.startProcess("user");
+    user.setIdentity(new PeerIdentity("user", List.of(), Role.USER, true));
+    MetadataChannel userChannel =
+        new MetadataChannel(user.getEventLoop(), new RpcClient(user), ADDRESSES);
+    for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 50) {
+      String subtree = "/shared/" + delayMicros;
+      String source = "/protected-" + delayMicros;
+      callLeader(
+          NamespaceMethods.CREATE_DIRECTORIES,
+          CreateDirectoriesRequest.newBuilder()
+              .setCall(createCall())
+              .setPath(subtree)
+              .setMode(0777)
+              .build());
+      simulation.await(createFile(source + "/file"));
+      DeleteRequest.Builder deleteRequest =
+          DeleteRequest.newBuilder().setPath(subtree).setRecursive(true);
+      RenameRequest.Builder renameRequest =
+          RenameRequest.newBuilder().setSource(source).setDestination("/" + subtree + "/moved");
+
+      CompletableFuture<Empty> delete =
+          user.getEventLoop()
+              .sleep(Duration.ofMillis(5))
+              .thenCompose(
+                  elapsed ->
+                      userChannel.mutate(
+                          NamespaceMethods.DELETE,
+                          call -> deleteRequest.setCall(call).build(),
+                          TIMEOUT));
+      simulation.runFor(Duration.ofNanos(1000L * delayMicros));
+      CompletableFuture<Empty> rename =
+          channel.mutate(
+              NamespaceMethods.RENAME, call -> renameRequest.setCall(call).build(), TIMEOUT);
+      simulation.runUntil(() -> delete.isDone() && rename.isDone());
+
+      assertThat(delete.isCompletedExceptionally())
+          .as("delete fails with delayMicros=%d", delayMicros)
+          .isNotEqualTo(rename.isCompletedExceptionally());
+    }
+  }
+
+  @Test
   void responsesCarryValidTokensAndListDegradedReplicasLast() throws Exception {
     BlockTokens tokens = new BlockTokens(leader.context.getView().getSummary().getTokenKey());
     restartLeader();

@@ -1,0 +1,116 @@
+package io.chainfs.metadata.service;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.state.SubtreeCheck;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/**
+ * Makes a recursive delete atomic with its permission check, which precedes the proposal because
+ * one log entry cannot visit a whole subtree. A command that may change the result cancels the
+ * check, and the client retries. All commands use one queue, so they are applied in the order seen
+ * here.
+ */
+final class SubtreeGuard {
+  private static final Pattern SLASHES = Pattern.compile("/+");
+
+  /** {@code path} is normalized. */
+  private record Subtree(String path, String user) {}
+
+  private final LeaderContext context;
+  private final Map<SubtreeCheck, Subtree> runningChecks = new LinkedHashMap<>();
+  private CompletableFuture<?> lastProposal = completedFuture(null);
+
+  SubtreeGuard(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Every command that links an inode or changes its attributes must be proposed here. */
+  CompletableFuture<CommandResult> proposeChange(Command command) {
+    if (!runningChecks.isEmpty()) {
+      cancelAffectedChecks(command);
+    }
+    CompletableFuture<CommandResult> proposal = context.propose(command, RequestClass.NAMESPACE);
+    if (!proposal.isDone()) {
+      lastProposal = proposal;
+    }
+    return proposal;
+  }
+
+  CompletableFuture<CommandResult> proposeDelete(Command command, SubtreeCheck check) {
+    runningChecks.put(
+        check,
+        new Subtree(normalizePath(command.getDelete().getPath()), command.getCaller().getUser()));
+    return lastProposal
+        .handle((result, error) -> null)
+        .thenCompose(applied -> checkSubtree(command, check))
+        .thenCompose(
+            checked ->
+                runningChecks.remove(check) != null
+                    ? context.propose(checked, RequestClass.NAMESPACE)
+                    : failedFuture(
+                        new ChainFsException(
+                            ErrorCode.OVERLOADED,
+                            command.getDelete().getPath()
+                                + " changed during its permission check")))
+        .whenComplete((result, error) -> runningChecks.remove(check));
+  }
+
+  private CompletableFuture<Command> checkSubtree(Command command, SubtreeCheck check) {
+    return context
+        .awaitReadBarrier(RequestClass.BULK)
+        .thenCompose(
+            unused -> {
+              try {
+                return check.checkNextPage()
+                    ? completedFuture(command)
+                    : checkSubtree(command, check);
+              } catch (ChainFsException e) {
+                return completedFuture(command.toBuilder().setRejection(e.toResponse()).build());
+              }
+            });
+  }
+
+  private void cancelAffectedChecks(Command command) {
+    switch (command.getOperationCase()) {
+      case CREATE -> cancelForCreation(command, command.getCreate().getRequest().getPath());
+      case CREATE_DIRECTORIES ->
+          cancelForCreation(command, command.getCreateDirectories().getPath());
+      case SET_ATTRIBUTES -> cancelOverlappingChecks(command.getSetAttributes().getPath());
+      case RENAME -> {
+        cancelOverlappingChecks(command.getRename().getSource());
+        cancelOverlappingChecks(command.getRename().getDestination());
+      }
+      default -> {}
+    }
+  }
+
+  /** A user may delete the entries that the same user has just created. */
+  private void cancelForCreation(Command command, String text) {
+    String path = normalizePath(text);
+    String user = command.getCaller().getUser();
+    runningChecks
+        .values()
+        .removeIf(subtree -> path.startsWith(subtree.path) && !user.equals(subtree.user));
+  }
+
+  private void cancelOverlappingChecks(String text) {
+    String path = normalizePath(text);
+    runningChecks
+        .values()
+        .removeIf(subtree -> path.startsWith(subtree.path) || subtree.path.startsWith(path));
+  }
+
+  /** Ends every component with one slash, so that an ancestor is a string prefix. */
+  private static String normalizePath(String text) {
+    return SLASHES.matcher(text + "/").replaceAll("/");
+  }
+}
