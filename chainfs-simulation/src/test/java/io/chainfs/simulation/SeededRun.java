@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class SeededRun {
   private static final Logger LOG = LoggerFactory.getLogger(SeededRun.class);
 
+  /** Multiples of this seed keep their clients running between bursts, concurrently with repair. */
+  private static final int CONTINUOUS_LOAD_SEED_INTERVAL = 8;
+
   private final Simulation simulation;
   private final PlantedBug bug;
   private final Sampler sampler;
@@ -53,7 +56,9 @@ public final class SeededRun {
     simulation.runFor(sampler.chooseMillis(100, 1000));
     for (int burstCount = sampler.chooseInt(1, 4); burstCount > 0; burstCount--) {
       Duration quietPeriod = faults.runBurst();
-      workload.suspend(quietPeriod);
+      if (simulation.getSeed() % CONTINUOUS_LOAD_SEED_INTERVAL != 0) {
+        workload.suspend(quietPeriod);
+      }
       simulation.runFor(quietPeriod);
     }
     LOG.info("{} Faults have stopped", Duration.ofNanos(simulation.nanoTime()));

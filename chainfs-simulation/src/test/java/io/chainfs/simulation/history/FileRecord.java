@@ -9,6 +9,7 @@ public final class FileRecord {
   private final NavigableMap<Long, WriterRecord> writersByEpoch = new TreeMap<>();
   private long flushedLength;
   private boolean deletionRequested;
+  private boolean deleted;
   private int unfinishedRecoveryCount;
   private long lastRecoveryEndNanos = -1;
 
@@ -40,6 +41,15 @@ public final class FileRecord {
 
   public void recordDeletionRequest() {
     deletionRequested = true;
+  }
+
+  /** Returns whether a deletion has succeeded. */
+  public boolean isDeleted() {
+    return deleted;
+  }
+
+  public void recordDeletion() {
+    deleted = true;
   }
 
   public void recordRecoveryRequest() {

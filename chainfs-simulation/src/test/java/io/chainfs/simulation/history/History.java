@@ -26,8 +26,8 @@ public final class History {
   }
 
   /** Returns the files that may still exist, because their deletion may have failed. */
-  public List<FileRecord> listDeletedFiles() {
-    return files.stream().filter(FileRecord::isDeletionRequested).toList();
+  public List<FileRecord> listUnconfirmedDeletions() {
+    return files.stream().filter(file -> file.isDeletionRequested() && !file.isDeleted()).toList();
   }
 
   public void addWriter(WriterRecord writer) {

@@ -74,7 +74,7 @@ public final class Liveness {
 
   /** Recovers, extends and reads every file, and waits until the replicas match what was read. */
   public void verifyFiles() {
-    for (FileRecord file : history.listDeletedFiles()) {
+    for (FileRecord file : history.listUnconfirmedDeletions()) {
       client.getClient().delete(file.getPath(), /* recursive= */ false);
     }
     Map<FileRecord, byte[]> contents = new LinkedHashMap<>();

@@ -61,7 +61,9 @@ final class WriterActor extends Actor {
     file.recordDeletionRequest();
     String path = file.getPath();
     String parent = path.substring(0, path.lastIndexOf('/'));
-    return host.getClient().delete(sampler.choose(List.of(path, parent)), /* recursive= */ true);
+    return host.getClient()
+        .delete(sampler.choose(List.of(path, parent)), /* recursive= */ true)
+        .thenRun(file::recordDeletion);
   }
 
   private CompletableFuture<RecordedWriter> recordWriter(
