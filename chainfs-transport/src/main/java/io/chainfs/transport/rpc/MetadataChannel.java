@@ -170,7 +170,8 @@ public final class MetadataChannel {
     members.update(status.getMemberAddressesList(), leaderAddress);
     for (Call<?, ?> call : List.copyOf(calls)) {
       if (call.isSlow() && !call.attemptAddress.equals(leaderAddress)) {
-        call.startAttempt();
+        call.retryOrTimeOut(
+            new ChainFsException(ErrorCode.NOT_LEADER, call.attemptAddress + " is not the leader"));
       }
     }
   }
@@ -270,20 +271,27 @@ public final class MetadataChannel {
                 "cannot reach the metadata service at %s: %s"
                     .formatted(String.join(", ", members.getAddresses()), error.getMessage()),
                 error));
-      } else if (backoffNanos < remainingNanos) {
-        eventLoop.schedule(Duration.ofNanos(backoffNanos), this::startAttempt);
       } else {
-        String message =
-            "no metadata leader at %s answered %s within %d ms; last error: %s"
-                .formatted(
-                    String.join(", ", members.getAddresses()),
-                    method.name(),
-                    totalTimeout.toMillis(),
-                    error.getMessage());
         eventLoop.schedule(
-            Duration.ofNanos(Math.max(0, remainingNanos)),
-            () -> fail(new ChainFsException(ErrorCode.TIMEOUT, message, error)));
+            Duration.ofNanos(Math.max(0, Math.min(backoffNanos, remainingNanos))),
+            () -> retryOrTimeOut(error));
       }
+    }
+
+    /** A client that resumes from a long pause must not resend a call whose result has expired. */
+    void retryOrTimeOut(ChainFsException error) {
+      if (eventLoop.nanoTime() - startNanos < totalTimeout.toNanos()) {
+        startAttempt();
+        return;
+      }
+      String message =
+          "no metadata leader at %s answered %s within %d ms; last error: %s"
+              .formatted(
+                  String.join(", ", members.getAddresses()),
+                  method.name(),
+                  totalTimeout.toMillis(),
+                  error.getMessage());
+      fail(new ChainFsException(ErrorCode.TIMEOUT, message, error));
     }
 
     /** Stays short for the duration of an election, and grows in an overload or a long outage. */

@@ -95,6 +95,21 @@ class MetadataChannelTest {
   }
 
   @Test
+  void mutationIsNotResentAfterAPauseBeyondItsTimeout() {
+    leaderAddress = "";
+    CompletableFuture<Empty> mutation = sendMutation();
+    simulation.runFor(Duration.ofSeconds(1));
+    client.pause();
+    simulation.runFor(Duration.ofHours(3));
+    receivedCalls.clear();
+    client.resume();
+
+    assertThat(simulation.awaitFailure(mutation).getCode()).isEqualTo(ErrorCode.TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(receivedCalls).isEmpty();
+  }
+
+  @Test
   void closeFailsPendingAndLaterCalls() {
     CompletableFuture<Empty> pending = sendMutation();
     channel.close();
