@@ -61,3 +61,4 @@ The leader had 2,300, because a client closes its connection between lease renew
 | Nodes | Cadence | Ready | Idle cores | PSS idle / after load | Threads | Flushes/s | p50 / p99 / max | After one kill |
 |---|---|---|---|---|---|---|---|---|
 | 1,000 | 2 s | 67 s | 2.44 | 44 / 47 MiB | 20 | 1,000 | 3.1 / 96 / 922 ms | 14 ms |
+| 400 | 5 ms | 25 s | 1.39 | 54 / 69 MiB | 20 | 115 | 13 / 35 / 42 s | 37 s |

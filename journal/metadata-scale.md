@@ -15,3 +15,5 @@ A real node with 753,857 replicas was ready 6.2, 6.2 and 6.7 s after a start wit
 
 At 100 million blocks, mutations resumed 1,137, 1,000 and 918 ms after a kill of the leader, and 1,959,
 1,026 and 1,251 ms after a freeze. Listing a million entries took 8.0 s.
+
+With the default `repair.copies.per.node`, instant copies of a dead node's replicas completed at 2,350/s.
