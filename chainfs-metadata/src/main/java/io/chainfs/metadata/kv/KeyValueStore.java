@@ -25,8 +25,8 @@ public interface KeyValueStore {
   void scan(byte[] startKey, byte[] endKey, Visitor visitor);
 
   /**
-   * Fills the store's cache by running {@code lookups} on other threads, and waits for them. A
-   * lookup only reads. A store may skip lookups, and ignores their failures.
+   * Runs {@code lookups} on several threads, and waits for them. A lookup only reads. A store may
+   * skip lookups, and ignores their failures.
    */
   default void prefetch(List<Runnable> lookups) {}
 

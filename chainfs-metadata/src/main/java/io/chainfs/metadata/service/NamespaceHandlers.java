@@ -15,7 +15,6 @@ import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.NamespaceReader;
 import io.chainfs.metadata.state.Permissions;
-import io.chainfs.metadata.state.Prefetcher;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -33,7 +32,6 @@ import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.RpcServer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Turns clients' calls into commands and queries, for one leadership. */
@@ -114,20 +112,22 @@ final class NamespaceHandlers {
                     .setSetAttributes(request.toBuilder().clearCall())));
 
     NamespaceReader reader = state.getReader();
-    Prefetcher prefetcher = state.getPrefetcher();
-    registerQuery(
+    registerHandler(
         NamespaceMethods.GET_STATUS,
-        request -> queryBatcher.awaitRead(() -> prefetcher.readPath(request.getPath())),
-        (caller, request) -> reader.getStatus(caller, request.getPath()));
-    registerQuery(
+        (peer, request) ->
+            queryBatcher.submitQuery(() -> runQuery(reader::getStatus, peer, request.getPath())));
+    registerHandler(
         NamespaceMethods.LIST_DIRECTORY,
-        request -> context.awaitReadBarrier(RequestClass.BULK),
-        reader::listDirectory);
-    registerQuery(
+        (peer, request) ->
+            context
+                .awaitReadBarrier(RequestClass.BULK)
+                .thenCompose(confirmed -> runQuery(reader::listDirectory, peer, request)));
+    registerHandler(
         NamespaceMethods.LOCATE_BLOCKS,
-        request -> queryBatcher.awaitRead(() -> prefetcher.readFile(request)),
-        (caller, request) ->
-            reader.locateBlocks(caller, request, leader::isDegraded, this::createReadToken));
+        (peer, request) ->
+            queryBatcher
+                .submitQuery(() -> runQuery(reader::findBlocks, peer, request))
+                .thenApply(page -> page.createResponse(leader::isDegraded, this::createReadToken)));
   }
 
   private <Q extends MessageLite, R extends MessageLite> void registerHandler(
@@ -143,14 +143,6 @@ final class NamespaceHandlers {
           }
           return handler.handle(peer, request);
         });
-  }
-
-  private <Q extends MessageLite, R extends MessageLite> void registerQuery(
-      RpcMethod<Q, R> method, Function<Q, CompletableFuture<Void>> barrier, Query<Q, R> query) {
-    registerHandler(
-        method,
-        (peer, request) ->
-            barrier.apply(request).thenCompose(unused -> runQuery(query, peer, request)));
   }
 
   private static <Q, R> CompletableFuture<R> runQuery(

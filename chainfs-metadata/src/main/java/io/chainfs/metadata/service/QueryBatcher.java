@@ -9,19 +9,39 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Releases the confirmed queries on a large state in prefetched batches. One batch runs per task,
- * so that pipeline recovery never waits for the cache misses of all queued queries.
+ * Runs queries after a read barrier, and on a large state in parallel batches. One batch runs per
+ * task, so that pipeline recovery never waits for the cache misses of all queued queries.
  */
 final class QueryBatcher {
   private static final int BATCH_SIZE = 64;
 
-  private record Read(Runnable lookup, CompletableFuture<Void> released) {}
+  /** The outcome is computed on any thread, and delivered on the event loop. */
+  private static final class Read<R> implements Runnable {
+    private final Supplier<CompletableFuture<R>> query;
+    private final CompletableFuture<Void> released = new CompletableFuture<>();
+    private @Nullable CompletableFuture<R> outcome;
+
+    Read(Supplier<CompletableFuture<R>> query) {
+      this.query = query;
+    }
+
+    @Override
+    public void run() {
+      outcome = query.get();
+    }
+
+    CompletableFuture<R> awaitOutcome() {
+      return released.thenCompose(unused -> outcome == null ? query.get() : outcome);
+    }
+  }
 
   private final LeadershipContext context;
   private final Prefetcher prefetcher;
-  private final Queue<Read> queue = new ArrayDeque<>();
+  private final Queue<Read<?>> queue = new ArrayDeque<>();
   private boolean batchScheduled;
 
   QueryBatcher(LeadershipContext context, Prefetcher prefetcher) {
@@ -30,24 +50,24 @@ final class QueryBatcher {
   }
 
   /**
-   * Completes after a read barrier and the prefetch of {@code lookup}. It may never complete once
-   * the leadership has ended, which fails the client's call.
+   * {@code query} only reads the state and returns a completed future. The result may never
+   * complete once the leadership has ended, which fails the client's call.
    */
-  CompletableFuture<Void> awaitRead(Runnable lookup) {
+  <R> CompletableFuture<R> submitQuery(Supplier<CompletableFuture<R>> query) {
     if (queue.size() >= RequestClass.NAMESPACE.queueCapacity) {
       return CompletableFuture.failedFuture(
           new ChainFsException(
               ErrorCode.OVERLOADED, queue.size() + " queries wait for the metadata disk"));
     }
     CompletableFuture<Void> barrier = context.awaitReadBarrier(RequestClass.NAMESPACE);
-    return prefetcher.isEnabled() ? barrier.thenCompose(confirmed -> enqueueRead(lookup)) : barrier;
+    return barrier.thenCompose(
+        confirmed -> prefetcher.isEnabled() ? enqueueRead(new Read<>(query)) : query.get());
   }
 
-  private CompletableFuture<Void> enqueueRead(Runnable lookup) {
-    Read read = new Read(lookup, new CompletableFuture<>());
+  private <R> CompletableFuture<R> enqueueRead(Read<R> read) {
     queue.add(read);
     scheduleBatch();
-    return read.released();
+    return read.awaitOutcome();
   }
 
   private void scheduleBatch() {
@@ -62,12 +82,12 @@ final class QueryBatcher {
     if (context.isClosed()) {
       return;
     }
-    List<Read> batch = new ArrayList<>();
+    List<Read<?>> batch = new ArrayList<>();
     while (batch.size() < BATCH_SIZE && !queue.isEmpty()) {
       batch.add(queue.remove());
     }
-    prefetcher.runLookups(batch.stream().map(Read::lookup).toList());
-    batch.forEach(read -> read.released().complete(null));
+    prefetcher.runQueries(List.copyOf(batch));
+    batch.forEach(read -> read.released.complete(null));
     scheduleBatch();
   }
 }

@@ -71,8 +71,7 @@ final class FileBlockIndex {
     if (first != null && offset < first.getLength()) {
       extents.add(new Extent(0, first));
     }
-    for (RecordStore.Row<Int64Record> row :
-        scanBlockIds(records, file, offset, limit - extents.size())) {
+    for (RecordStore.Row<Int64Record> row : scanBlockIds(file, offset, limit - extents.size())) {
       BlockRecord block = blocks.getBlock(row.value().getValue());
       long endOffset = row.key().getLongAfter(Table.FILE_BLOCKS.createKey(file.getFileId()));
       extents.add(new Extent(endOffset - block.getLength(), block));
@@ -81,8 +80,7 @@ final class FileBlockIndex {
   }
 
   /** Returns the rows of the blocks after the first that end beyond {@code offset}. */
-  static List<RecordStore.Row<Int64Record>> scanBlockIds(
-      RecordStore records, Inode file, long offset, int limit) {
+  private List<RecordStore.Row<Int64Record>> scanBlockIds(Inode file, long offset, int limit) {
     Key start = createBlockKey(file.getFileId(), offset + 1);
     Key end = createBlockKey(file.getFileId(), file.getSealedLength() + 1);
     return records.scan(

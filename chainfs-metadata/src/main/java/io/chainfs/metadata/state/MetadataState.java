@@ -40,7 +40,7 @@ public final class MetadataState implements StateView {
     reclaimer = new Reclaimer(tables);
     dispatcher = new CommandDispatcher(tables, reclaimer);
     reader = new NamespaceReader(tables);
-    prefetcher = new Prefetcher(store, tables);
+    prefetcher = new Prefetcher(tables);
     appliedIndex = store.getAppliedIndex();
   }
 

@@ -23,6 +23,18 @@ import java.util.stream.Stream;
 
 /** Answers namespace queries from the applied state, with permission checks. */
 public final class NamespaceReader {
+  /** A page of a file's blocks. It is valid until the next log entry is applied. */
+  public interface BlockPage {
+    /**
+     * Adds the locations and tokens.
+     *
+     * @param isDegraded tests a storage ID
+     * @param tokenFactory creates the read token for a block ID
+     */
+    LocateBlocksResponse createResponse(
+        LongPredicate isDegraded, LongFunction<ByteString> tokenFactory);
+  }
+
   private final Tables tables;
 
   NamespaceReader(Tables tables) {
@@ -52,18 +64,7 @@ public final class NamespaceReader {
     return response.build();
   }
 
-  /**
-   * Returns a page of blocks.
-   *
-   * @param isDegraded tests a storage ID
-   * @param tokenFactory creates the read token for a block ID
-   */
-  public LocateBlocksResponse locateBlocks(
-      Caller caller,
-      LocateBlocksRequest request,
-      LongPredicate isDegraded,
-      LongFunction<ByteString> tokenFactory)
-      throws ChainFsException {
+  public BlockPage findBlocks(Caller caller, LocateBlocksRequest request) throws ChainFsException {
     int pageSize = getPageSize(request.getLimit());
     Arguments.checkRange("offset", request.getOffset(), 0, Long.MAX_VALUE);
     ResolvedPath resolved =
@@ -91,12 +92,15 @@ public final class NamespaceReader {
         LocateBlocksResponse.newBuilder()
             .setFile(createFileInfo(resolved.path().toString(), file))
             .setHasMore(hasMore);
-    for (FileBlockIndex.Extent extent : extents) {
-      response.addBlocks(
-          locateBlock(extent, isDegraded)
-              .setToken(tokenFactory.apply(extent.block().getBlockId())));
-    }
-    return response.build();
+    return (isDegraded, tokenFactory) -> {
+      response.clearBlocks();
+      for (FileBlockIndex.Extent extent : extents) {
+        response.addBlocks(
+            locateBlock(extent, isDegraded)
+                .setToken(tokenFactory.apply(extent.block().getBlockId())));
+      }
+      return response.build();
+    };
   }
 
   public SubtreeCheck createSubtreeCheck(Caller caller, String path) {

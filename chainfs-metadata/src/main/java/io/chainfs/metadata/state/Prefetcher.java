@@ -1,20 +1,17 @@
 package io.chainfs.metadata.state;
 
-import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.message.LocateBlocksRequest;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Reads in parallel the records that the event loop is about to read one by one, so that their
- * cache misses overlap. The results are discarded, so a prefetch affects only the store's cache.
+ * cache misses overlap. The event loop waits meanwhile, so the state does not change.
  */
 public final class Prefetcher {
   /** About 150 MB, which the store's cache holds. */
@@ -22,19 +19,10 @@ public final class Prefetcher {
 
   private static final int MAX_BLOCKS_PER_FILE = 16;
 
-  private final KeyValueStore store;
   private final Tables tables;
 
-  /** Has no cache and no buffered writes, so several threads may read through it. */
-  private final RecordStore records;
-
-  private final Namespace namespace;
-
-  Prefetcher(KeyValueStore store, Tables tables) {
-    this.store = store;
+  Prefetcher(Tables tables) {
     this.tables = tables;
-    records = new RecordStore(store, 0);
-    namespace = new Namespace(records);
   }
 
   /** Returns whether the state is large enough for cache misses to outweigh the extra reads. */
@@ -44,40 +32,16 @@ public final class Prefetcher {
         > MAX_CACHED_OBJECT_COUNT;
   }
 
-  /** Blocks until the lookups, which may call only the {@code read} methods, have finished. */
-  public void runLookups(List<Runnable> lookups) {
-    store.prefetch(lookups);
-  }
-
-  public void readPath(String path) {
-    readFile(LocateBlocksRequest.newBuilder().setPath(path).setOffset(Long.MAX_VALUE).build());
-  }
-
-  /** Reads a file's inode and its first sealed blocks from the requested offset on. */
-  public void readFile(LocateBlocksRequest request) {
-    Caller caller = Caller.getDefaultInstance();
-    ResolvedPath resolved;
-    try {
-      resolved =
-          request.getFileId() == 0
-              ? namespace.resolvePath(caller, request.getPath())
-              : namespace.resolveFileId(caller, request.getFileId());
-    } catch (ChainFsException e) {
-      return; // The operation itself reports the error.
-    }
-    Inode file = resolved.getLastEntry().inode();
-    if (request.getOffset() >= 0 && request.getOffset() < file.getSealedLength()) {
-      readBlock(file.getFirstBlockId());
-      FileBlockIndex.scanBlockIds(records, file, request.getOffset(), MAX_BLOCKS_PER_FILE)
-          .forEach(row -> readBlock(row.value().getValue()));
-    }
+  /** Runs some or all of {@code queries}, which only call {@link NamespaceReader}, and waits. */
+  public void runQueries(List<Runnable> queries) {
+    tables.records.readInParallel(queries);
   }
 
   void prefetchBlocks(List<Long> blockIds) {
     if (isEnabled()) {
       List<Runnable> lookups = new ArrayList<>();
       blockIds.forEach(blockId -> addBlockLookup(lookups, blockId));
-      runLookups(lookups);
+      tables.records.loadInParallel(lookups);
     }
   }
 
@@ -89,14 +53,13 @@ public final class Prefetcher {
     List<Runnable> lookups = new ArrayList<>();
     for (Command command : entry.getCommandsList()) {
       for (String path : listPaths(command)) {
-        LocateBlocksRequest request = LocateBlocksRequest.newBuilder().setPath(path).build();
-        lookups.add(command.hasDelete() ? () -> readFile(request) : () -> readPath(path));
+        lookups.add(() -> readFile(path, command.hasDelete() ? MAX_BLOCKS_PER_FILE : 0));
       }
       for (BlockUpdate update : command.getUpdateBlocks().getUpdatesList()) {
         addBlockLookup(lookups, update.getBlockId());
       }
     }
-    runLookups(lookups);
+    tables.records.loadInParallel(lookups);
   }
 
   private static List<String> listPaths(Command command) {
@@ -113,11 +76,17 @@ public final class Prefetcher {
 
   private void addBlockLookup(List<Runnable> lookups, long blockId) {
     if (!tables.records.isCached(Table.BLOCKS.createKey(blockId))) {
-      lookups.add(() -> readBlock(blockId));
+      lookups.add(() -> tables.blocks.findBlock(blockId));
     }
   }
 
-  private void readBlock(long blockId) {
-    store.get(Table.BLOCKS.createKey(blockId).getBytes());
+  private void readFile(String path, int blockCount) {
+    ResolvedPath resolved;
+    try {
+      resolved = tables.namespace.resolvePath(Caller.getDefaultInstance(), path);
+    } catch (ChainFsException e) {
+      return; // The command itself reports the error.
+    }
+    tables.fileBlocks.listExtents(resolved.getLastEntry().inode(), 0, blockCount);
   }
 }

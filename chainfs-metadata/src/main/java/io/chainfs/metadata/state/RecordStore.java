@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ final class RecordStore {
 
   private long writeCount;
 
+  /** Receives the decoded records in place of the cache while several threads read. */
+  private @Nullable BiConsumer<Key, MessageLite> parallelReadSink;
+
   RecordStore(KeyValueStore store, int cacheCapacity) {
     this.store = store;
     this.cacheCapacity = cacheCapacity;
@@ -40,7 +45,7 @@ final class RecordStore {
   }
 
   <M extends MessageLite> @Nullable M get(Table<M> table, Key key) {
-    MessageLite cached = table.cached() ? cache.get(key) : null;
+    MessageLite cached = table.cached() && parallelReadSink == null ? cache.get(key) : null;
     if (cached != null) {
       return table.type().cast(cached);
     }
@@ -53,8 +58,24 @@ final class RecordStore {
       return null;
     }
     M value = decodeValue(table, key, bytes);
-    cacheValue(table, key, value);
+    if (table.cached() && parallelReadSink != null) {
+      parallelReadSink.accept(key, value);
+    } else if (table.cached()) {
+      cacheValue(key, value);
+    }
     return value;
+  }
+
+  /** Runs lookups as {@link KeyValueStore#prefetch} does. They bypass the cache. */
+  void readInParallel(List<Runnable> lookups) {
+    runLookups(lookups, (key, value) -> {});
+  }
+
+  /** Like {@link #readInParallel}, and then caches the records that the lookups have read. */
+  void loadInParallel(List<Runnable> lookups) {
+    Map<Key, MessageLite> loaded = new ConcurrentHashMap<>(lookups.size());
+    runLookups(lookups, loaded::put);
+    loaded.forEach(this::cacheValue);
   }
 
   /** Returns a record that another record references. */
@@ -69,7 +90,9 @@ final class RecordStore {
   <M extends MessageLite> void put(Table<M> table, Key key, M value) {
     writeCount++;
     writeBuffer.put(key, Optional.of(value));
-    cacheValue(table, key, value);
+    if (table.cached()) {
+      cacheValue(key, value);
+    }
   }
 
   void delete(Key key) {
@@ -148,11 +171,17 @@ final class RecordStore {
     writeBuffer.clear();
   }
 
-  private void cacheValue(Table<?> table, Key key, MessageLite value) {
-    if (cacheCapacity > 0
-        && table.cached()
-        && cache.put(key, value) == null
-        && cache.size() > cacheCapacity) {
+  private void runLookups(List<Runnable> lookups, BiConsumer<Key, MessageLite> sink) {
+    parallelReadSink = sink;
+    try {
+      store.prefetch(lookups);
+    } finally {
+      parallelReadSink = null;
+    }
+  }
+
+  private void cacheValue(Key key, MessageLite value) {
+    if (cacheCapacity > 0 && cache.put(key, value) == null && cache.size() > cacheCapacity) {
       cache.remove(cache.keySet().iterator().next());
     }
   }

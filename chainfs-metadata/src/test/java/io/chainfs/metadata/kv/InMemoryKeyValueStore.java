@@ -21,6 +21,11 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
   private long appliedIndex;
 
   @Override
+  public void prefetch(List<Runnable> lookups) {
+    lookups.forEach(Runnable::run);
+  }
+
+  @Override
   public byte[] get(byte[] key) {
     byte[] value = entries.get(key);
     return value == null ? null : value.clone();

@@ -185,12 +185,12 @@ public final class ScaleBenchmark {
     waitUntil(summary -> countCopies() > previousCopyCount);
     long startNanos = loop.nanoTime();
     // The backlog can be empty before the scan has ended. The probe's block needs no copy.
-    waitUntil(
-        summary ->
-            summary.getRepairBacklog() == 0
-                && countCopies() - previousCopyCount >= replicaCount - 1);
-    return "%d replicas, %d copies in %s"
-        .formatted(replicaCount, countCopies() - previousCopyCount, formatElapsed(startNanos));
+    int finalCopyCount = previousCopyCount + replicaCount - 1;
+    waitUntil(summary -> summary.getRepairBacklog() + countCopies() >= finalCopyCount);
+    String queueTime = formatElapsed(startNanos);
+    waitUntil(summary -> summary.getRepairBacklog() == 0 && countCopies() >= finalCopyCount);
+    return "%d replicas queued in %s, %d copies in %s"
+        .formatted(replicaCount, queueTime, countCopies() - previousCopyCount, formatElapsed(startNanos));
   }
 
   /** A node is out of placement until its next heartbeat, so a tenth remains for the probe. */

@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.message.BlockUpdate;
-import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
 import java.util.List;
@@ -20,20 +18,35 @@ class PrefetcherTest {
   private final Set<Key> readKeys = new TreeSet<>();
 
   @Test
-  void lookupCoversEveryReadOfLocateBlocks() throws ChainFsException {
+  void prefetchedBlocksAreNotReadAgain() {
     fixture.applyCommand(Commands.createDirectories("/a"));
     OpenWriterResponse writer = fixture.createFile("/a/file");
     fixture.applyCommand(Commands.sealBlock(writer.getHandle(), 0, writer.getPipeline(), 10));
     Pipeline second = fixture.addBlock(writer.getHandle(), 1);
     fixture.applyCommand(Commands.sealBlock(writer.getHandle(), 1, second, 10));
     reloadWithFileCount(50_000_000);
-    LocateBlocksRequest request = LocateBlocksRequest.newBuilder().setPath("/a/file").build();
 
-    Prefetcher prefetcher = fixture.state.getPrefetcher();
-    prefetcher.runLookups(List.of(() -> prefetcher.readFile(request)));
+    fixture.state.prefetchBlocks(List.of(writer.getPipeline().getBlockId(), second.getBlockId()));
 
-    assertThat(fixture.locateBlocks("/a/file").getBlocksCount()).isEqualTo(2);
-    assertThat(prefetchedKeys).isNotEmpty().isEqualTo(readKeys);
+    assertThat(fixture.state.getBlock(second.getBlockId()).getLength()).isEqualTo(10);
+    assertThat(prefetchedKeys).hasSize(2);
+    assertThat(readKeys).isEmpty();
+  }
+
+  /** Even a hit changes the cache, which is not thread-safe. */
+  @Test
+  void parallelQueriesBypassTheCache() {
+    long blockId = fixture.createClosedFile("/file", 10).getBlockId();
+    reloadWithFileCount(50_000_000);
+    Runnable query = () -> fixture.state.getBlock(blockId);
+
+    fixture.state.getPrefetcher().runQueries(List.of(query));
+    query.run();
+    assertThat(readKeys).containsExactly(Table.BLOCKS.createKey(blockId));
+
+    prefetchedKeys.clear();
+    fixture.state.getPrefetcher().runQueries(List.of(query));
+    assertThat(prefetchedKeys).isEqualTo(readKeys);
   }
 
   @Test

@@ -108,7 +108,8 @@ final class StateFixture {
       throws ChainFsException {
     return state
         .getReader()
-        .locateBlocks(caller, request.build(), storageId -> false, blockId -> ByteString.EMPTY);
+        .findBlocks(caller, request.build())
+        .createResponse(storageId -> false, blockId -> ByteString.EMPTY);
   }
 
   LocateBlocksResponse locateBlocks(String path) throws ChainFsException {
