@@ -36,6 +36,15 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
   private static final int OVERSUBSCRIBED_PROCESSES_PER_CORE = 4;
   private static final int MAX_SMALL_CLUSTER_PROCESSES = 64;
 
+  /** Fewer timer wake-ups, and later compilation of the code that only heartbeats run. */
+  private static final List<String> LARGE_CLUSTER_JVM_OPTIONS =
+      List.of(
+          "-XX:AsyncDeflationInterval=60000",
+          "-XX:GuaranteedSafepointInterval=60000",
+          "-XX:Tier3InvocationThreshold=1000",
+          "-XX:Tier3MinInvocationThreshold=500",
+          "-XX:Tier3CompileThreshold=10000");
+
   /** The host's write rate, and so the useful total journal size, grows with its cores. */
   private static final long JOURNAL_BYTES_PER_CORE = 128 * MIB;
 
@@ -151,11 +160,15 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     long heapBytes = clampToMebibytes(allocatableBytes / 2, 32 * MIB, 1024 * MIB);
     // Bulk writes use up to half of the buffer size in addition.
     long directBytes = effective.get(BUFFER_SIZE) * 3 / 2;
+    List<String> jvmOptions = createStorageJvmOptions(heapBytes, directBytes, oversubscribed);
+    if (isLargeCluster(spec.storageNodeCount() + spec.metadataNodeCount(), host.coreCount())) {
+      jvmOptions.addAll(LARGE_CLUSTER_JVM_OPTIONS);
+    }
     return new NodeSizing(
         STORAGE_OVERHEAD_BYTES + heapBytes + directBytes,
         STORAGE_BASE_THREAD_COUNT + 2 * effective.get(DISK_THREADS) + effective.get(BULK_THREADS),
         effective.get(JOURNAL_SIZE) + 4 * MIB,
-        createStorageJvmOptions(heapBytes, directBytes, oversubscribed),
+        jvmOptions,
         settings);
   }
 

@@ -190,7 +190,8 @@ public final class ScaleBenchmark {
     String queueTime = formatElapsed(startNanos);
     waitUntil(summary -> summary.getRepairBacklog() == 0 && countCopies() >= finalCopyCount);
     return "%d replicas queued in %s, %d copies in %s"
-        .formatted(replicaCount, queueTime, countCopies() - previousCopyCount, formatElapsed(startNanos));
+        .formatted(
+            replicaCount, queueTime, countCopies() - previousCopyCount, formatElapsed(startNanos));
   }
 
   /** A node is out of placement until its next heartbeat, so a tenth remains for the probe. */
