@@ -17,3 +17,4 @@ At 100 million blocks, mutations resumed 1,137, 1,000 and 918 ms after a kill of
 1,026 and 1,251 ms after a freeze. Listing a million entries took 8.0 s.
 
 With the default `repair.copies.per.node`, instant copies of a dead node's replicas completed at 2,350/s.
+All 749,936 took 350 s. With 64 copies per node, 750,372 were queued in 95 s and copied in 116 s.
