@@ -68,6 +68,7 @@ public final class ChainFsAdmin {
 
   /** Returns the missing, corrupt and under-replicated blocks of a whole file. */
   public CheckFileResponse checkFile(String path) throws IOException {
+    PathArguments.checkEncoding(path);
     CheckFileRequest.Builder request = CheckFileRequest.newBuilder().setPath(path);
     CheckFileResponse.Builder total = CheckFileResponse.newBuilder();
     CheckFileResponse page;

@@ -80,18 +80,21 @@ public final class ChainFsClient implements Closeable {
   }
 
   public ChainFsOutputStream create(String path, CreateOptions options) throws IOException {
+    PathArguments.checkEncoding(path);
     return new ChainFsOutputStream(
         LoopCalls.call(loop, () -> client.create(path, options), FileWriter::close));
   }
 
   /** Takes the lease of a closed file and continues it in a new block. */
   public ChainFsOutputStream append(String path) throws IOException {
+    PathArguments.checkEncoding(path);
     return new ChainFsOutputStream(
         LoopCalls.call(loop, () -> client.append(path), FileWriter::close));
   }
 
   /** Opens a file with a length that covers every flush that returned before this call. */
   public ChainFsInputStream open(String path) throws IOException {
+    PathArguments.checkEncoding(path);
     return new ChainFsInputStream(loop, LoopCalls.call(loop, () -> client.open(path)));
   }
 
@@ -101,6 +104,7 @@ public final class ChainFsClient implements Closeable {
   }
 
   public FileStatus getStatus(String path, LengthMode lengthMode) throws IOException {
+    PathArguments.checkEncoding(path);
     return LoopCalls.call(loop, () -> client.getStatus(path, lengthMode));
   }
 
@@ -127,6 +131,7 @@ public final class ChainFsClient implements Closeable {
    */
   public DirectoryPage listDirectory(
       String path, String startAfter, int limit, LengthMode lengthMode) throws IOException {
+    PathArguments.checkEncoding(path);
     return LoopCalls.call(loop, () -> client.listDirectory(path, startAfter, limit, lengthMode));
   }
 
@@ -136,6 +141,7 @@ public final class ChainFsClient implements Closeable {
   }
 
   public void createDirectories(String path, int mode) throws IOException {
+    PathArguments.checkEncoding(path);
     LoopCalls.call(loop, () -> client.createDirectories(path, mode));
   }
 
@@ -146,6 +152,8 @@ public final class ChainFsClient implements Closeable {
 
   /** With {@code overwrite}, a file replaces a closed file, and a directory an empty directory. */
   public void rename(String source, String destination, boolean overwrite) throws IOException {
+    PathArguments.checkEncoding(source);
+    PathArguments.checkEncoding(destination);
     LoopCalls.call(loop, () -> client.rename(source, destination, overwrite));
   }
 
@@ -156,6 +164,7 @@ public final class ChainFsClient implements Closeable {
 
   /** Deletes atomically, and fences the writers of open files. */
   public void delete(String path, boolean recursive) throws IOException {
+    PathArguments.checkEncoding(path);
     LoopCalls.call(loop, () -> client.delete(path, recursive));
   }
 
@@ -197,6 +206,7 @@ public final class ChainFsClient implements Closeable {
       throw new IllegalArgumentException(
           "offset=%d and length=%d must not be negative".formatted(offset, length));
     }
+    PathArguments.checkEncoding(path);
     return LoopCalls.call(loop, () -> client.getBlockLocations(path, offset, length));
   }
 
@@ -217,6 +227,7 @@ public final class ChainFsClient implements Closeable {
 
   /** Starts or joins a lease recovery, which continues if it outlasts {@code timeout}. */
   public LeaseRecoveryStatus recoverLease(String path, Duration timeout) throws IOException {
+    PathArguments.checkEncoding(path);
     return LoopCalls.call(loop, () -> client.recoverLease(path, LoopCalls.clampTimeout(timeout)));
   }
 
@@ -236,6 +247,7 @@ public final class ChainFsClient implements Closeable {
   }
 
   private void setAttributes(SetAttributesRequest.Builder request) throws IOException {
+    PathArguments.checkEncoding(request.getPath());
     LoopCalls.call(loop, () -> client.setAttributes(request.build()));
   }
 }

@@ -61,6 +61,17 @@ class JavaApiIT {
   }
 
   @Test
+  void pathWithAnUnpairedSurrogateDoesNotNameAnotherFile() throws IOException {
+    client.create("/name?").close();
+    String path = "/name" + Character.MIN_SURROGATE;
+
+    assertThatThrownBy(() -> client.open(path)).hasMessageContaining("surrogate");
+    assertThatThrownBy(() -> client.rename(path, "/other")).hasMessageContaining("surrogate");
+    assertThatThrownBy(() -> client.delete(path)).hasMessageContaining("surrogate");
+    client.rename("/name?", "/name" + Character.toString(0x1F600));
+  }
+
+  @Test
   void everyKindOfReadReturnsTheWrittenBytes() throws IOException {
     byte[] content = writeRandomFile("/reads", 9_000_001);
     Random random = new Random(1);
