@@ -171,6 +171,22 @@ class FileCommandsIT {
   }
 
   @Test
+  void secondSourceWithTheSameNameDoesNotReplaceTheFirst() throws IOException {
+    writeFile("/first/same", "1");
+    writeFile("/second/same", "22");
+    client.createDirectories("/merged");
+    Path downloaded = directory.resolve("same");
+
+    runner.expectError(1, "get", "-f", "/first/same", "/second/same", directory);
+    runner.expectError(1, "put", "-f", downloaded, downloaded, "/merged");
+    runner.expectError(1, "mv", "-f", "/first/same", "/second/same", "/merged");
+
+    assertThat(downloaded).hasContent("1");
+    assertThat(client.getStatus("/merged/same").length()).isEqualTo(1);
+    assertThat(client.getStatus("/second/same").length()).isEqualTo(2);
+  }
+
+  @Test
   void namespaceCommandsFollowCoreutilsConventions() throws IOException {
     writeFile("/moved", "content");
     runner.expectError(1, "mkdir", "/parent/child");

@@ -59,12 +59,15 @@ public final class GetCommand extends TransferCommand {
     if (parent != null && !Files.isDirectory(parent)) {
       throw new NotDirectoryException(parent.toString());
     }
+    SourceNames names = new SourceNames();
     forEachPath(
         getSources(),
         source ->
             submitTree(
                 source,
-                intoDirectory ? destination.resolve(source.getName()) : destination,
+                intoDirectory
+                    ? destination.resolve(names.requireUnique(source.getName()))
+                    : destination,
                 queue));
   }
 

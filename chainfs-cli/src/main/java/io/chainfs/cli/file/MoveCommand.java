@@ -36,10 +36,15 @@ public final class MoveCommand extends ClientCommand {
     if (!intoDirectory && (sources.size() > 1 || destinationArgument.endsWith("/"))) {
       throw new NotDirectoryException(destination.path());
     }
+    SourceNames names = new SourceNames();
     forEachPath(
         sources,
         source ->
-            movePath(source, intoDirectory ? destination.resolve(source.getName()) : destination));
+            movePath(
+                source,
+                intoDirectory
+                    ? destination.resolve(names.requireUnique(source.getName()))
+                    : destination));
   }
 
   private void movePath(RemotePath source, RemotePath destination) throws IOException {

@@ -87,10 +87,18 @@ public final class PutCommand extends TransferCommand {
       queue.submit(listener -> uploadFile(Streams.STANDARD_STREAM, destination, listener));
       return;
     }
+    SourceNames names = new SourceNames();
     for (String source : sources) {
       String name =
           Objects.toString(Path.of(source).toAbsolutePath().normalize().getFileName(), "");
-      submitTree(Path.of(source), intoDirectory ? destination.resolve(name) : destination, queue);
+      try {
+        submitTree(
+            Path.of(source),
+            intoDirectory ? destination.resolve(names.requireUnique(name)) : destination,
+            queue);
+      } catch (IOException e) {
+        queue.reportError(e);
+      }
     }
   }
 
