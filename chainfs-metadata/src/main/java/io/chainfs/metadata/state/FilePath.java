@@ -45,8 +45,10 @@ record FilePath(List<String> names) {
         && names.subList(0, prefix.getDepth()).equals(prefix.names);
   }
 
+  /** Abbreviates a path that renames have made too long, so that it fits into a response. */
   @Override
   public String toString() {
-    return "/" + String.join("/", names);
+    String text = "/" + String.join("/", names);
+    return text.length() <= Limits.MAX_PATH_BYTES ? text : ".../" + getLastName();
   }
 }

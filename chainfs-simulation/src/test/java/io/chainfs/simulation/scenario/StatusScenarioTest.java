@@ -6,9 +6,11 @@ import io.chainfs.client.DirectoryPage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.async.AsyncClient;
+import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.util.List;
@@ -71,6 +73,24 @@ class StatusScenarioTest extends Scenario {
     assertThat(simulation.await(client.getBlockLocations("/log", 0, 100)).get(0).addresses())
         .hasSize(2)
         .doesNotContain(wiped.getAddress());
+  }
+
+  @Test
+  void openFileThatRenamesMovedBeyondThePathLimitHasAnAbbreviatedPath() {
+    String deepPath = ("/" + "n".repeat(1000)).repeat(8);
+    simulation.await(client.createDirectories("/inner" + deepPath, 0755));
+    simulation.await(client.createDirectories("/outer" + deepPath, 0755));
+    simulation.await(client.rename("/log", "/inner" + deepPath + "/log", /* overwrite= */ false));
+    simulation.await(client.rename("/inner", "/outer" + deepPath, /* overwrite= */ true));
+
+    assertThat(
+            simulation
+                .await(
+                    client.call(
+                        AdminMethods.LIST_OPEN_FILES, ListOpenFilesRequest.getDefaultInstance()))
+                .getFiles(0)
+                .getPath())
+        .isEqualTo(".../log");
   }
 
   /** Runs {@code change} after the names are listed and before the lengths are resolved. */
