@@ -27,6 +27,11 @@ import java.util.stream.Stream;
 final class Workload {
   private static final long RECORD_INTERVAL_NANOS =
       MILLISECONDS.toNanos(Long.getLong("audit.record.interval.millis", 5));
+
+  /** With a limit, a late writer skips records, so an outage leaves no backlog. */
+  private static final long MAX_BATCH_RECORDS =
+      Long.getLong("audit.max.batch.records", Long.MAX_VALUE);
+
   private static final long COMPLETION_TIMEOUT_NANOS = SECONDS.toNanos(90);
   private static final long MAX_RETAINED_BYTES = 2L << 30;
   private static final long STREAM_BYTES = 2_000_000_000;
@@ -105,7 +110,8 @@ final class Workload {
                 }
                 long recordCount = 1 + (recorder.getTimeNanos() - dueNanos) / RECORD_INTERVAL_NANOS;
                 dueNanos += recordCount * RECORD_INTERVAL_NANOS;
-                writer.writeBytes((int) recordCount * drawInteger(200, 400));
+                writer.writeBytes(
+                    (int) Math.min(recordCount, MAX_BATCH_RECORDS) * drawInteger(200, 400));
                 if (logIndex % 31 == 0) {
                   lastFlush = writer.flushAsync();
                 } else {

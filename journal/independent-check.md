@@ -1,0 +1,80 @@
+# Independent check of the promises
+
+The simulator and the fault test were written together with the system, so they can share its wrong
+assumptions. This check is model-written, by a model that had not written the system. The list comes
+from P1 to P7, the README and `docs/`. The recorder and checker were written before any code of the
+fault test was read.
+
+## Promises
+
+| Promise | Check |
+|---|---|
+| P1: bytes survive once a flush or close has returned, also the loss of two machines and a power loss of all | `P1_FLUSHED_BYTES_SURVIVE` |
+| A closed file's length is exact, and `append` continues there | `P1_CLOSED_LENGTH_IS_FINAL` |
+| P2: EOF, a status, a listing and block locations cover every earlier flush | `P2_LENGTH_COVERS_FLUSHES` |
+| P2: every byte read was written at that offset, also after a rename of the open file | `P2_BYTES_WERE_WRITTEN` |
+| P3: a second writer is refused until a close, a recovery or an expiry | `P3_SECOND_WRITER_IS_REFUSED` |
+| P3: bytes written after `recoverLease`, `delete` or another `append` are never flushed or read | `P3_OLD_WRITER_IS_FENCED` |
+| P4: what survives of each writer is a prefix of what it wrote | `P4_PREFIX_SURVIVES`, `P4_LENGTH_WAS_WRITTEN` |
+| A follower continues across blocks, recoveries and appends, but not past discarded bytes | `P4_READER_STOPS_AT_DISCARDED_BYTES` |
+| P5: no flush returns with fewer than three machines | `P5_NO_FLUSH_DURING_OUTAGE` |
+| Replicas are on distinct nodes, and repair restores three | `P5_THREE_REPLICAS` |
+| P6: stale replicas are not served and decide no length | `P6_BLOCK_NEVER_REVERTS`, and P1 and P2 after a disk rollback |
+| P7: namespace calls are linearizable, atomic, durable and applied once | `P7_LINEARIZABLE`, `P7_DELETED_FILE_IS_ABSENT` |
+| Failed nodes are replaced without an error, any one member suffices to connect, and servers restart in any order | `NO_UNEXPECTED_ERROR`, `CALL_RETURNS`, `FILE_IS_VERIFIED` |
+| Bad paths, modes and sizes are refused; `put` and `get` copy trees exactly; listings page correctly | About 75 single calls of the command line and the Java API |
+| TLS, permissions and tokens; Hadoop's contract; backup and restore; membership changes; decommissioning; racks; rebalancing; scrubbing; full disks; slow-node eviction; every latency | Not checked here |
+
+The public API cannot address one replica, so P6 is checked only by its effects. A process that is
+killed on one host keeps its page cache, so only the runs on separate machines test syncs.
+
+## Method
+
+One JVM runs all clients, so one monotonic clock orders all calls. It has 2,000 log writers (300 bytes
+per 5 ms, a quarter ending in a crash), 8 readers, 8 followers, 8 files with three competing writers
+each, 2 writers whose files are deleted, one 2 GB stream, and 4 directories with four racing clients each.
+
+A byte is a hash of its file and offset, XOR its writer's ID. Whatever is read is therefore recorded
+exactly, as runs of writer IDs, and the recorder judges nothing. Of each writer's flushes, the history
+keeps one per second, the last one before every other call on that file, and the last of all. Every closed file
+is read completely before it is deleted or at the end. `HistoryCheckerTest` makes each check fail alone.
+
+## Defects found and fixed
+
+| Defect | Found by | Regression test |
+|---|---|---|
+| A listing dropped an open file that was deleted while its length was resolved. A directory listed as empty during a log roll, and a replaced file appeared twice. | Reading the client; then `P7_LINEARIZABLE`, in 5 directories | `StatusScenarioTest` |
+| Block locations named a wiped node twice after a repair onto it. | `P5_THREE_REPLICAS` | `StatusScenarioTest` |
+| A recursive delete removed a protected directory that was moved in during its permission check. | A documented limit | `MetadataServiceTest` |
+| A paused client resent a mutation after its timeout, and the timeout could exceed the retry cache's hour. | A documented limit | `MetadataChannelTest` |
+| A path with an unpaired surrogate named, and deleted, the file with `?` in that position. | Single calls | `JavaApiIT` |
+| `mv -f a/x b/x directory` destroyed `a/x`. `put` and `get` also kept only one. | Single calls | `FileCommandsIT` |
+| Renames built a 12 MB path, which failed that file's readers and everybody's `admin open-files`. | Single calls | `StatusScenarioTest` |
+
+One suspicion was wrong: the status of an open file without a reachable member fails. It has only
+the sealed length if the caller may not read the file, as documented.
+
+## Review of changed fault tests
+
+| Commit | Change | As strict? |
+|---|---|---|
+| 6308086 | The simulator repeats deletions after the faults | No: it also repeated successful ones, which would hide a lost deletion. Now only unconfirmed ones. |
+| 03b6f6f | Fewer, denser bursts, and no new calls between them | No: little load met a running repair. Every eighth seed now keeps its load. |
+| d03923a | The fault test connects all clients first | Yes for connected clients. A new client fails after 3 s of an outage; that has its own test but was undocumented. |
+| 67490a8 | Clock jumps end; nodes may refuse tokens | Yes: tokens are new in that commit, and a refusal still must not reach the application. |
+| 17be252 | Another error code after a failed handshake | Yes: the refusal is still asserted, and now its message. |
+| e7ee728 | Only adds tests | Yes |
+| 30c785a, 333adb3, 16fa3be, cc48ef1, fc78c25, 1bf769c, e40296e, 0356fa3 | Shared verifiers, more faults and checks, ports, renames | Yes |
+
+## Runs before the fixes
+
+All on bac9e9a, with 6 storage nodes and 3 members.
+
+| Run | Faults | Flushes | Violations |
+|---|---|---|---|
+| One host, 120 s | Kill, freeze, SIGTERM, wipe and rollback of two nodes and a member; four nodes frozen | 568,421 | 1 (block locations) |
+| 10 virtual machines, 360 s | Power loss of one, two, six and all nine servers; five two-way and two one-way partitions | 3,138,196 | 0 |
+| The same machines, now with open files in the raced directories | Power loss of all servers | Incomplete | 5 (listings) |
+
+In the third run the restart command wrongly left the servers down for 140 s, so its timeouts and
+unverified files say nothing about the system.
