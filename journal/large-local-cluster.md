@@ -62,3 +62,4 @@ The leader had 2,300, because a client closes its connection between lease renew
 |---|---|---|---|---|---|---|---|---|
 | 1,000 | 2 s | 67 s | 2.44 | 44 / 47 MiB | 20 | 1,000 | 3.1 / 96 / 922 ms | 14 ms |
 | 400 | 5 ms | 25 s | 1.39 | 54 / 69 MiB | 20 | 115 | 13 / 35 / 42 s | 37 s |
+| 1,000 | 1 s | 66 s | 1.89 | 42 / 45 MiB | 19 | 2,002 | 20 / 631 / 1,704 ms | 201 ms |

@@ -7,7 +7,9 @@ import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.protocol.message.CommitRequest;
+import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
+import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
@@ -59,6 +61,42 @@ class RepairTest {
     cluster.runForSeconds(3);
     assertThat(dead.replicas).isEmpty();
     assertThat(cluster.getSummary().getRepairBacklog()).isZero();
+  }
+
+  @Test
+  void smallDeletionBatchesReachAllNodesInTurn() {
+    LeaderFixture cluster = new LeaderFixture(200);
+    cluster.simulation.await(
+        cluster.channel.mutate(
+            NamespaceMethods.CREATE_DIRECTORIES,
+            call ->
+                CreateDirectoriesRequest.newBuilder().setCall(call).setPath("/directory").build(),
+            LeaderFixture.CALL_TIMEOUT));
+    for (int index = 0; index < 100; index++) {
+      cluster.writeClosedFile("/directory/" + index);
+    }
+    cluster.runForSeconds(1);
+    List<FakeStorageNode> holders =
+        cluster.nodes.stream().filter(node -> !node.replicas.isEmpty()).toList();
+
+    cluster.simulation.await(
+        cluster.channel.mutate(
+            NamespaceMethods.DELETE,
+            call ->
+                DeleteRequest.newBuilder()
+                    .setCall(call)
+                    .setPath("/directory")
+                    .setRecursive(true)
+                    .build(),
+            LeaderFixture.CALL_TIMEOUT));
+    cluster.simulation.runFor(Duration.ofMillis(150));
+    assertThat(holders)
+        .hasSizeGreaterThan(64)
+        .filteredOn(node -> node.replicas.isEmpty())
+        .hasSizeBetween(32, 64);
+
+    cluster.runForSeconds(1);
+    assertThat(cluster.countStoredReplicas()).isZero();
   }
 
   @Test

@@ -36,6 +36,10 @@ import java.util.function.Consumer;
  */
 public final class ReplicaUpdateSender implements NodeRegistry.Listener {
   private static final int MAX_DELETIONS_PER_BATCH = 512;
+
+  /** Each batch costs a command, which queues ahead of the next step of a recursive delete. */
+  private static final int MAX_PARTIAL_BATCHES_PER_TICK = 32;
+
   private static final int MAX_VOLATILE_UPDATES = 16_384;
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
@@ -138,14 +142,25 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
   }
 
   private void sendBatches() {
+    int partialBatchCount = 0;
     for (long storageId : List.copyOf(queuedUpdates.keySet())) {
       Node node = registry.findNode(storageId);
       if (node == null || node.isDead()) {
         queuedUpdates.remove(storageId);
       } else if (node.isServing() && !busyStorageIds.contains(storageId)) {
-        sendBatch(node, requireNonNull(queuedUpdates.remove(storageId)).build());
+        if (!hasOnlyPartialDeletionBatch(storageId)
+            || partialBatchCount++ < MAX_PARTIAL_BATCHES_PER_TICK) {
+          sendBatch(node, requireNonNull(queuedUpdates.remove(storageId)).build());
+        }
       }
     }
+  }
+
+  private boolean hasOnlyPartialDeletionBatch(long storageId) {
+    long backlog = runtime.getView().getDeletionBacklog(storageId);
+    return backlog > 0
+        && backlog < MAX_DELETIONS_PER_BATCH
+        && countUpdates(requireNonNull(queuedUpdates.get(storageId))) == 0;
   }
 
   private void sendBatch(Node node, UpdateReplicasRequest volatileUpdates) {
