@@ -18,3 +18,5 @@ At 100 million blocks, mutations resumed 1,137, 1,000 and 918 ms after a kill of
 
 With the default `repair.copies.per.node`, instant copies of a dead node's replicas completed at 2,350/s.
 All 749,936 took 350 s. With 64 copies per node, 750,372 were queued in 95 s and copied in 116 s.
+
+Three cold restarts during a recursive delete took 7.7, 5.5 and 6.0 s. A snapshot of 14.7 GB took 492 s.
