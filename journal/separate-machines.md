@@ -40,3 +40,60 @@ Packet loss exposed a flaw. A node without a current fault had been excluded for
 0.5 ms, and six nodes allow one exclusion. So the lossy node, at 171 ms, stayed, and writers replaced its
 healthy downstream neighbors in turn. At the cap, a node that is four times slower than an excluded one
 now displaces it.
+
+## Scale-out
+
+The same 48 storage machines ran as four clusters of 12, two of 24 and one of 48, so that their unequal
+speeds cancel; linear scaling gives equal totals. Twelve 4-core drivers ran `bench wal --start-at T
+--warmup 8s --duration 8s`, each with `--mode async --writers 400`, with `--stream-writers 4
+--stream-size 128MiB` (which also reads each file back), or with `--stream-readers 4 --stream-size 64MiB`.
+The clusters shared three 4-core metadata machines. Runs are in order, so the first has cold JVMs.
+Storage machines were 73 to 89% busy, and under 30% during reads, which the drivers probably limit.
+
+| Total of all clusters | 4 × 12 | 2 × 24 | 1 × 48 | Median, 48 against 12 |
+|---|---|---|---|---|
+| Thousand flushes/s | 191, 288, 278 | 202, 213, 213 | 177, 186, 196 | **67%** |
+| The same with `placement.fanout=2` | | | 184, 224, 237 | 81% |
+| Median driver's p99, ms | 165, 58, 54 | 86, 73, 73 | 96, 94, 78 | |
+| Stream writes, MB/s | 1,307, 1,442, 1,465 | 1,393, 1,633, 1,613 | 1,324, 1,638, 1,586 | 110% |
+| Stream reads, MB/s | 4,200 | 4,546 | 4,588 | 109% |
+
+**Flushes miss 85% of linear.** A node has 2, 3 and 4 downstream neighbors at these sizes, so each
+connection batches fewer packets, and packets are what the tunnels charge for. The fanout explains 14 of
+the 33 points and does not grow beyond 4. The rest was not separated; the clusters of 12 also moved
+some 300 chains per run off slow machines. The default stays 4, because 2 halves the sources of a repair.
+
+Twice the writers (9,600, or 1.9 million records/s) overloaded the 48 machines: 56,000 flushes/s with
+1,480 rebuilds while the JVMs were cold, then 174,000 with 687. There was no error.
+
+Repair of one killed node, about 3 GB, with `repair.delay=0s`, no other load, and three kills per cluster:
+
+| Machines | MB/s, median (range) | Timed by |
+|---|---|---|
+| 12 | 373 (300 to 477) | The backlog gauge, which has a resolution of 1 s |
+| 24 | 941 (750 to 1,063) | The same |
+| 46 | 779 (639 to 829) | The kill and the last repaired replica |
+| 46, `placement.policy=random` | 1,107 (997 to 1,267) | The same |
+
+**Repair misses 85% too** (54% from 12 to 46). With copysets a node's blocks are on about 16 peers, so
+the rate stops growing near 24 machines. Repairs of 3 to 4 s include their start and tail, which
+understates the larger sizes, but the machines' disks held no more. A first measurement on 48 machines was
+discarded, because its count included 9,600 tiny blocks.
+
+## 400 nodes on 48 machines
+
+Each machine ran 8 or 9 nodes (256 MiB heap, no optimizing compiler, 64 MiB journal, 32 MiB buffer).
+2,000 writers with staggered prefill ran for 70 s beside `chaos --uri` with 50 writers. After about
+25 s, two machines with 16 nodes were destroyed at once.
+
+- **Nothing was lost.** No writer saw an error, and 18.5 GB of logs and 3.2 GB of closed files
+  verified. The history of 103,510 events had no violation.
+- Of the closed files' 384 blocks, 46 became under-replicated and none missing. `fsck` was clean within
+  50 s, with `repair.delay=30s`.
+- About 290 chains were rebuilt, and the highest latency was 7.4 s.
+- The machines were 94% busy before the fault. They took 400,000 records/s, but in only 23,600 flushes/s,
+  at p50 133 ms and p99 1.0 s. About 1,800 further rebuilds, half of them during the prefill, replaced nodes
+  that only waited for a core. So this run shows safety, not the latency of 400 machines.
+
+In a rehearsal with 50 nodes on six machines, a writer needed six attempts after one machine froze. A
+replacement could be another node of the same machine, so replacements now avoid a suspect's host.
