@@ -149,6 +149,18 @@ class SlowNodeTest {
   }
 
   @Test
+  void muchSlowerNodeDisplacesExcludedNodeAtCap() {
+    LeaderFixture cluster = startCluster(6, 6);
+    cluster.nodes.get(0).syncLatencyMicros = () -> 10 * NORMAL_MICROS;
+    cluster.runForSeconds(5);
+    cluster.nodes.get(3).networkDelayMicros = 200_000;
+    cluster.runForSeconds(2);
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(cluster.nodes.get(3));
+    cluster.runForSeconds(60);
+    assertThat(cluster.getSummary().getSlowNodeEvictionCount()).isEqualTo(2);
+  }
+
+  @Test
   void readmitsRecoveredNodeGradually() {
     LeaderFixture cluster = startCluster(12, 12);
     FakeStorageNode slow = cluster.nodes.get(0);

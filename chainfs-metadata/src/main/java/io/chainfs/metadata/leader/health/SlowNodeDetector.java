@@ -40,6 +40,9 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
 
   private static final double READMISSION_MILLIS = 10_000;
 
+  /** At the cap, a node with this multiple of an excluded node's latency is excluded instead. */
+  private static final int DISPLACEMENT_RATIO = 4;
+
   private static final class History {
     final Node node;
     boolean samplePending;
@@ -47,6 +50,9 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
 
     /** The time with normal samples that readmission requires; 0 before the first eviction. */
     long probationMillis;
+
+    /** The measurement that caused the latest eviction. */
+    long evictionMicros;
 
     long normalMillis;
     long readmissionMillis;
@@ -175,12 +181,31 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
     for (Measurement measurement : Measurement.values()) {
       candidates.addAll(updateScores(measurement, reporters, samples));
     }
-    if (slowCount < getMaxExcludedCount()) {
-      candidates.stream()
-          .filter(candidate -> canReplace(candidate.history().node))
-          .max(Comparator.comparingLong(candidate -> candidate.excess().micros()))
-          .ifPresent(this::evictNode);
-    }
+    candidates.stream()
+        .filter(candidate -> canReplace(candidate.history().node))
+        .max(Comparator.comparingLong(candidate -> candidate.excess().micros()))
+        .ifPresent(
+            slowCount < getMaxExcludedCount()
+                ? this::evictNode
+                : this::displaceFastestExcludedNode);
+  }
+
+  /** Compares with the latency at eviction, because an excluded node has no load. */
+  private void displaceFastestExcludedNode(Candidate candidate) {
+    histories.values().stream()
+        .filter(history -> history.node.isServing() && history.node.isSlow())
+        .min(Comparator.comparingLong(history -> history.evictionMicros))
+        .filter(
+            history -> DISPLACEMENT_RATIO * history.evictionMicros < candidate.excess().micros())
+        .ifPresent(
+            history -> {
+              logger.info(
+                  "Node {} is readmitted, because {} is slower",
+                  history.node,
+                  candidate.history().node);
+              readmitNode(history);
+              evictNode(candidate);
+            });
   }
 
   /**
@@ -248,6 +273,7 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
             ? Math.min(MAX_PROBATION_MILLIS, 2 * history.probationMillis)
             : MIN_PROBATION_MILLIS;
     history.normalMillis = 0;
+    history.evictionMicros = candidate.excess().micros();
     history.scores.values().forEach(OutlierScore::reset);
     history.node.slowReason = candidate.excess().describe();
     runtime.countEvent(LeaderEvent.SLOW_NODE_EVICTED);
@@ -261,11 +287,15 @@ final class SlowNodeDetector implements NodeRegistry.Listener {
     }
     history.normalMillis = Math.max(0, history.normalMillis + weight * sampleMillis);
     if (history.normalMillis >= history.probationMillis) {
-      history.readmissionMillis = runtime.getTimeMillis();
-      history.node.slowReason = "";
-      history.node.admissionProbability = 0;
-      runtime.countEvent(LeaderEvent.SLOW_NODE_READMITTED);
       logger.info("Node {} is no longer slow", history.node);
+      readmitNode(history);
     }
+  }
+
+  private void readmitNode(History history) {
+    history.readmissionMillis = runtime.getTimeMillis();
+    history.node.slowReason = "";
+    history.node.admissionProbability = 0;
+    runtime.countEvent(LeaderEvent.SLOW_NODE_READMITTED);
   }
 }
