@@ -86,6 +86,29 @@ class PlacementTest {
   }
 
   @Test
+  void replacementsAreDistinctAndAvoidHostOfSuspect() {
+    LeaderFixture cluster = new LeaderFixture(0);
+    cluster.addNodes(48, node -> node.host = "host-" + node.storageId % 6);
+    FakeStorageNode failed = cluster.nodes.get(0);
+    List<OpenWriterResponse> writers =
+        cluster.createFiles(240).stream()
+            .filter(writer -> cluster.getMembers(writer.getPipeline()).contains(failed))
+            .toList();
+    writers.forEach(
+        writer -> cluster.commitPipeline(writer.getHandle(), 0, writer.getPipeline(), 10, 10, 10));
+    failed.process.pause();
+
+    assertThat(
+            writers.stream()
+                .map(writer -> cluster.allocatePipeline(writer.getHandle(), 0, 10, List.of(failed)))
+                .toList())
+        .map(allocation -> cluster.getMembers(cluster.simulation.await(allocation)).get(2))
+        .hasSizeGreaterThan(10)
+        .doesNotHaveDuplicates()
+        .noneMatch(node -> node.host.equals(failed.host));
+  }
+
+  @Test
   void rebuildKeepsSurvivorsSpreadsReplacementsAndProbesOnce() {
     LeaderFixture cluster = new LeaderFixture(12);
     FakeStorageNode failed = cluster.nodes.get(0);

@@ -48,6 +48,7 @@ public final class Node {
   // Placements that load.stream_count may not include yet. Each heartbeat halves them.
   private int recentPlacementCount;
   private int recentHeadCount;
+  private long recoveryCopyEndMillis = Long.MIN_VALUE;
 
   Node(NodeRecord record, LongSupplier clockMillis) {
     this.record = record;
@@ -153,6 +154,14 @@ public final class Node {
   public void recordPlacement(boolean head) {
     recentPlacementCount++;
     recentHeadCount += head ? 1 : 0;
+  }
+
+  public void recordRecoveryCopy(long expectedMillis) {
+    recoveryCopyEndMillis = clockMillis.getAsLong() + expectedMillis;
+  }
+
+  public boolean hasRecoveryCopy() {
+    return clockMillis.getAsLong() < recoveryCopyEndMillis;
   }
 
   boolean hasTraffic() {

@@ -16,6 +16,7 @@ import io.chainfs.transport.config.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the three nodes of a new block, a rebuilt pipeline or a recovered block. */
@@ -48,6 +49,7 @@ public final class ChainPlanner {
   }
 
   private static final int PROPOSAL_COUNT = 3;
+  private static final long RECOVERY_COPY_MILLIS = 200;
   private static final int MAX_SUSPECT_COUNT = 64;
 
   private final LeaderRuntime runtime;
@@ -113,7 +115,10 @@ public final class ChainPlanner {
       chain.addAll(chooseBestProposal(constraints));
     } else {
       // Replacements ignore the policy, so that one failure's copies spread over the cluster.
-      selector.extendChain(chain, constraints::isPreferred, selector::findLightlyLoadedNode);
+      selector.extendChain(
+          chain,
+          constraints::isPreferred,
+          filter -> chooseReplacement(filter, constraints.suspects()));
     }
     if (chain.size() < Limits.REPLICA_COUNT) {
       addFallbackMembers(chain, constraints);
@@ -124,6 +129,20 @@ public final class ChainPlanner {
       }
     }
     return chain;
+  }
+
+  /** Avoids the suspects' hosts, whose other nodes may have failed too, and then copying nodes. */
+  private @Nullable Node chooseReplacement(Predicate<Node> eligible, List<Node> suspects) {
+    Predicate<Node> onOtherHost = eligible.and(node -> !NodeSelector.sharesHost(suspects, node));
+    for (Predicate<Node> filter :
+        List.of(onOtherHost.and(node -> !node.hasRecoveryCopy()), onOtherHost, eligible)) {
+      Node node = selector.findLightlyLoadedNode(filter);
+      if (node != null) {
+        node.recordRecoveryCopy(RECOVERY_COPY_MILLIS);
+        return node;
+      }
+    }
+    return null;
   }
 
   private List<Node> listHolders(BlockRecord block, long ackedLength) throws ChainFsException {
