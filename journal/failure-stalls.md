@@ -20,7 +20,7 @@ Slowest recovery of each run with `--prefill staggered`, in ms:
 
 The guess was that class loading and linking dominate. It was wrong: neither change gained more than
 the noise, and three kills in one run stalled for 344, 354 and 315 ms, although hardly any class was
-loaded in the second. Both stay because they cost nothing at run time. **The 200 ms target is missed.**
+loaded in the second. Both stay because they cost nothing at run time. That version missed the target.
 Not separated: the reconnection to the leader, the Raft log's syncs beside the copies on the one disk,
 and the copy path running uncompiled. Three kills on the otherwise idle host stalled for 442, 287 and 354 ms,
 with medians of 61 ms for detection, 43 for the stamp, 115 for the copy and 21 for the commit. Detection is
@@ -34,7 +34,41 @@ on a VM:
 | Nearly full 128 MiB blocks | 5.1, 5.1 s | 3.1, 4.2 s |
 | Staggered 8 MiB blocks | 561, 498 ms | 610, 594 ms |
 
-So only recovery copies of more than 16 MiB use the long step.
+So at first only recovery copies of more than 16 MiB used the long step.
+
+## Shortening the kill's stall
+
+On tmpfs the stalls were almost the same, so the disk was not the cause. A wall-clock profile showed the
+leader's event loop fully busy for 55 ms on 22 allocations, and the replacements' loops busy too, with no hot
+spot: accepts, parsing, Raft and the copy all ran in the interpreter. A third of the recoveries were of empty
+blocks that had been set up in advance.
+
+One run of three kills per row, on the idle host, with `--writers 60 --prefill staggered --warmup 5s
+--duration 4s --fault kill@1s --fault kill@2s --fault kill@3s`. Phases are median / maximum, in ms.
+
+| Change, alone | Highest latencies | Detection | Stamp | Copy | Kept |
+|---|---|---|---|---|---|
+| None | 257, 264, 291 | 63 / 74 | 42 / 90 | 84 / 183 | |
+| tmpfs | 241, 218, 216 | 54 / 64 | 36 / 106 | 52 / 118 | Diagnosis |
+| Huge pages for heap and `malloc`: the kernel frees memory before it closes sockets | 245, 244, 217 | **27 / 40** | 42 / 94 | 74 / 134 | For the heap |
+| The connection to the leader stays open | 311, 291, 332 | 81 / 93 | **32 / 37** | 96 / 199 | Yes |
+| Servers compile a method after 8 calls, not 200 | 324, 249, 195 | 72 / 86 | 37 / 63 | **55** / 195 | Yes |
+| 1 MiB ranges, an 8 MiB window and 4 MiB sync steps | 315, 237, 243 | 71 / 79 | 39 / 130 | **62 / 109** | Yes |
+| Empty blocks recover 300 ms later | 313, 326, 365 | 86 / 105 | 33 / 88 | 75 / 234 | Yes, though no gain was visible alone |
+| No deoptimization (`PerMethodTrapLimit=0`) | 301, 236, 326 | 65 / 100 | 38 / 76 | 66 / 179 | No |
+| All kept changes | 203, 213, 176 | 44 / 59 | 23 / 44 | 73 / 126 | |
+
+No change moves the total beyond the noise by itself. Spreading the replacements over distinct nodes was
+added without a separate measurement. Alternating runs of the result:
+
+| Version | Highest latencies, ms | Median |
+|---|---|---|
+| Before | 305, 301, 253; 401, 266, 241; 330, 266, 276 | 276 |
+| After | 181, 144, 137; 196, 150, 198; **220**, 144, 184 | 181 |
+
+Connecting speculatively at the first late ack was not built. It would lead by under 20 ms, and every disk
+stall would make thousands of writers connect. Instead the leader permits idle connections up to 4,096
+open files. The cost of the JVM options at peak load was not measured separately.
 
 ## When a silent member is blamed
 

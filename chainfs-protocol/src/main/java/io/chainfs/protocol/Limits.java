@@ -16,5 +16,8 @@ public final class Limits {
   public static final int MAX_PAGE_ENTRIES = 1000;
   public static final int MAX_WAIT_MILLIS = 10_000;
 
+  /** With more open files, writers close their idle connections to the metadata leader. */
+  public static final int MAX_CONNECTED_WRITERS = 4096;
+
   private Limits() {}
 }

@@ -36,6 +36,14 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
   private static final int OVERSUBSCRIBED_PROCESSES_PER_CORE = 4;
   private static final int MAX_SMALL_CLUSTER_PROCESSES = 64;
 
+  /** Compiles rarely run code, such as recovery, early. bin/chainfs sets the same for servers. */
+  private static final List<String> EARLY_COMPILATION_JVM_OPTIONS =
+      List.of(
+          "-XX:Tier0InvokeNotifyFreqLog=2",
+          "-XX:Tier3InvocationThreshold=8",
+          "-XX:Tier3MinInvocationThreshold=4",
+          "-XX:Tier3CompileThreshold=100");
+
   /** Fewer timer wake-ups, and later compilation of the code that only heartbeats run. */
   private static final List<String> LARGE_CLUSTER_JVM_OPTIONS =
       List.of(
@@ -118,6 +126,9 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
       // The collector, gRPC and Ratis derive their thread counts from the processor count.
       jvmOptions.add("-XX:ActiveProcessorCount=" + Math.min(host.coreCount(), 8));
     }
+    if (!isOversubscribed(processCount, host.coreCount())) {
+      jvmOptions.addAll(EARLY_COMPILATION_JVM_OPTIONS);
+    }
     long cacheBytes = heapBytes / 2;
     Map<String, String> settings = new TreeMap<>();
     settings.put(CACHE_SIZE.key(), cacheBytes / MIB + "MiB");
@@ -189,6 +200,9 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     } else {
       // Otherwise the first collections take page faults during their pauses.
       options.add("-XX:+AlwaysPreTouch");
+      // The kernel frees a killed process's pages before it resets the connections.
+      options.add("-XX:+UseTransparentHugePages");
+      options.addAll(EARLY_COMPILATION_JVM_OPTIONS);
     }
     return options;
   }

@@ -26,6 +26,10 @@ final class BlockWriter implements PipelineStream.Listener {
   private static final int IMMEDIATE_RETRY_COUNT = 3;
   private static final int MAX_RETRY_DELAY_MILLIS = 1000;
   private static final int MAX_CHECKSUM_FAILURE_COUNT = 10;
+
+  /** Lets the stalled blocks of all writers recover before those that were set up in advance. */
+  private static final Duration UNUSED_BLOCK_RECOVERY_DELAY = Duration.ofMillis(300);
+
   private static final Set<ErrorCode> FATAL_ERRORS =
       EnumSet.of(
           ErrorCode.LEASE_LOST,
@@ -51,6 +55,7 @@ final class BlockWriter implements PipelineStream.Listener {
   /** A metadata call or a retry delay is running. */
   private boolean busy;
 
+  private boolean recoveryDeferred;
   private boolean allocated;
   private boolean sealed;
   private boolean aborted;
@@ -119,7 +124,7 @@ final class BlockWriter implements PipelineStream.Listener {
     if (stream != null) {
       stream.sendPackets(length, lengthFinal ? length : range.toBlockLength(demand.syncLength()));
     }
-    if (busy) {
+    if (busy || (recoveryDeferred && length == 0 && !maySeal)) {
       return;
     }
     if (stream == null) {
@@ -174,7 +179,24 @@ final class BlockWriter implements PipelineStream.Listener {
     }
     enterPhase(RecoveryTimeline.Phase.STAMP);
     recordFailure(fault.error());
+    if (file.getDemand().sendLength() < range.fileOffset()) {
+      deferRecovery();
+    }
     file.advance();
+  }
+
+  /** Delays the recovery, at most until the block receives its first byte. */
+  private void deferRecovery() {
+    recoveryDeferred = true;
+    enterPhase(RecoveryTimeline.Phase.DEFERRED);
+    context
+        .loop()
+        .schedule(
+            UNUSED_BLOCK_RECOVERY_DELAY,
+            () -> {
+              recoveryDeferred = false;
+              file.advance();
+            });
   }
 
   /** A member whose downstream neighbors fail twice in a row may itself be cut off from them. */
@@ -212,6 +234,7 @@ final class BlockWriter implements PipelineStream.Listener {
   }
 
   private void allocateNextPipeline() {
+    enterPhase(RecoveryTimeline.Phase.STAMP);
     String cause = lastError == null ? "" : lastError.toResponse().getMessage();
     CompletableFuture<Pipeline> allocation;
     if (failureCount <= IMMEDIATE_RETRY_COUNT) {

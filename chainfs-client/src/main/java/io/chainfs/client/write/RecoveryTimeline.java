@@ -11,6 +11,8 @@ import java.util.Map;
 final class RecoveryTimeline {
   enum Phase {
     DETECTION,
+    /** Not reported, because no write waits for the block. */
+    DEFERRED,
     STAMP,
     COPY,
     COMMIT,

@@ -69,12 +69,10 @@ public final class WriteSession {
   public FileWriter openWriter(OpenWriterResponse file) {
     FileWriter writer = new FileWriter(context, file);
     openFiles.put(file.getHandle(), writer.getBlocks());
-    writer
-        .getBlocks()
-        .getResult()
-        .whenComplete((length, error) -> openFiles.remove(file.getHandle()));
+    writer.getBlocks().getResult().whenComplete((length, error) -> removeFile(file.getHandle()));
     renewalInterval =
         Duration.ofMillis(Math.max(10, file.getLeaseTimeoutMillis() / RENEWALS_PER_LEASE_TIMEOUT));
+    keepMetadataConnection(file.getKeepConnection());
     if (closed) {
       close();
     }
@@ -89,6 +87,20 @@ public final class WriteSession {
     List.copyOf(openFiles.values()).forEach(file -> file.fail(cause));
     // The packets that seal the last blocks may still be queued.
     context.loop().schedule(Duration.ofMillis(10), context.links()::close);
+  }
+
+  private void removeFile(WriterHandle handle) {
+    openFiles.remove(handle);
+    if (openFiles.isEmpty()) {
+      keepMetadataConnection(false);
+    }
+  }
+
+  /** An open connection shortens a recovery, above all when many writers recover at once. */
+  private void keepMetadataConnection(boolean permitted) {
+    context
+        .metadata()
+        .setIdleExtension(permitted && !openFiles.isEmpty() ? renewalInterval : Duration.ZERO);
   }
 
   private void scheduleTimers() {
@@ -124,7 +136,11 @@ public final class WriteSession {
               NamespaceMethods.RENEW_LEASES,
               RenewLeasesRequest.newBuilder().addAllHandles(page).build(),
               renewalInterval)
-          .thenAccept(response -> response.getLostHandlesList().forEach(this::handleLostLease));
+          .thenAccept(
+              response -> {
+                keepMetadataConnection(response.getKeepConnection());
+                response.getLostHandlesList().forEach(this::handleLostLease);
+              });
     }
     scheduleTimers();
   }

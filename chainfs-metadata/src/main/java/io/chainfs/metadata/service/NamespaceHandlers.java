@@ -193,7 +193,10 @@ final class NamespaceHandlers {
               if (response.hasPipeline()) {
                 response.setPipeline(signPipeline(response.getPipeline()));
               }
-              return response.setLeaseTimeoutMillis(leader.getLeaseTimeout().toMillis()).build();
+              return response
+                  .setLeaseTimeoutMillis(leader.getLeaseTimeout().toMillis())
+                  .setKeepConnection(state.getOpenFiles().size() <= Limits.MAX_CONNECTED_WRITERS)
+                  .build();
             });
   }
 

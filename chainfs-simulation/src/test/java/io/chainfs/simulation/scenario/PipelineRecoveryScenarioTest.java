@@ -6,6 +6,7 @@ import io.chainfs.client.write.PipelineRecovery;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.LocatedBlock;
@@ -34,6 +35,32 @@ class PipelineRecoveryScenarioTest extends Scenario {
     tail.crash();
     file.closeAndVerify();
     assertThat(file.locateChain()).doesNotContain(tail);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoveryOfUnusedBlockIsDeferredUnlessItReceivesBytes(boolean receivesBytes) {
+    file.writeAndFlush(100);
+    CompletableFuture<SimulatedFrame> nextOpen =
+        interceptOnce(this::isWriterOpenStream, frame -> {});
+    StorageHost head = file.locateChain().get(0);
+    file.writeAndFlush(BLOCK_BYTES - 200);
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(nextOpen.join().getDestination()).isNotEqualTo(head.getName());
+    CompletableFuture<SimulatedFrame> allocation =
+        interceptOnce(frame -> frame.isRequest(NamespaceMethods.ALLOCATE_PIPELINE), frame -> {});
+
+    nextOpen.join().resetConnection();
+    simulation.runFor(Duration.ofMillis(50));
+    assertThat(allocation).isNotDone();
+    CompletableFuture<Long> flush = file.startFlush(receivesBytes ? 200 : 50);
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(flush).isCompleted();
+    assertThat(allocation.isDone()).isEqualTo(receivesBytes);
+
+    simulation.runFor(Duration.ofMillis(300));
+    assertThat(allocation).isCompleted();
+    file.closeAndVerify();
   }
 
   @Test

@@ -105,7 +105,7 @@ final class ReplicaCopier {
       while (availableBytes > 0 && !waitingCopies.isEmpty()) {
         ReplicaCopy copy = waitingCopies.remove();
         long totalBytes = copy.getRemainingBytes();
-        long reservedBytes = Math.min(totalBytes, ReplicaCopy.WINDOW_BYTES);
+        long reservedBytes = Math.min(totalBytes, copy.getWindowBytes());
         availableBytes -= reservedBytes;
         copy.getResult()
             .whenComplete(

@@ -43,18 +43,16 @@ final class ReplicaCopy implements ActiveReplica.Appender {
    * How fast to copy.
    *
    * @param reserveBandwidth returns the nanoseconds to wait before reading a number of bytes
-   * @param urgent whether a long copy takes precedence over the flushes of other writers
+   * @param urgent whether the copy takes precedence over the flushes of other writers
    */
   record Policy(Duration readTimeout, IntToLongFunction reserveBandwidth, boolean urgent) {}
 
   private static final int RANGE_BYTES = 512 << 10;
-  static final int WINDOW_BYTES = 8 * RANGE_BYTES;
+  private static final int URGENT_RANGE_BYTES = 1 << 20;
+  private static final int RANGES_PER_WINDOW = 8;
 
   /** A shorter copy uses the journal and a low-latency connection. */
   private static final int MIN_BULK_BYTES = 128 << 10;
-
-  /** Shorter copies gain nothing from longer sync steps; see journal/failure-stalls.md. */
-  private static final int MIN_EXPEDITED_BYTES = 16 << 20;
 
   /** Each source gets a second, longer attempt, so overload alone does not fail a copy. */
   private static final int ROUND_COUNT = 2;
@@ -69,6 +67,7 @@ final class ReplicaCopy implements ActiveReplica.Appender {
   private final Task task;
   private final Policy policy;
   private final boolean bulk;
+  private final int rangeBytes;
   private final List<ReplicaLocation> sources;
   private final Set<Long> failedReplicaIds = new HashSet<>();
   private final Map<Long, ByteBuf> receivedRanges = new HashMap<>();
@@ -84,6 +83,7 @@ final class ReplicaCopy implements ActiveReplica.Appender {
     this.store = store;
     this.task = task;
     this.policy = policy;
+    rangeBytes = policy.urgent() ? URGENT_RANGE_BYTES : RANGE_BYTES;
     requestedLength = task.replica().getLength();
     bulk = task.length() - requestedLength >= MIN_BULK_BYTES;
     sources =
@@ -99,6 +99,10 @@ final class ReplicaCopy implements ActiveReplica.Appender {
 
   long getRemainingBytes() {
     return Math.max(0, task.length() - task.replica().getLength());
+  }
+
+  int getWindowBytes() {
+    return RANGES_PER_WINDOW * rangeBytes;
   }
 
   void start() {
@@ -118,13 +122,14 @@ final class ReplicaCopy implements ActiveReplica.Appender {
       result.complete(null);
     }
     while (!result.isDone()
-        && requestedLength < Math.min(task.length(), task.replica().getLength() + WINDOW_BYTES)) {
+        && requestedLength
+            < Math.min(task.length(), task.replica().getLength() + getWindowBytes())) {
       if (store.isSaturated(bulk)) {
         awaitStore();
         return;
       }
       long offset = requestedLength;
-      int length = (int) Math.min(RANGE_BYTES - offset % RANGE_BYTES, task.length() - offset);
+      int length = (int) Math.min(rangeBytes - offset % rangeBytes, task.length() - offset);
       requestedLength += length;
       Runnable read =
           () -> readRange(offset, length, orderSources(), 0, "the block has no other replica");
@@ -231,7 +236,7 @@ final class ReplicaCopy implements ActiveReplica.Appender {
       try {
         task.replica().append(range, range.readerIndex(), range.readableBytes(), bulk);
         lastAppendNanos = loop.nanoTime();
-        if (policy.urgent() && task.length() > MIN_EXPEDITED_BYTES) {
+        if (policy.urgent() && bulk) {
           store.expediteDirectWrites();
         }
       } catch (ChainFsException e) {

@@ -62,8 +62,7 @@ class ReplicaCopierTest {
             .build();
 
     for (long blockId = 1; blockId <= PRECOPY_COUNT; blockId++) {
-      copier.precopyPrefix(
-          store.createReplica(blockId, blockId, 1), pipeline, ReplicaCopy.WINDOW_BYTES);
+      copier.precopyPrefix(store.createReplica(blockId, blockId, 1), pipeline, 4 << 20);
     }
     long stalledBlockId = PRECOPY_COUNT + 1;
     copier.copyPrefix(store.createReplica(stalledBlockId, stalledBlockId, 1), pipeline, 300);

@@ -37,6 +37,7 @@ final class ClientConnection implements ConnectionHandler {
   private final Map<Long, PendingCall<?, ?>> pendingCalls = new LinkedHashMap<>();
   private long nextCallId = 1;
   private long lastActivityNanos;
+  private long idleExtensionNanos;
   private boolean awaitingResponse;
   private long awaitingSinceNanos;
   private boolean retired;
@@ -79,6 +80,10 @@ final class ClientConnection implements ConnectionHandler {
         call.getMethodId(),
         request);
     scheduleTimer(nowNanos, Math.min(call.timeout.toNanos(), IDLE_TIMEOUT_NANOS));
+  }
+
+  void setIdleExtension(Duration extension) {
+    idleExtensionNanos = extension.toNanos();
   }
 
   void close() {
@@ -147,7 +152,10 @@ final class ClientConnection implements ConnectionHandler {
     // TCP's retransmission backoff would keep this connection stalled long after a partition ends.
     retired |= !expiredCalls.isEmpty() && nowNanos - awaitingSinceNanos >= UNRESPONSIVE_NANOS;
     if (pendingCalls.isEmpty()) {
-      nextDelayNanos = lastActivityNanos + IDLE_TIMEOUT_NANOS - nowNanos;
+      nextDelayNanos =
+          Math.min(
+              nextDelayNanos,
+              lastActivityNanos + IDLE_TIMEOUT_NANOS + idleExtensionNanos - nowNanos);
     }
     if (pendingCalls.isEmpty() && (retired || nextDelayNanos <= 0)) {
       close();

@@ -106,6 +106,11 @@ public final class MetadataChannel {
     return future;
   }
 
+  /** Sets how much longer than usual the current connection to the leader may stay idle. */
+  public void setIdleExtension(Duration extension) {
+    rpcClient.setIdleExtension(members.getPresumedLeader(), extension);
+  }
+
   /** Fails all pending and later calls. The {@link RpcClient} stays open. */
   public void close() {
     closed = true;

@@ -55,6 +55,15 @@ public final class RpcClient {
         new PendingCall<R, RpcReply<R>>(method, timeout, RpcClient::completeWithAttachment));
   }
 
+  /** Extends the idle timeout of the current low-latency connection to {@code address}, if any. */
+  void setIdleExtension(String address, Duration extension) {
+    ClientConnection connection =
+        currentConnections.get(new Endpoint(address, TrafficClass.LOW_LATENCY));
+    if (connection != null) {
+      connection.setIdleExtension(extension);
+    }
+  }
+
   /** Fails all pending and later calls with {@code UNAVAILABLE}. */
   public void close() {
     closed = true;

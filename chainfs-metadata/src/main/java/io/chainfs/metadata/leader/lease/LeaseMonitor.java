@@ -10,6 +10,7 @@ import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.StartRecoveryCommand;
 import io.chainfs.metadata.service.RequestClass;
 import io.chainfs.metadata.state.Permissions;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.RenewLeasesRequest;
 import io.chainfs.protocol.message.RenewLeasesResponse;
@@ -89,7 +90,9 @@ public final class LeaseMonitor {
         restartTimer(file.getFileId());
       }
     }
-    return response.build();
+    return response
+        .setKeepConnection(runtime.getView().getOpenFiles().size() <= Limits.MAX_CONNECTED_WRITERS)
+        .build();
   }
 
   private void expireLeases() {
