@@ -4,13 +4,13 @@ import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.config.Settings;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The I/O threads and the buffer pool of a process. Thread-safe. Threads start on first use. */
 public final class NettyTransport implements AutoCloseable {
-  private static final int PAGE_BYTES = 8192;
-
-  /** The pool grows in chunks of 4 MiB, and does not keep larger buffers. */
-  private static final int CHUNK_ORDER = 9;
-
+  private static final long MAX_BUFFER_CACHE_BYTES = 256 << 20;
+  private static final Duration BUFFER_TRIM_INTERVAL = Duration.ofSeconds(5);
   private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int RESOLVER_IDLE_SECONDS = 10;
 
@@ -45,7 +42,7 @@ public final class NettyTransport implements AutoCloseable {
   private record TlsFiles(Path directory, long modificationTimeMillis) {}
 
   private final IoBackend backend;
-  private final ByteBufAllocator allocator;
+  private final BufferAllocator allocator;
   private final List<NettyEventLoop> loops;
   private final List<NettyEventLoop> bulkLoops;
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
@@ -64,16 +61,9 @@ public final class NettyTransport implements AutoCloseable {
           "invalid loopCount=%d or bulkThreadCount=%d".formatted(loopCount, bulkThreadCount));
     }
     this.backend = backend;
-    allocator =
-        new PooledByteBufAllocator(
-            /* preferDirect= */ true,
-            /* nHeapArena= */ 1,
-            /* nDirectArena= */ loopCount,
-            PAGE_BYTES,
-            CHUNK_ORDER,
-            PooledByteBufAllocator.defaultSmallCacheSize(),
-            PooledByteBufAllocator.defaultNormalCacheSize(),
-            /* useCacheForAllThreads= */ false);
+    // The maximum heap size is also the default limit of direct memory.
+    long cacheBytes = Math.min(MAX_BUFFER_CACHE_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    allocator = new BufferAllocator(loopCount, cacheBytes, this::scheduleBufferTrim);
     loops = createLoops(threadName, loopCount, uncaughtErrorHandler);
     bulkLoops =
         bulkThreadCount == 0
@@ -161,6 +151,7 @@ public final class NettyTransport implements AutoCloseable {
     if (allLoops.stream().noneMatch(NettyEventLoop::inEventLoop)) {
       terminations.forEach(Future::awaitUninterruptibly);
     }
+    allocator.clearCache();
   }
 
   IoBackend getBackend() {
@@ -190,6 +181,11 @@ public final class NettyTransport implements AutoCloseable {
         new TlsFiles(
             directory, directory.resolve(TlsContext.CERTIFICATE_FILE).toFile().lastModified());
     return tlsContexts.computeIfAbsent(files, key -> new TlsContext(key.directory()));
+  }
+
+  private void scheduleBufferTrim(Runnable task) {
+    NettyEventLoop loop = bulkLoops.get(0);
+    loop.tryExecute(() -> loop.schedule(BUFFER_TRIM_INTERVAL, task));
   }
 
   private List<NettyEventLoop> createLoops(
