@@ -27,14 +27,25 @@ import java.util.concurrent.TimeUnit;
 final class ProposalBatcher {
   private static final int MAX_COMMAND_BYTES = 3 << 20;
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+
+  /** Short entries delay no urgent command, and more of them save the wait for a commit. */
+  private static final int MAX_SHORT_ENTRIES_IN_FLIGHT = 8;
+
+  private static final int MAX_SHORT_ENTRY_COMMANDS = 64;
   private static final long MAX_QUEUE_BYTES = 64 << 20;
 
   /** A paused leader must not expire the retry cache when it resumes. */
   private static final Duration MAX_ELAPSED_TIME = Duration.ofMinutes(1);
 
-  private record Proposal(Command command, CompletableFuture<CommandResult> future) {}
+  private record Proposal(
+      Command command, boolean expensive, CompletableFuture<CommandResult> future) {}
 
-  private record Batch(long proposalId, long startNanos, List<Proposal> proposals) {}
+  private record Batch(long proposalId, long startNanos, List<Proposal> proposals) {
+    boolean isShort() {
+      return proposals.size() <= MAX_SHORT_ENTRY_COMMANDS
+          && proposals.stream().noneMatch(Proposal::expensive);
+    }
+  }
 
   private static final class ClassQueue {
     final Queue<Proposal> proposals = new ArrayDeque<>();
@@ -73,7 +84,8 @@ final class ProposalBatcher {
         || queue.byteCount + commandBytes > MAX_QUEUE_BYTES) {
       return dependencies.metrics().rejectRequest(requestClass);
     }
-    Proposal proposal = new Proposal(command, new CompletableFuture<>());
+    Proposal proposal =
+        new Proposal(command, requestClass.isExpensive(), new CompletableFuture<>());
     queue.proposals.add(proposal);
     queue.byteCount += commandBytes;
     scheduleFlush();
@@ -109,7 +121,7 @@ final class ProposalBatcher {
   }
 
   private void scheduleFlush() {
-    if (!flushScheduled && batchesInFlight.size() < MAX_ENTRIES_IN_FLIGHT) {
+    if (!flushScheduled) {
       flushScheduled = true;
       eventLoop.executeAfterBatch(this::flushQueues);
     }
@@ -117,13 +129,19 @@ final class ProposalBatcher {
 
   private void flushQueues() {
     flushScheduled = false;
-    while (batchesInFlight.size() < MAX_ENTRIES_IN_FLIGHT) {
+    while (canAppendEntry()) {
       List<Proposal> proposals = dequeueProposals();
       if (proposals.isEmpty()) {
         return;
       }
       appendEntry(proposals);
     }
+  }
+
+  private boolean canAppendEntry() {
+    return batchesInFlight.size() < MAX_ENTRIES_IN_FLIGHT
+        || (batchesInFlight.size() < MAX_SHORT_ENTRIES_IN_FLIGHT
+            && batchesInFlight.stream().allMatch(Batch::isShort));
   }
 
   private List<Proposal> dequeueProposals() {

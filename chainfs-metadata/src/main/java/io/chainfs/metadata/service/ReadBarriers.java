@@ -40,8 +40,7 @@ final class ReadBarriers {
             (unused, error) -> {
               if (error != null) {
                 barrier.completeExceptionally(dependencies.createNotLeaderError());
-              } else if (requestClass == RequestClass.BULK
-                  || requestClass == RequestClass.BACKGROUND) {
+              } else if (requestClass.isExpensive()) {
                 deferredReads.add(barrier);
                 scheduleRelease();
               } else {

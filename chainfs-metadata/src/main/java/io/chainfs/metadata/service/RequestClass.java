@@ -26,4 +26,9 @@ public enum RequestClass {
     this.commandQuota = commandQuota;
     this.byteQuota = byteQuota;
   }
+
+  /** Returns whether one request may access hundreds of records. */
+  boolean isExpensive() {
+    return this == BULK || this == BACKGROUND;
+  }
 }
