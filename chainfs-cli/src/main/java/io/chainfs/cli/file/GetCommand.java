@@ -88,7 +88,9 @@ public final class GetCommand extends TransferCommand {
               Path.of(destination.toString(), status.path().substring(root.path().length()));
           if (!status.directory()) {
             RemotePath source = new RemotePath(root.client(), status.path());
-            queue.submit(listener -> downloadFile(source, localPath, listener));
+            queue.submit(
+                status.open() ? Long.MAX_VALUE : status.length(),
+                listener -> downloadFile(source, localPath, listener));
           } else if (!Files.isDirectory(localPath)) {
             Files.createDirectory(localPath);
           }

@@ -84,7 +84,8 @@ public final class PutCommand extends TransferCommand {
         throw new IOException(
             "standard input needs a file name, but " + destination + " is a directory");
       }
-      queue.submit(listener -> uploadFile(Streams.STANDARD_STREAM, destination, listener));
+      queue.submit(
+          Long.MAX_VALUE, listener -> uploadFile(Streams.STANDARD_STREAM, destination, listener));
       return;
     }
     SourceNames names = new SourceNames();
@@ -127,7 +128,9 @@ public final class PutCommand extends TransferCommand {
             if (!attributes.isRegularFile() && !file.equals(root)) {
               return visitFileFailed(file, new IOException(file + " is not a regular file"));
             }
-            queue.submit(listener -> uploadFile(file.toString(), mapPath(file), listener));
+            queue.submit(
+                attributes.size(),
+                listener -> uploadFile(file.toString(), mapPath(file), listener));
             return FileVisitResult.CONTINUE;
           }
 

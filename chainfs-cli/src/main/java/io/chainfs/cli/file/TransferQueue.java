@@ -14,7 +14,12 @@ import java.util.function.Consumer;
 
 /** Runs a bounded number of file transfers at once, so that their round trips overlap. */
 final class TransferQueue implements Closeable {
-  private static final int THREAD_COUNT = 8;
+  private static final int PERMIT_COUNT = 64;
+
+  /** Small files wait for round trips, whereas a few large ones use all bandwidth. */
+  private static final int PERMITS_PER_LARGE_FILE = 8;
+
+  private static final long MAX_SMALL_FILE_BYTES = 256 << 10;
 
   /** The transfer of one file. */
   interface Transfer {
@@ -23,8 +28,8 @@ final class TransferQueue implements Closeable {
 
   private final ProgressBar progress;
   private final Consumer<IOException> errorReporter;
-  private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
-  private final Semaphore idleThreads = new Semaphore(THREAD_COUNT);
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final Semaphore permits = new Semaphore(PERMIT_COUNT);
   private final CompletableFuture<Void> fatalFailure = new CompletableFuture<>();
 
   TransferQueue(ProgressBar progress, Consumer<IOException> errorReporter) {
@@ -33,14 +38,15 @@ final class TransferQueue implements Closeable {
   }
 
   /**
-   * Blocks until a thread is idle.
+   * Blocks until a transfer of {@code expectedBytes} may start.
    *
    * @throws IOException if an earlier transfer timed out, because this one would too
    */
-  void submit(Transfer transfer) throws IOException {
+  void submit(long expectedBytes, Transfer transfer) throws IOException {
     throwFatalFailure();
-    idleThreads.acquireUninterruptibly();
-    executor.execute(() -> runTransfer(transfer));
+    int permitCount = expectedBytes <= MAX_SMALL_FILE_BYTES ? 1 : PERMITS_PER_LARGE_FILE;
+    permits.acquireUninterruptibly(permitCount);
+    executor.execute(() -> runTransfer(transfer, permitCount));
   }
 
   /** Reports an error that affects only one file or directory. */
@@ -52,12 +58,12 @@ final class TransferQueue implements Closeable {
   @Override
   public void close() throws IOException {
     executor.shutdown();
-    idleThreads.acquireUninterruptibly(THREAD_COUNT);
+    permits.acquireUninterruptibly(PERMIT_COUNT);
     progress.finish();
     throwFatalFailure();
   }
 
-  private void runTransfer(Transfer transfer) {
+  private void runTransfer(Transfer transfer, int permitCount) {
     try {
       if (!fatalFailure.isDone()) {
         transfer.copyFile(progress::addTransferredBytes);
@@ -67,7 +73,7 @@ final class TransferQueue implements Closeable {
     } catch (IOException e) {
       reportError(e);
     } finally {
-      idleThreads.release();
+      permits.release(permitCount);
     }
   }
 
