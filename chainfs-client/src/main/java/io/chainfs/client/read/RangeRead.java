@@ -33,8 +33,11 @@ final class RangeRead implements HedgedCall.Operation<ByteBuf> {
   /** Larger reads use bulk connections and are verified outside the event loop. */
   private static final int MAX_SMALL_READ_BYTES = 128 << 10;
 
-  /** Consecutive stripes of a block come from different replicas. */
-  private static final int STRIPE_BYTES = 4 << 20;
+  /**
+   * Consecutive stripes of a block come from different replicas. A node's kernel reads ahead beyond
+   * the end of each stripe in vain, so short stripes waste disk bandwidth.
+   */
+  private static final int STRIPE_BYTES = 16 << 20;
 
   /** Corruption in transit does not repeat this often. */
   private static final int MAX_CORRUPT_ROUND_COUNT = 3;

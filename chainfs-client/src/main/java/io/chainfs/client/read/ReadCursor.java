@@ -90,7 +90,9 @@ public final class ReadCursor {
   /** Releases all buffers and fails a pending read. The cursor remains usable. */
   public void reset() {
     releaseResources();
-    failPendingRead(new ChainFsException(ErrorCode.INVALID_ARGUMENT, "the read was canceled"));
+    if (pendingRead != null) {
+      failPendingRead(new ChainFsException(ErrorCode.INVALID_ARGUMENT, "the read was canceled"));
+    }
   }
 
   private long getReadableEndOffset() {
@@ -120,9 +122,7 @@ public final class ReadCursor {
       truncationCount = blocks.getTruncationCount();
       discardRanges();
     }
-    long windowBytes =
-        Math.max(requestedEndOffset - position, 2 * (position - sequentialStartOffset));
-    windowBytes = Math.min(Math.max(windowBytes, MIN_WINDOW_BYTES), context.maxReadAheadBytes());
+    long windowBytes = computeWindowBytes();
     long rangeBytes = Math.min(windowBytes, MAX_RANGE_BYTES);
     long offset = ranges.isEmpty() ? position : ranges.getLast().endOffset();
     while (ranges.size() < MAX_RANGE_COUNT
@@ -156,6 +156,16 @@ public final class ReadCursor {
             }
           });
     }
+  }
+
+  private long computeWindowBytes() {
+    long sequentialBytes = position - sequentialStartOffset;
+    long requiredBytes = Math.max(requestedEndOffset - position, MIN_WINDOW_BYTES);
+    // A reader of one split discards its last window, so the second half needs a longer run.
+    long speculativeBytes =
+        Math.min(
+            2 * sequentialBytes, Math.max(context.maxReadAheadBytes() / 2, sequentialBytes / 4));
+    return Math.min(Math.max(requiredBytes, speculativeBytes), context.maxReadAheadBytes());
   }
 
   private void locateBlock(long offset) {

@@ -15,7 +15,7 @@ public final class ReadSettings {
   public static final Setting<Long> READ_AHEAD_SIZE =
       Setting.ofSize(
               "client.read.ahead.size",
-              "32MiB",
+              "64MiB",
               "The most bytes that one input stream requests ahead of its position.")
           .withRange("64KiB", "256MiB");
 
