@@ -5,6 +5,7 @@ import static io.chainfs.metadata.leader.LeaderSettings.SLOW_NODE_FLOOR;
 import static io.chainfs.metadata.log.GroupSettings.CACHE_SIZE;
 import static io.chainfs.storage.node.NodeSettings.TRANSFER_BUFFER_SIZE;
 import static io.chainfs.storage.store.StoreSettings.BUFFER_SIZE;
+import static io.chainfs.storage.store.StoreSettings.BULK_DISK_PERCENT;
 import static io.chainfs.storage.store.StoreSettings.DISK_THREADS;
 import static io.chainfs.storage.store.StoreSettings.JOURNAL_SIZE;
 import static io.chainfs.storage.store.StoreSettings.RESERVED_SIZE;
@@ -162,6 +163,7 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     settings.put(
         TRANSFER_BUFFER_SIZE.key(),
         Math.min(2 * bufferBytes, TRANSFER_BUFFER_SIZE.defaultValue()) / MIB + "MiB");
+    settings.put(BULK_DISK_PERCENT.key(), Integer.toString(computeBulkDiskPercent(spec)));
     if (oversubscribed) {
       settings.put(DISK_THREADS.key(), "1");
       settings.put(BULK_THREADS.key(), "1");
@@ -181,6 +183,11 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
         effective.get(JOURNAL_SIZE) + 4 * MIB,
         jvmOptions,
         settings);
+  }
+
+  /** Keeps about four bulk writes in the queue of the disk that all nodes share. */
+  private static int computeBulkDiskPercent(ClusterSpec spec) {
+    return Math.max(25, Math.min(70, 400 / spec.storageNodeCount()));
   }
 
   private static List<String> createStorageJvmOptions(

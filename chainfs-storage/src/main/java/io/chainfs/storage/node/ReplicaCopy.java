@@ -121,6 +121,9 @@ final class ReplicaCopy implements ActiveReplica.Appender {
     if (getRemainingBytes() == 0) {
       result.complete(null);
     }
+    if (policy.urgent()) {
+      store.suspendPacing();
+    }
     while (!result.isDone()
         && requestedLength
             < Math.min(task.length(), task.replica().getLength() + getWindowBytes())) {

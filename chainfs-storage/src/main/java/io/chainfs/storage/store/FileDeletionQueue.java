@@ -17,6 +17,9 @@ final class FileDeletionQueue {
   private static final int MAX_BATCH_FILE_COUNT = 128;
   private static final long MAX_BATCH_BYTES = 32 << 20;
 
+  /** On a file system that is mounted with {@code discard}, a deletion occupies the device. */
+  private static final long MAX_PACED_BATCH_BYTES = 8 << 20;
+
   private final Volume volume;
   private final EventLoop loop;
   private final Set<StoredReplica> replicas = new LinkedHashSet<>();
@@ -29,7 +32,7 @@ final class FileDeletionQueue {
 
   void add(StoredReplica replica) {
     replicas.add(replica);
-    scheduleBatch();
+    scheduleBatch(BATCH_DELAY);
   }
 
   /** Returns the replicas whose removal is not yet durable. */
@@ -37,10 +40,10 @@ final class FileDeletionQueue {
     return replicas;
   }
 
-  private void scheduleBatch() {
+  private void scheduleBatch(Duration delay) {
     if (!running && !replicas.isEmpty()) {
       running = true;
-      loop.schedule(BATCH_DELAY, this::startBatch);
+      loop.schedule(delay, this::startBatch);
     }
   }
 
@@ -49,9 +52,12 @@ final class FileDeletionQueue {
       return;
     }
     List<StoredReplica> batch = new ArrayList<>();
+    BulkWritePacer pacer = volume.getStore().getBulkPacer();
+    long maxBatchBytes = pacer.isActive() ? MAX_PACED_BATCH_BYTES : MAX_BATCH_BYTES;
+    long startNanos = loop.nanoTime();
     long byteCount = 0;
     for (StoredReplica replica : replicas) {
-      if (batch.size() == MAX_BATCH_FILE_COUNT || byteCount >= MAX_BATCH_BYTES) {
+      if (batch.size() == MAX_BATCH_FILE_COUNT || byteCount >= maxBatchBytes) {
         break;
       }
       ReplicaWriter writer = replica.getWriter();
@@ -74,7 +80,10 @@ final class FileDeletionQueue {
                   volume.setSpace(space);
                   batch.forEach(replicas::remove);
                   running = false;
-                  scheduleBatch();
+                  scheduleBatch(
+                      pacer.isActive()
+                          ? BATCH_DELAY.plus(pacer.computeDelay(loop.nanoTime() - startNanos))
+                          : BATCH_DELAY);
                 }));
   }
 

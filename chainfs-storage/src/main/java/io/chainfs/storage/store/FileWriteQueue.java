@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the replica file writes of one volume. A write takes the bytes that are buffered when it
  * starts, so a slower disk receives larger writes. Background writes use at most half of the
- * threads, which leaves the others to direct writes, on which acks wait.
+ * threads, which leaves the others to direct writes, on which acks wait, unless the buffer is
+ * nearly full.
  */
 final class FileWriteQueue {
   private static final Logger LOG = LoggerFactory.getLogger(FileWriteQueue.class);
@@ -25,15 +26,20 @@ final class FileWriteQueue {
 
   private final Volume volume;
   private final EventLoop loop;
+  private final int threadCount;
   private final Lane directLane;
   private final Lane backgroundLane;
   private final Runnable dispatcher = this::dispatchTasks;
   private boolean dispatchScheduled;
   private boolean paused;
 
+  /** Whether the delay that {@link BulkWritePacer} requires after a direct write is running. */
+  private boolean directWritesDelayed;
+
   FileWriteQueue(Volume volume, EventLoop loop, int threadCount) {
     this.volume = volume;
     this.loop = loop;
+    this.threadCount = threadCount;
     directLane = new Lane(threadCount - threadCount / 2, 1);
     backgroundLane = new Lane(Math.max(1, threadCount / 2), MAX_BACKGROUND_FILE_COUNT);
   }
@@ -63,14 +69,40 @@ final class FileWriteQueue {
   private void dispatchTasks() {
     dispatchScheduled = false;
     if (!paused) {
-      dispatchTasks(directLane);
-      dispatchTasks(backgroundLane);
+      dispatchTasks(directLane, getDirectTaskLimit());
+      dispatchTasks(backgroundLane, getBackgroundTaskLimit());
     }
   }
 
-  private void dispatchTasks(Lane lane) {
+  private int getBackgroundTaskLimit() {
+    return volume.getStore().getWriteBack().isBufferNearlyFull()
+        ? threadCount
+        : backgroundLane.maxTaskCount;
+  }
+
+  private int getDirectTaskLimit() {
+    if (!volume.getStore().getBulkPacer().isActive()) {
+      return directLane.maxTaskCount;
+    }
+    return directWritesDelayed ? 0 : 1;
+  }
+
+  private void delayDirectWrites(long writeNanos) {
+    BulkWritePacer pacer = volume.getStore().getBulkPacer();
+    if (!directWritesDelayed && pacer.isActive()) {
+      directWritesDelayed = true;
+      loop.schedule(
+          pacer.computeDelay(writeNanos),
+          () -> {
+            directWritesDelayed = false;
+            scheduleDispatch();
+          });
+    }
+  }
+
+  private void dispatchTasks(Lane lane, int taskLimit) {
     int stepBytes = volume.getStore().getWriteBack().getSyncStepBytes();
-    while (lane.taskCount < lane.maxTaskCount && !lane.writers.isEmpty()) {
+    while (lane.taskCount < taskLimit && !lane.writers.isEmpty()) {
       List<ReplicaWrite> writes = new ArrayList<>();
       int byteCount = 0;
       while (!lane.writers.isEmpty()
@@ -114,6 +146,7 @@ final class FileWriteQueue {
   private final class WriteTask implements Disk.Task {
     private final Lane lane;
     private final List<ReplicaWrite> writes;
+    private final long startNanos = loop.nanoTime();
     private @Nullable ResourceExhaustedException exhaustion;
     private Directory.@Nullable Space space;
 
@@ -140,6 +173,9 @@ final class FileWriteQueue {
     @Override
     public void complete(@Nullable IOException error) {
       lane.taskCount--;
+      if (lane == directLane) {
+        delayDirectWrites(loop.nanoTime() - startNanos);
+      }
       if (error != null) {
         volume.fail(error);
       } else if (exhaustion != null) {

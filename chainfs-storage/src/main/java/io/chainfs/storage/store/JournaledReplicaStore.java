@@ -33,6 +33,7 @@ final class JournaledReplicaStore implements ReplicaStore, Journal.Listener {
   private final long storageId;
   private final Journal journal;
   private final WriteBackPolicy writeBack;
+  private final BulkWritePacer bulkPacer;
   private final Checkpointer checkpointer;
   private final Scrubber scrubber;
   private final ReplicaIndex index = new ReplicaIndex();
@@ -56,6 +57,9 @@ final class JournaledReplicaStore implements ReplicaStore, Journal.Listener {
     MeterRegistry meters = environment.meters();
     journal = new Journal(loop, environment.journalDisk(), journalFile, checkpoint, this, meters);
     long bufferBytes = environment.settings().get(StoreSettings.BUFFER_SIZE);
+    bulkPacer =
+        new BulkWritePacer(
+            loop::nanoTime, environment.settings().get(StoreSettings.BULK_DISK_PERCENT));
     writeBack =
         new WriteBackPolicy(
             loop, journal, bufferBytes, () -> notifyListener(Listener::onSaturationEnded));
@@ -100,6 +104,10 @@ final class JournaledReplicaStore implements ReplicaStore, Journal.Listener {
 
   Journal getJournal() {
     return journal;
+  }
+
+  BulkWritePacer getBulkPacer() {
+    return bulkPacer;
   }
 
   WriteBackPolicy getWriteBack() {
@@ -278,6 +286,11 @@ final class JournaledReplicaStore implements ReplicaStore, Journal.Listener {
   @Override
   public boolean isSaturated(boolean direct) {
     return writeBack.checkSaturation(direct);
+  }
+
+  @Override
+  public void suspendPacing() {
+    bulkPacer.suspendPacing();
   }
 
   @Override

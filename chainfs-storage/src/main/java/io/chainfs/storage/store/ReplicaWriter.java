@@ -123,6 +123,7 @@ final class ReplicaWriter implements Journal.Observer {
       buffer.appendCopy(data, index, byteCount);
       requestedLength = end;
       store.getWriteBack().onJournaledAppend();
+      store.getBulkPacer().recordJournaledAppend();
       if (recordedLength == offset && byteCount > 0) {
         journal.getEncoder().appendBytes(instanceId, offset, data, index, byteCount);
         recordedLength = end;

@@ -38,6 +38,19 @@ public final class StoreSettings {
               "Maximum number of write threads, and of read threads, per data directory.")
           .withRange("1", "64");
 
+  /**
+   * Lower this if several nodes share a device, as the local launcher does: with 12 such nodes it
+   * halves flush latency beside bulk writers, which lose half of their rate. It is off by default
+   * because one node alone queues at most two short writes. See journal/bulk-streams.md.
+   */
+  public static final Setting<Integer> BULK_DISK_PERCENT =
+      Setting.ofInt(
+              "storage.bulk.disk.percent",
+              "100",
+              "Share of a data disk's time that bulk writes may take while flushes are frequent."
+                  + " Lower it if several nodes share a device.")
+          .withRange("1", "100");
+
   public static final Setting<Long> RESERVED_SIZE =
       Setting.ofSize(
           "storage.reserved.size",
@@ -59,6 +72,7 @@ public final class StoreSettings {
           JOURNAL_SIZE,
           BUFFER_SIZE,
           DISK_THREADS,
+          BULK_DISK_PERCENT,
           RESERVED_SIZE,
           SCRUB_RATE,
           SCRUB_DELAY);

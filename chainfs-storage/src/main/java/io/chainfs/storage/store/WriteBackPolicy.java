@@ -78,6 +78,10 @@ final class WriteBackPolicy {
     return journaledBytes + directBytes;
   }
 
+  boolean isBufferNearlyFull() {
+    return journaledBytes > bufferBytes / 4 * 3;
+  }
+
   /** After returning true, calls the saturation listener once the result changes. */
   boolean checkSaturation(boolean direct) {
     boolean saturated = isSaturated(direct);
@@ -111,7 +115,7 @@ final class WriteBackPolicy {
     } else {
       openWriters.add(writer);
     }
-    if (journaledBytes > bufferBytes / 4 * 3) {
+    if (isBufferNearlyFull()) {
       writeAll(sealedWriters);
       writeAll(openWriters);
     }

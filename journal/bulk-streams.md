@@ -1,0 +1,89 @@
+# Bulk streams, alone and beside log writers
+
+Two 32-core virtual machines with one virtual disk each: A, and B, whose disk is faster. Unless stated
+otherwise, there are 12 storage nodes and 8 MiB blocks, on JDK 17. Lists of three figures are alternating
+runs on B; single figures are single runs on A.
+
+## The disk
+
+`fio` on A, 1.5 s each, beside a writer of 16 KiB with `O_DIRECT | O_DSYNC` that stands for the journal:
+
+| Bulk writers | MB/s | Journal p50 / p99, ms |
+|---|---|---|
+| 1, a sync per 512 KiB | 459 | 0.3 / 0.7 |
+| 2, the same | 637 | 0.6 / 1.3 |
+| 6, a sync per 2 MiB | 1,342, 1,220 | 0.9 / 9.5 |
+| 12, a sync per 8 MiB | 1,500 | 0.5 / 67 |
+| 1, `O_DIRECT` writes of 256 KiB, a sync per 2 MiB | 740 | 0.4 / 0.9 |
+| 6, `O_DIRECT` writes of 2 MiB with a sync | 993 | 10 / 20 |
+
+Journal latency follows the bulk bytes in the device queue. One node bounds those with its sync step, but
+12 nodes on one disk do not. `O_DIRECT` was not built: it gains only at low concurrency, and needs aligned
+copies of the packets.
+
+The file system is mounted with `discard`. From `iostat`, a deletion costs about 0.13 ms per extent plus
+0.13 ms per MB, so the disk is saturated for seconds after each benchmark.
+
+## Cost per streamed MiB
+
+Counts are from the code, for all three replicas of a write.
+
+| | Write | Least possible | Read | Least possible |
+|---|---|---|---|---|
+| Copies | 10 | 9 with plain sockets and the page cache | 4 | 1 |
+| CRC32C passes | 7 | 4 | 2 | 1 |
+| Socket calls, at least | 12 | | 4 | |
+| File syncs, and as many journal syncs | 1.5 | 0.4 | | |
+| Disk bytes | 3 MiB | 3 MiB | 1 MiB if uncached | 1 MiB |
+| CPU time of client + servers, at first | 3.7 + 29 ms per MB | | 3.2 + 3.2 ms per MB | |
+
+Writes were already at the disk's limit: 416 MB/s for one stream and 498 for four, of 1,500 ÷ 3. A third of the
+CPU time is JIT compilation, because each of 12 nodes sees only 1,000 packets of a 2 GiB file. Copies and checksums
+are about 10% of a node's samples, so `sendfile` was not built; it would also put disk waits on socket threads.
+
+## Attempts
+
+| Change | By itself | Decision |
+|---|---|---|
+| Cache large buffers. Netty frees empty chunks, and creating and freeing them took 11% of a reader's samples. | Cached read: 2,872, 3,041, 3,127 → 3,484, 3,527, 3,499 MB/s | Kept |
+| Sync step of 8 instead of 2 MiB | Write with 128 MiB blocks: 551, 517, 483 → 564, 561, 595 MB/s. With 8 MiB blocks: 371, 596, 566 → 599, 584, 595. | Dropped: on a busy hard disk, acks would be further apart than the ack timeout |
+| Read ranges of 4 instead of 1 MiB, with 16 MiB stripes | Cold JVMs: 2,202, 2,760, 2,618 → 1,391, 1,736, 1,826 MB/s, for 20% less CPU time | Dropped |
+
+An uncached read of 2.1 GB read 3.7 GB from the disk. These kernels read 8 MiB ahead, beyond the end of the
+4 MiB stripe that each replica serves. Medians of three runs with a warm reader that does not verify content:
+
+| Stripe / window, MiB | Cached, MB/s | Uncached, MB/s | Disk bytes per byte | The last two with 128 MiB blocks |
+|---|---|---|---|---|
+| 4 / 32 | 3,499 | 2,050 | 1.43 | 2,090; 1.59 |
+| 16 / 32 | 2,953 | 2,250 | 1.00 | 1,977; 1.33 |
+| 4 / 64 | 4,892 | 2,312 | 1.44 | 1,991; 1.63 |
+| 16 / 64 (chosen) | 4,104 | 2,675 | 1.00 | 2,170; 1.35 |
+
+Disk bytes are the scarcer resource in production. The window exceeds 32 MiB only after 128 MiB of sequential
+reading, so a reader of one split discards no more than before.
+
+## Beside log writers
+
+Two bulk writers and two readers of 512 MiB files beside 2,000 blocking writers, on new clusters:
+
+| `storage.bulk.disk.percent` | 1,000 flushes/s | p99, ms | Bulk writes, MB/s |
+|---|---|---|---|
+| No bulk load | 135, 186, 191; on A 124 | 73, 38, 37; on A 76 | |
+| 100 | 44 | 1,630 | 155 |
+| 35 | 90 | 103 | 71 |
+| 25 | 106, 90, 123 | 74, 1,704, 220 | 38, 61, 55 |
+| 10 | 130, 140, 154 | 62, 63, 74 | 26, 28, 30 |
+
+Two bulk writers beside 60 log writers. B's host was overloaded during the first pair.
+
+| Percent | p50 / p99 alone, ms | p50 / p99 beside bulk, ms | Bulk writes, MB/s |
+|---|---|---|---|
+| 100 | 5.2 / 15, 5.6 / 13, 3.0 / 7.3 | 24 / 59, 15 / 28, 12 / 24 | 264, 316, 385 |
+| 33 | 5.5 / 14, 1.6 / 4.4, 1.9 / 5.3 | 11 / 24, 2.6 / 9.0, 2.4 / 7.0 | 108, 166, 170 |
+
+The local launcher sets 400 ÷ nodes, between 25 and 70, which leaves bulk writers about half of their unpaced rate.
+A node with its own device is not paced: by the first table its bulk writes add about 1 ms, and a duty cycle would
+make that less frequent without lowering the p99.
+
+The first version suspended pacing while the buffer for direct appends was full, so that recovery copies could
+enter it. Two streams fill that buffer permanently, so a recovery copy now suspends pacing explicitly.
