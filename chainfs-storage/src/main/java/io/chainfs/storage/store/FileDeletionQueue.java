@@ -20,6 +20,9 @@ final class FileDeletionQueue {
   /** On a file system that is mounted with {@code discard}, a deletion occupies the device. */
   private static final long MAX_PACED_BATCH_BYTES = 8 << 20;
 
+  private static final long PACED_BACKLOG_MILLIS = 10_000;
+  private static final long MAX_PACED_DELAY_MILLIS = 500;
+
   private final Volume volume;
   private final EventLoop loop;
   private final Set<StoredReplica> replicas = new LinkedHashSet<>();
@@ -47,14 +50,26 @@ final class FileDeletionQueue {
     }
   }
 
+  private boolean isPaced() {
+    return volume.getStore().getBulkPacer().isActive()
+        && volume.getAvailableBytes() > volume.getCapacityBytes() / 10;
+  }
+
+  /** The paced rate is proportional to the backlog, which bounds the backlog under any load. */
+  private Duration computeDelay(int deletedCount) {
+    if (!isPaced() || deletedCount == 0) {
+      return BATCH_DELAY;
+    }
+    long delayMillis = PACED_BACKLOG_MILLIS * deletedCount / (deletedCount + replicas.size());
+    return BATCH_DELAY.plusMillis(Math.min(delayMillis, MAX_PACED_DELAY_MILLIS));
+  }
+
   private void startBatch() {
     if (!volume.isInService()) {
       return;
     }
     List<StoredReplica> batch = new ArrayList<>();
-    BulkWritePacer pacer = volume.getStore().getBulkPacer();
-    long maxBatchBytes = pacer.isActive() ? MAX_PACED_BATCH_BYTES : MAX_BATCH_BYTES;
-    long startNanos = loop.nanoTime();
+    long maxBatchBytes = isPaced() ? MAX_PACED_BATCH_BYTES : MAX_BATCH_BYTES;
     long byteCount = 0;
     for (StoredReplica replica : replicas) {
       if (batch.size() == MAX_BATCH_FILE_COUNT || byteCount >= maxBatchBytes) {
@@ -80,10 +95,7 @@ final class FileDeletionQueue {
                   volume.setSpace(space);
                   batch.forEach(replicas::remove);
                   running = false;
-                  scheduleBatch(
-                      pacer.isActive()
-                          ? BATCH_DELAY.plus(pacer.computeDelay(loop.nanoTime() - startNanos))
-                          : BATCH_DELAY);
+                  scheduleBatch(computeDelay(batch.size()));
                 }));
   }
 
