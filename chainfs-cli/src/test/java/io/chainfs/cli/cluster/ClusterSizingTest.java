@@ -35,7 +35,9 @@ class ClusterSizingTest {
     Settings settings =
         Settings.of(ClusterSizing.compute(createSpec(12), LARGE_HOST).storage().settings());
 
+    assertThat(settings.get(StoreSettings.BULK_DISK_PERCENT)).isEqualTo(33);
     assertThat(StoreSettings.ALL)
+        .filteredOn(setting -> !setting.equals(StoreSettings.BULK_DISK_PERCENT))
         .allMatch(setting -> settings.get(setting).equals(setting.defaultValue()));
   }
 
