@@ -31,7 +31,6 @@ Three alternating runs on B.
 | Write 16 replica files, then sync them, then rename them | 1,689, 1,913, 1,650 → 1,570, 1,786, 1,899 | Dropped |
 | Servers compile a method after 8 instead of 200 calls | 1,381, 2,216, 1,954 → 2,095, 2,223, 1,873. The first commits: 10.3, 9.8, 9.1 → 8.3, 6.6, 8.4 ms | Not used |
 | Servers without the optimizing compiler, as a diagnosis | 1,381, 2,216, 1,954 → 2,774, 2,369, 2,572 in seconds 3 to 6 | Not used: servers run for longer than their warm-up |
-| A TLS connection stays open between lease renewals | Not timed. It saves 667 handshakes/s on the leader's event loop at 10,000 writers. | Kept |
 
 Not built: an appender on the Raft event loop, which would save 2 of a commit's 13 thread handoffs, and packing small
 replicas into shared files, which would remove the disk limit but needs compaction.
