@@ -64,6 +64,19 @@ class PipelineRecoveryScenarioTest extends Scenario {
   }
 
   @Test
+  void writerStaysConnectedToLeaderUntilItsFileIsClosed() {
+    file.writeAndFlush(100);
+    for (int round = 0; round < 10; round++) {
+      simulation.runFor(Duration.ofSeconds(7));
+      assertThat(file.getClient().getProcess().getConnectionCount()).isEqualTo(2);
+    }
+
+    file.closeAndVerify();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(file.getClient().getProcess().getConnectionCount()).isLessThan(2);
+  }
+
+  @Test
   void connectionLossDuringTheFirstPacketIsRecovered() {
     CompletableFuture<Long> flush = file.startFlush(500);
     SimulatedFrame packet = holdNextFrame(frame -> frame.getType() == FrameType.PACKET);
