@@ -44,6 +44,7 @@ is read completely before it is deleted or at the end. `HistoryCheckerTest` make
 | Defect | Found by | Regression test |
 |---|---|---|
 | A listing dropped an open file that was deleted while its length was resolved. A directory listed as empty during a log roll, and a replaced file appeared twice. | Reading the client; then `P7_LINEARIZABLE`, in 5 directories | `StatusScenarioTest` |
+| A delete succeeded after 2 s although the leader reached no member, and the writer's later flushes still returned. It now waits or fails. | `P3_OLD_WRITER_IS_FENCED` | `LeaseRecoveryScenarioTest` |
 | Block locations named a wiped node twice after a repair onto it. | `P5_THREE_REPLICAS` | `StatusScenarioTest` |
 | A recursive delete removed a protected directory that was moved in during its permission check. | A documented limit | `MetadataServiceTest` |
 | A paused client resent a mutation after its timeout, and the timeout could exceed the retry cache's hour. | A documented limit | `MetadataChannelTest` |
@@ -64,17 +65,18 @@ the sealed length if the caller may not read the file, as documented.
 | 67490a8 | Clock jumps end; nodes may refuse tokens | Yes: tokens are new in that commit, and a refusal still must not reach the application. |
 | 17be252 | Another error code after a failed handshake | Yes: the refusal is still asserted, and now its message. |
 | e7ee728 | Only adds tests | Yes |
-| 30c785a, 333adb3, 16fa3be, cc48ef1, fc78c25, 1bf769c, e40296e, 0356fa3 | Shared verifiers, more faults and checks, ports, renames | Yes |
+| 30c785a, 333adb3, 16fa3be, cc48ef1, fc78c25, 1bf769c, e40296e, 0356fa3, 63c6ddc | Shared verifiers, more faults and checks, ports, renames | Yes |
 
 ## Runs before the fixes
 
-All on bac9e9a, with 6 storage nodes and 3 members.
+All had 6 storage nodes and 3 members. The first three ran bac9e9a, and the last f8bdea7.
 
 | Run | Faults | Flushes | Violations |
 |---|---|---|---|
 | One host, 120 s | Kill, freeze, SIGTERM, wipe and rollback of two nodes and a member; four nodes frozen | 568,421 | 1 (block locations) |
 | 10 virtual machines, 360 s | Power loss of one, two, six and all nine servers; five two-way and two one-way partitions | 3,138,196 | 0 |
 | The same machines, now with open files in the raced directories | Power loss of all servers | Incomplete | 5 (listings) |
+| 10 virtual machines, 360 s, a record per 50 ms | Three power losses of all servers, one with two nodes and a member wiped; five two-way and two one-way partitions | 8,567,751 | 2 (deletes) |
 
 In the third run the restart command wrongly left the servers down for 140 s, so its timeouts and
 unverified files say nothing about the system.

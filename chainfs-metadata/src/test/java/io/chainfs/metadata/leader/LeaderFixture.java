@@ -267,11 +267,15 @@ final class LeaderFixture {
   }
 
   void deleteFile(String path) {
+    deleteFile(path, CALL_TIMEOUT);
+  }
+
+  void deleteFile(String path, Duration timeout) {
     simulation.await(
         channel.mutate(
             NamespaceMethods.DELETE,
             call -> DeleteRequest.newBuilder().setCall(call).setPath(path).build(),
-            CALL_TIMEOUT));
+            timeout));
   }
 
   RecoverLeaseResponse recoverLease(String path, int waitMillis) {

@@ -1,6 +1,7 @@
 package io.chainfs.metadata.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.protocol.NamespaceMethods;
@@ -93,7 +94,8 @@ class LeaseTest {
     List<FakeStorageNode> members =
         cluster.getMembers(cluster.writeOpenFile("/file", 1, 1, 1).getPipeline());
     members.forEach(member -> cluster.simulation.getNetwork().isolate(member.process.getName()));
-    cluster.deleteFile("/file");
+    assertThatThrownBy(() -> cluster.deleteFile("/file", Duration.ofSeconds(3)))
+        .hasMessageContaining("within 3000 ms");
     assertThat(cluster.countStoredReplicas()).isEqualTo(3);
 
     cluster.getLeaderProcess().losePower();

@@ -1,6 +1,7 @@
 package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.client.write.FileWriter;
 import io.chainfs.protocol.ChainFrames;
@@ -28,6 +29,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseRecoveryScenarioTest extends Scenario {
+  @Test
+  void deleteWaitsWhileOnlyTheWriterReachesTheChain() {
+    file.writeAndFlush(100);
+    for (StorageHost member : file.locateChain()) {
+      cluster.getMetadataHosts().forEach(host -> network.block(host.getName(), member.getName()));
+    }
+    CompletableFuture<?> delete =
+        cluster.getDefaultClient().getClient().delete(file.getPath(), /* recursive= */ false);
+    simulation.runFor(Duration.ofSeconds(5));
+    file.writeAndFlush(100);
+    assertThat(delete).isNotDone();
+
+    network.heal();
+    simulation.await(delete);
+    assertThatThrownBy(() -> file.writeAndFlush(100)).hasMessageContaining("lease lost");
+  }
+
   @Test
   void closeDuringLeaseRecoveryFailsAndKeepsAllReplicas() {
     file.writeAndFlush(1000);

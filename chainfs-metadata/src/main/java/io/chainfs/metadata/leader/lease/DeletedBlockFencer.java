@@ -6,6 +6,8 @@ import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
@@ -19,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Stops the writers of deleted files. An ack needs all members, so one deletion stops a block. */
 public final class DeletedBlockFencer {
-  /** After this time the delete is answered, and the deletion queues finish the work. */
+  /** After this time the client must repeat the delete. The deletion queues continue anyway. */
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -39,18 +41,15 @@ public final class DeletedBlockFencer {
     runtime = context.runtime();
   }
 
-  /** Completes once a committed member of each block has deleted its replica, or on a timeout. */
+  /** Completes once a committed member of each block has deleted its replica. */
   public static CompletableFuture<Void> fenceBlocks(
       RecoveryContext context, List<BlockRecord> blocks) {
-    return blocks.isEmpty()
-        ? CompletableFuture.completedFuture(null)
-        : new DeletedBlockFencer(context).start(blocks);
+    return new DeletedBlockFencer(context).start(blocks);
   }
 
   private CompletableFuture<Void> start(List<BlockRecord> blocks) {
     Map<Long, NodeDeletions> deletionsByStorageId = new LinkedHashMap<>();
     for (BlockRecord block : blocks) {
-      unfencedBlockIds.add(block.getBlockId());
       for (ReplicaRecord replica : block.getReplicasList()) {
         if (replica.getState() == ReplicaState.REPLICA_VALID) {
           NodeDeletions deletions =
@@ -58,8 +57,12 @@ public final class DeletedBlockFencer {
                   replica.getStorageId(), unused -> new NodeDeletions());
           deletions.request.addDeletedReplicaIds(replica.getReplicaId());
           deletions.blockIds.add(block.getBlockId());
+          unfencedBlockIds.add(block.getBlockId());
         }
       }
+    }
+    if (unfencedBlockIds.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
     }
     deletionsByStorageId.forEach(this::sendDeletions);
     EventLoop.Timer timer =
@@ -67,7 +70,11 @@ public final class DeletedBlockFencer {
             TIMEOUT,
             () -> {
               runtime.countEvents(LeaderEvent.DELETED_BLOCK_FENCE_TIMEOUT, unfencedBlockIds.size());
-              result.complete(null);
+              result.completeExceptionally(
+                  new ChainFsException(
+                      ErrorCode.UNAVAILABLE,
+                      "the path is deleted, but the writers of blockCount=%d are not fenced because no member of their chains answers"
+                          .formatted(unfencedBlockIds.size())));
             });
     return result.thenRun(timer::cancel);
   }
