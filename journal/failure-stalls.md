@@ -84,9 +84,24 @@ two machines, where *T* is the ack timeout and *d* the latency of the first answ
 The second row was meant to shorten freezes. It fed the overload with copies, and one run collapsed
 to 98 flushes/s. It gained nothing either: detection took 522 ms against 534 ms.
 
+Other cases with these changes:
+
+| Case | Hardware | Result |
+|---|---|---|
+| Kill, nearly full 128 MiB blocks | Host | 2.13 s |
+| Kill at 2,000 writers, 545 chains, no prefill | Host | 0.97 s |
+| Settling after `slow-disk,delay=10ms`; after pauses of 45 ms in 50 | Host | 1.4 s; 1.7 s (1.5 s before the changes) |
+| Lease recovery of 1, 200, 2,000 files | Host | 40, 87, 925 ms (19, 74, 598 ms before) |
+| The same on a new cluster | VM | 56, 125, 2,057 ms |
+| Kill, 30 writers, alternately before and after | Six separate machines | 651, 573, 643 ms; 532, 518, 631 ms |
+
+So the earlier misses of the settling time and of lease recovery, below, did not recur on the idle host,
+and no change aimed at them. On separate 2-core machines the copy alone takes 410 to 520 ms, which
+**misses the target** there.
+
 ## Other cases
 
-Single runs, on versions from the first to the last above.
+Single runs, on versions before those changes.
 
 | Case | Hardware | Longest stall or result |
 |---|---|---|
@@ -127,4 +142,4 @@ Replacing both ends at once would help only if the copy also stopped reading fro
 
 Probes therefore now report how long a member has heard no ping or pong from any peer, and the writer
 blames the silent end of a broken link. In the simulator, each position and direction then recovers
-within 1 s and keeps both healthy members. This was not measured again on separate machines.
+within 1 s and keeps both healthy members. [separate-machines.md](separate-machines.md) confirms it.

@@ -34,6 +34,9 @@ repair, so small blocks expose the same 128 MiB almost as long as sealing does.
 The first seal and roll runs stalled for 3.8 to 7.4 s, like the rebuild. The writer had already opened
 the next block at a fixed offset, so neither design took effect until that block could move.
 
+With the later copy path, a rebuild of 15 such chains took 2.1 s on the 32-core host
+([failure-stalls.md](failure-stalls.md)).
+
 ## Decision
 
 The rebuild stays, and logs should use 8 MiB blocks, which cut the stall tenfold. Sealing is faster

@@ -39,7 +39,9 @@ without chains.
 Packet loss exposed a flaw. A node without a current fault had been excluded for syncs of 7 ms against
 0.5 ms, and six nodes allow one exclusion. So the lossy node, at 171 ms, stayed, and writers replaced its
 healthy downstream neighbors in turn. At the cap, a node that is four times slower than an excluded one
-now displaces it.
+now displaces it; only a simulated test covers that. With the cap free, two more runs with 10% loss
+excluded the right node after 3.7 and 2.5 s. Their highest latencies were 877 and 1,360 ms, and 4 and 7
+chains first replaced a healthy downstream neighbor.
 
 ## Scale-out
 
@@ -97,3 +99,17 @@ Each machine ran 8 or 9 nodes (256 MiB heap, no optimizing compiler, 64 MiB jour
 
 In a rehearsal with 50 nodes on six machines, a writer needed six attempts after one machine froze. A
 replacement could be another node of the same machine, so replacements now avoid a suspect's host.
+
+## Peers
+
+`bench compare --target ...` on six storage machines, three 2-core metadata machines and an 8-core driver.
+The systems alternated for three rounds; cells are median (range). At 30 writers BookKeeper ran with
+`journalFlushWhenQueueEmpty=true`.
+
+| Workload | ChainFS | BookKeeper | HDFS |
+|---|---|---|---|
+| 30 writers, p50 ms | 10.6 (10.2–13.3) | **8.3** (7.8–8.8) | 17.0 (15.4–18.7) |
+| 30 writers, p99 ms | 26 (20–67) | 25 (20–28) | 41 (33–42) |
+| Creates/s | 1,255 (1,222–1,301) | | 277 (245–307) |
+| Stats/s | 7,411 (5,954–11,131) | | **14,080** (7,759–15,765) |
+| Small reads/s | 6,599 (6,106–7,137) | | 5,348 (3,754–6,026) |
