@@ -87,3 +87,24 @@ make that less frequent without lowering the p99.
 
 The first version suspended pacing while the buffer for direct appends was full, so that recovery copies could
 enter it. Two streams fill that buffer permanently, so a recovery copy now suspends pacing explicitly.
+
+### Collapse under steal time
+
+While B's host was overloaded, 2,000 writers beside both kinds of stream, directly after a run of the writers alone,
+had a p99 of 5.5, 14 and 0.6 s before these changes, and 6.9, 3.8 and 12 s after them. Alone they had 54 to 81 ms.
+The first guesses, a full write-back buffer and a full journal, were not confirmed: in a later run that reached 2.8 s,
+the sampled node buffered 71 to 90 of 134 MB and its journal never stalled. Steal time was 11 to 14 cores, and the
+disk wrote 650 to 760 MB/s, where the logs alone need 720. The two other runs of that series had a p99 of 67 and 68 ms.
+
+New JVMs also use 89% of the cores in user mode for about 6 s. One run had 72 pipeline recoveries without a fault, whose
+sampled causes were unanswered probes. Measurements need a warm-up of at least 15 s.
+
+Runs that included the deletion of a bulk file had a p99 of 108, 119 and 371 ms, at 1,300 to 2,600 discards/s.
+A duty cycle did not prevent that, and a fixed rate could fall behind log rolling. Paced deletion now removes a tenth
+of its backlog per second. Its gain was not measured.
+
+## Command line
+
+`put` of 2,000 files of 1 KiB took 8.7 s on A with 8 concurrent files, and 2.8, 3.1 and 2.8 s on B with 64.
+Start-up was left unchanged: of 350 ms for `ls --help`, the script takes 35, the JVM 100, and the option parser most of
+the rest. Mapping the class archive without relocation saved 25 ms.
