@@ -88,6 +88,10 @@ make that less frequent without lowering the p99.
 The first version suspended pacing while the buffer for direct appends was full, so that recovery copies could
 enter it. Two streams fill that buffer permanently, so a recovery copy now suspends pacing explicitly.
 
+In one run on machine A, 11 nodes repaired 1,099 MB in about 4 s beside 2,000 writers. The highest latency of the p99
+writer per 100 ms averaged 82, 55, 41 and 37 ms in those seconds. In the other 15 it had a median of 42 ms and a
+maximum of 102 ms. The whole run had 201,000 flushes/s, a p99 of 79 ms, and 14 pipeline recoveries.
+
 ### Collapse under steal time
 
 While B's host was overloaded, 2,000 writers beside both kinds of stream, directly after a run of the writers alone,
@@ -108,3 +112,8 @@ of its backlog per second. Its gain was not measured.
 `put` of 2,000 files of 1 KiB took 8.7 s on A with 8 concurrent files, and 2.8, 3.1 and 2.8 s on B with 64.
 Start-up was left unchanged: of 350 ms for `ls --help`, the script takes 35, the JVM 100, and the option parser most of
 the rest. Mapping the class archive without relocation saved 25 ms.
+
+## Open
+
+On machine B, a write directly after the command line cases reached only 122 to 143 MB/s, three times. The cause is
+unknown. The same sequence with 1 GiB on machine A reached 395 MB/s.
