@@ -1,5 +1,6 @@
 package io.chainfs.bench.chaos;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.chainfs.bench.ClusterControl;
 import io.chainfs.bench.ClusterLauncher;
 import io.chainfs.bench.Report;
@@ -16,6 +17,7 @@ import io.chainfs.bench.proxy.ProxyNetwork;
 import io.chainfs.bench.support.OptionValues;
 import io.chainfs.protocol.Limits;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +49,7 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init") // picocli initializes the fields.
 public final class ChaosCommand implements Callable<Integer> {
+  private static final long PROXY_DESCRIPTORS_PER_WRITER = 15;
   private static final List<String> LOCAL_CLUSTER_OPTIONS =
       List.of(
           "--storage-nodes", "--metadata-nodes", "--set", "--faults", "--fault-duration", "--seed");
@@ -125,6 +128,16 @@ public final class ChaosCommand implements Callable<Integer> {
     options.validateValues();
     OptionValues.checkRange("--storage-nodes", storageNodeCount, Limits.REPLICA_COUNT, 1000);
     OptionValues.checkRange("--metadata-nodes", metadataNodeCount, 1, 5);
+    if (uri == null && options.faults.getKinds().contains(FaultKind.PARTITION)) {
+      long requiredCount = PROXY_DESCRIPTORS_PER_WRITER * options.workload.logWriterCount;
+      long limit =
+          ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+              .getMaxFileDescriptorCount();
+      OptionValues.checkArgument(
+          requiredCount <= limit,
+          "partitions need about %d open files, above the limit of %d: reduce --writers or omit partition from --faults"
+              .formatted(requiredCount, limit));
+    }
     OptionValues.checkArgument(
         !serverSettings.containsKey("lease.timeout"), "set lease.timeout with --lease-timeout");
     OptionValues.checkArgument(

@@ -10,7 +10,7 @@ public final class WorkloadOptions {
       names = "--writers",
       paramLabel = "COUNT",
       description = "Log writers, each with its own client.")
-  int logWriterCount = 50;
+  public int logWriterCount = 50;
 
   @Option(
       names = "--interval",
