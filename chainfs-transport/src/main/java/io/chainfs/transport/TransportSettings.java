@@ -36,6 +36,12 @@ public final class TransportSettings {
   public static final Setting<Integer> BULK_THREADS =
       Setting.ofInt("network.bulk.threads", "2", "Threads for the socket I/O of bulk transfers.")
           .withRange("1", "64");
+  public static final Setting<Integer> SOCKET_THREADS =
+      Setting.ofInt(
+              "network.socket.threads",
+              "3",
+              "Most threads for the socket I/O of log writers on a storage node with many streams.")
+          .withRange("0", "64");
   public static final Setting<Integer> MAX_CONNECTIONS =
       Setting.ofInt(
               "network.max.connections",
@@ -60,6 +66,7 @@ public final class TransportSettings {
           TLS_DIRECTORY,
           USER_NAME,
           BULK_THREADS,
+          SOCKET_THREADS,
           MAX_CONNECTIONS,
           IO_BACKEND);
 

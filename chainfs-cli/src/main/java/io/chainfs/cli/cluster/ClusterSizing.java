@@ -1,5 +1,6 @@
 package io.chainfs.cli.cluster;
 
+import io.chainfs.transport.netty.NettyTransport;
 import static io.chainfs.metadata.leader.LeaderSettings.HEARTBEAT_INTERVAL;
 import static io.chainfs.metadata.leader.LeaderSettings.SLOW_NODE_FLOOR;
 import static io.chainfs.metadata.log.GroupSettings.CACHE_SIZE;
@@ -10,6 +11,7 @@ import static io.chainfs.storage.store.StoreSettings.DISK_THREADS;
 import static io.chainfs.storage.store.StoreSettings.JOURNAL_SIZE;
 import static io.chainfs.storage.store.StoreSettings.RESERVED_SIZE;
 import static io.chainfs.transport.TransportSettings.BULK_THREADS;
+import static io.chainfs.transport.TransportSettings.SOCKET_THREADS;
 import static io.chainfs.transport.config.Units.formatSize;
 
 import io.chainfs.transport.config.Settings;
@@ -56,6 +58,8 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
 
   /** The host's write rate, and so the useful total journal size, grows with its cores. */
   private static final long JOURNAL_BYTES_PER_CORE = 128 * MIB;
+
+  private static final long MAX_JOURNAL_BYTES = 1024 * MIB;
 
   /**
    * Sizes the nodes of a new cluster.
@@ -155,8 +159,8 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
         clampToMebibytes(
             Long.highestOneBit(totalJournalBytes / spec.storageNodeCount()),
             4 * MIB,
-            JOURNAL_SIZE.defaultValue());
-    long bufferBytes = clampToMebibytes(allocatableBytes / 8, 2 * MIB, BUFFER_SIZE.defaultValue());
+            MAX_JOURNAL_BYTES);
+    long bufferBytes = clampToMebibytes(allocatableBytes / 8, 2 * MIB, Math.max(BUFFER_SIZE.defaultValue(), journalBytes / 2));
     Map<String, String> settings = new TreeMap<>();
     settings.put(JOURNAL_SIZE.key(), journalBytes / MIB + "MiB");
     settings.put(BUFFER_SIZE.key(), bufferBytes / MIB + "MiB");
@@ -164,6 +168,11 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
         TRANSFER_BUFFER_SIZE.key(),
         Math.min(2 * bufferBytes, TRANSFER_BUFFER_SIZE.defaultValue()) / MIB + "MiB");
     settings.put(BULK_DISK_PERCENT.key(), Integer.toString(computeBulkDiskPercent(spec)));
+    int socketThreadCount =
+        NettyTransport.countUsefulSocketThreads(host.coreCount() / spec.storageNodeCount());
+    if (socketThreadCount < SOCKET_THREADS.defaultValue()) {
+      settings.put(SOCKET_THREADS.key(), Integer.toString(socketThreadCount));
+    }
     if (oversubscribed) {
       settings.put(DISK_THREADS.key(), "1");
       settings.put(BULK_THREADS.key(), "1");
@@ -179,7 +188,10 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     }
     return new NodeSizing(
         STORAGE_OVERHEAD_BYTES + heapBytes + directBytes,
-        STORAGE_BASE_THREAD_COUNT + 2 * effective.get(DISK_THREADS) + effective.get(BULK_THREADS),
+        STORAGE_BASE_THREAD_COUNT
+            + 2 * effective.get(DISK_THREADS)
+            + effective.get(BULK_THREADS)
+            + effective.get(SOCKET_THREADS),
         effective.get(JOURNAL_SIZE) + 4 * MIB,
         jvmOptions,
         settings);

@@ -30,6 +30,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Opens the node's streams and routes incoming chain frames to them. */
 final class StreamService {
+  /** With fewer streams, a thread handoff takes longer than the system calls that it saves. */
+  private static final int MIN_OFFLOAD_STREAM_COUNT = 256;
+
   private final ChainStream.Context context;
   private final AccessControl access;
   private final ReplicaTable replicas;
@@ -148,6 +151,9 @@ final class StreamService {
     } else if (stream != null) {
       // Without a stream, the packet was in flight when its stream ended with an error.
       stream.onPacket(frame);
+      if (stream.isLowLatencyHead() && streamsByStamp.size() >= MIN_OFFLOAD_STREAM_COUNT) {
+        connection.offloadSocket();
+      }
     }
     closeIfNotReading(connection);
   }

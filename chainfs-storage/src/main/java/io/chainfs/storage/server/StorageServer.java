@@ -94,10 +94,9 @@ public final class StorageServer implements AutoCloseable {
     }
     CompletableFuture<Void> termination = new CompletableFuture<>();
     NettyTransport transport =
-        NettyTransport.create(
+        NettyTransport.createForServer(
             "storage",
-            1,
-            settings.get(TransportSettings.BULK_THREADS),
+            Runtime.getRuntime().availableProcessors(),
             settings,
             StorageServer::haltProcess);
     try {

@@ -19,12 +19,17 @@ final class StoredReplica implements Replica {
   private final Volume volume;
   private ReplicaFileName name;
   private @Nullable ReplicaWriter writer;
+
+  /** Repeats {@code name.isSealed()}, which would add a cache miss to every append and ack. */
+  private boolean sealed;
+
   private boolean damaged;
   private boolean deleted;
 
   StoredReplica(Volume volume, ReplicaFileName name, boolean damaged) {
     this.volume = volume;
     this.name = name;
+    sealed = name.isSealed();
     this.damaged = damaged;
   }
 
@@ -72,12 +77,15 @@ final class StoredReplica implements Replica {
 
   @Override
   public long getDurableLength() {
-    return writer == null ? getLength() : Math.min(getLength(), writer.getDurableLength());
+    if (writer == null) {
+      return name.length();
+    }
+    return sealed ? Math.min(name.length(), writer.getDurableLength()) : writer.getDurableLength();
   }
 
   @Override
   public boolean isSealed() {
-    return name.isSealed();
+    return sealed;
   }
 
   @Override
@@ -163,6 +171,7 @@ final class StoredReplica implements Replica {
     }
     if (writer != null && !isSealed()) {
       name = name.toSealed((int) length, getStoredLength());
+      sealed = true;
       writer.recordSeal();
     }
     return sync();

@@ -22,11 +22,16 @@ final class NettyConnection implements Connection {
   private @Nullable SocketHandler socket;
   private @Nullable PeerIdentity peer;
 
+  /** Set while the socket may be offloaded. */
+  private @Nullable SocketRelayPool relayPool;
+
+  private @Nullable SocketRelay relay;
+
   /** Set if this thread may write to the socket without the channel's pipeline. */
   private @Nullable Socket directSocket;
 
   /** Whether the channel may hold unwritten bytes, which a direct write must not overtake. */
-  private boolean channelWritePending;
+  private volatile boolean channelWritePending;
 
   private boolean writable;
   private int writeRequestCount;
@@ -37,7 +42,10 @@ final class NettyConnection implements Connection {
   private boolean open = true;
 
   NettyConnection(
-      NettyEventLoop eventLoop, Function<NettyConnection, ConnectionHandler> handlerFactory) {
+      NettyEventLoop eventLoop,
+      @Nullable SocketRelayPool relayPool,
+      Function<NettyConnection, ConnectionHandler> handlerFactory) {
+    this.relayPool = relayPool;
     this.eventLoop = eventLoop;
     this.output = new OutputQueue(eventLoop.getOutputBufferPool());
     this.handler = handlerFactory.apply(this);
@@ -68,6 +76,20 @@ final class NettyConnection implements Connection {
   }
 
   @Override
+  public void offloadSocket() {
+    if (relayPool == null || !open || !writable || getChannelBytes() > 0) {
+      return;
+    }
+    relay = relayPool.selectRelay().orElse(null);
+    relayPool = null;
+    if (relay != null) {
+      relay.addConnection();
+      requireNonNull(socket).setRelay(relay, directSocket);
+      moveSocket(relay.getSocketLoop());
+    }
+  }
+
+  @Override
   public PeerIdentity getPeer() {
     return requireNonNull(peer, "the peer's identity is not known");
   }
@@ -88,7 +110,9 @@ final class NettyConnection implements Connection {
       open = false;
       output.discard();
       eventLoop.execute(() -> handler.onClosed(cause));
-      if (socket != null) {
+      if (relay != null) {
+        relay.removeConnection(requireNonNull(socket));
+      } else if (socket != null) {
         socket.close();
       }
     }
@@ -113,7 +137,13 @@ final class NettyConnection implements Connection {
     scheduleWrite();
   }
 
+  /** May be called from the socket's thread. */
+  void markChannelWritePending() {
+    channelWritePending = true;
+  }
+
   void moveSocket(NettyEventLoop socketLoop) {
+    relayPool = null;
     writable = false;
     requireNonNull(socket).moveTo(socketLoop);
   }
@@ -153,9 +183,15 @@ final class NettyConnection implements Connection {
     if (!writable || output.getQueuedBytes() == 0) {
       return;
     }
+    if (relay != null) {
+      relay.sendOutput(requireNonNull(socket), output);
+      return;
+    }
     // A closed descriptor's number may already belong to another file.
     if (directSocket != null && directSocket.isOpen() && getChannelBytes() == 0) {
-      channelWritePending = false;
+      if (channelWritePending) {
+        channelWritePending = false;
+      }
       try {
         output.sendTo(directSocket);
       } catch (IOException e) {

@@ -53,7 +53,7 @@ final class NettyNetwork implements Network {
 
   @Override
   public Connection connect(String address, TrafficClass trafficClass, ConnectionHandler handler) {
-    NettyConnection connection = new NettyConnection(eventLoop, unused -> handler);
+    NettyConnection connection = new NettyConnection(eventLoop, null, unused -> handler);
     new Hello(trafficClass, userName).send(connection);
     try {
       openSocket(
@@ -74,6 +74,7 @@ final class NettyNetwork implements Network {
   public Listener listen(String address, Function<Connection, ConnectionHandler> acceptor)
       throws IOException {
     int maxConnections = settings.get(TransportSettings.MAX_CONNECTIONS);
+    SocketRelayPool relayPool = transport.createRelayPool(eventLoop);
     return SocketListener.bind(
         transport,
         eventLoop,
@@ -81,7 +82,8 @@ final class NettyNetwork implements Network {
         maxConnections,
         channel -> {
           NettyConnection connection =
-              new NettyConnection(eventLoop, accepted -> new HelloHandler(accepted, acceptor));
+              new NettyConnection(
+                  eventLoop, relayPool, accepted -> new HelloHandler(accepted, acceptor));
           new SocketHandler(channel, connection, eventLoop, eventLoop)
               .register(
                   transport.getBackend(),

@@ -45,6 +45,7 @@ public final class NettyTransport implements AutoCloseable {
   private final BufferAllocator allocator;
   private final List<NettyEventLoop> loops;
   private final List<NettyEventLoop> bulkLoops;
+  private final List<NettyEventLoop> socketLoops;
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final AtomicInteger nextBulkLoopIndex = new AtomicInteger();
   private final ThreadPoolExecutor resolverExecutor;
@@ -54,13 +55,14 @@ public final class NettyTransport implements AutoCloseable {
       String threadName,
       int loopCount,
       int bulkThreadCount,
-      IoBackend backend,
+      int socketThreadCount,
+      Settings settings,
       Consumer<Throwable> uncaughtErrorHandler) {
     if (loopCount < 1 || bulkThreadCount < 0) {
       throw new IllegalArgumentException(
           "invalid loopCount=%d or bulkThreadCount=%d".formatted(loopCount, bulkThreadCount));
     }
-    this.backend = backend;
+    backend = IoBackend.select(settings);
     // The maximum heap size is also the default limit of direct memory.
     long cacheBytes = Math.min(MAX_BUFFER_CACHE_BYTES, Runtime.getRuntime().maxMemory() / 8);
     allocator = new BufferAllocator(loopCount, cacheBytes, this::scheduleBufferTrim);
@@ -69,6 +71,7 @@ public final class NettyTransport implements AutoCloseable {
         bulkThreadCount == 0
             ? loops
             : createLoops(threadName + "-bulk", bulkThreadCount, uncaughtErrorHandler);
+    socketLoops = createLoops(threadName + "-socket", socketThreadCount, uncaughtErrorHandler);
     resolverExecutor =
         new ThreadPoolExecutor(
             RESOLVER_THREAD_COUNT,
@@ -104,7 +107,30 @@ public final class NettyTransport implements AutoCloseable {
       Settings settings,
       Consumer<Throwable> uncaughtErrorHandler) {
     return new NettyTransport(
-        threadName, loopCount, bulkThreadCount, IoBackend.select(settings), uncaughtErrorHandler);
+        threadName, loopCount, bulkThreadCount, 0, settings, uncaughtErrorHandler);
+  }
+
+  /**
+   * Creates a transport with one event loop, and the bulk and socket threads of {@code settings}.
+   */
+  public static NettyTransport createForServer(
+      String threadName,
+      int coreCount,
+      Settings settings,
+      Consumer<Throwable> uncaughtErrorHandler) {
+    return new NettyTransport(
+        threadName,
+        1,
+        settings.get(TransportSettings.BULK_THREADS),
+        Math.min(
+            settings.get(TransportSettings.SOCKET_THREADS), countUsefulSocketThreads(coreCount)),
+        settings,
+        uncaughtErrorHandler);
+  }
+
+  /** Socket threads cost CPU time, so they gain only on idle cores. See journal/flush-path.md. */
+  public static int countUsefulSocketThreads(int coreCount) {
+    return Math.max(0, coreCount / 2 - 1);
   }
 
   /**
@@ -145,7 +171,8 @@ public final class NettyTransport implements AutoCloseable {
   @Override
   public void close() {
     resolverExecutor.shutdownNow();
-    List<NettyEventLoop> allLoops = Stream.concat(loops.stream(), bulkLoops.stream()).toList();
+    List<NettyEventLoop> allLoops =
+        Stream.of(loops, bulkLoops, socketLoops).flatMap(List::stream).toList();
     List<? extends Future<?>> terminations =
         allLoops.stream().map(NettyEventLoop::shutDown).toList();
     if (allLoops.stream().noneMatch(NettyEventLoop::inEventLoop)) {
@@ -164,6 +191,10 @@ public final class NettyTransport implements AutoCloseable {
 
   Executor getResolverExecutor() {
     return resolverExecutor;
+  }
+
+  SocketRelayPool createRelayPool(NettyEventLoop eventLoop) {
+    return new SocketRelayPool(eventLoop, socketLoops, allocator);
   }
 
   NettyEventLoop getNextBulkLoop() {

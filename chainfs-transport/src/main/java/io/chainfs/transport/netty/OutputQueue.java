@@ -60,15 +60,19 @@ final class OutputQueue {
     if (byteCount != queuedBytes) {
       return;
     }
-    ByteBuffer view = tail.internalNioBuffer(tail.readerIndex(), byteCount);
-    int sentBytes = socket.send(view, view.position(), view.limit());
-    tail.skipBytes(sentBytes);
-    queuedBytes -= sentBytes;
+    sendBytes(socket, tail);
+    queuedBytes = tail.readableBytes();
     if (queuedBytes == 0) {
       previousWriteBytes = byteCount;
       pool.recycle(tail);
       resetTail();
     }
+  }
+
+  /** Consumes as many bytes of a direct buffer as the socket accepts. */
+  static void sendBytes(Socket socket, ByteBuf bytes) throws IOException {
+    ByteBuffer view = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
+    bytes.skipBytes(socket.send(view, view.position(), view.limit()));
   }
 
   void writeTo(Channel channel) {
@@ -80,6 +84,24 @@ final class OutputQueue {
       channel.write(buffers.remove(), channel.voidPromise());
     }
     channel.flush();
+  }
+
+  /** Copies all queued bytes to {@code destination} and empties the queue. */
+  void moveTo(ByteBuf destination) {
+    checkFrameComplete();
+    previousWriteBytes = queuedBytes;
+    while (queuedBytes > tail.readableBytes()) {
+      ByteBuf buffer = buffers.remove();
+      queuedBytes -= buffer.readableBytes();
+      destination.writeBytes(buffer);
+      buffer.release();
+    }
+    if (queuedBytes > 0) {
+      queuedBytes = 0;
+      destination.writeBytes(tail);
+      pool.recycle(tail);
+    }
+    resetTail();
   }
 
   void discard() {

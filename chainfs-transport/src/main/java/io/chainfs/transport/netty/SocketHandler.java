@@ -53,6 +53,13 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   private volatile NettyEventLoop socketLoop;
   private volatile boolean readPaused;
   private volatile boolean moving;
+
+  // Set before the socket moves to the relay's thread.
+  private @Nullable SocketRelay relay;
+  private @Nullable Socket directSocket;
+
+  private boolean channelWritten;
+  private boolean throttled;
   private boolean receivedFrame;
   private boolean failed;
 
@@ -127,6 +134,41 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     }
   }
 
+  void setRelay(SocketRelay relay, @Nullable Socket directSocket) {
+    this.relay = relay;
+    this.directSocket = directSocket;
+  }
+
+  boolean isThrottled() {
+    return throttled;
+  }
+
+  void setThrottled(boolean throttled) {
+    this.throttled = throttled;
+    updateAutoRead();
+  }
+
+  /** Sends relayed output, without retaining {@code bytes}. */
+  void sendBytes(ByteBuf bytes) {
+    try {
+      if (directSocket != null
+          && directSocket.isOpen()
+          && (!channelWritten || getUnwrittenBytes() == 0)) {
+        OutputQueue.sendBytes(directSocket, bytes);
+      }
+      if (bytes.isReadable()) {
+        if (!channelWritten) {
+          channelWritten = true;
+          connection.markChannelWritePending();
+        }
+        channel.writeAndFlush(bytes.copy(), channel.voidPromise());
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      channel.pipeline().fireExceptionCaught(e);
+      close(); // Later output must not follow a gap.
+    }
+  }
+
   /** Moves the socket I/O from the connection's loop to {@code targetLoop}. */
   void moveTo(NettyEventLoop targetLoop) {
     moving = true;
@@ -157,6 +199,9 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   /** Closes the connection. May be called from any thread. */
   void fail(Throwable error) {
     ChainFsException cause = translateError(error);
+    if (relay != null && relay.getSocketLoop().inEventLoop()) {
+      relay.submitFrames();
+    }
     connectionLoop.tryExecute(() -> connection.close(cause));
   }
 
@@ -233,6 +278,8 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     receivedFrame = true;
     if (socketLoop == connectionLoop) {
       connection.deliverFrame(frame);
+    } else if (relay != null) {
+      relay.forwardFrame(this, connection, frame);
     } else {
       handOffFrame(frame.retainedSlice());
     }
@@ -260,7 +307,10 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     if (!socketLoop.inEventLoop()) {
       socketLoop.tryExecute(this::updateAutoRead);
     } else if (!moving) {
-      channel.config().setAutoRead(!readPaused && undeliveredBytes.get() <= MAX_UNDELIVERED_BYTES);
+      channel
+          .config()
+          .setAutoRead(
+              !readPaused && !throttled && undeliveredBytes.get() <= MAX_UNDELIVERED_BYTES);
     }
   }
 

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -22,6 +23,9 @@ final class SocketListener extends ChannelInboundHandlerAdapter implements Netwo
 
   /** The kernel reduces this to net.core.somaxconn. */
   private static final int BACKLOG = 65_535;
+
+  /** During a stall all writers connect to probe, and one that waits too long blames the node. */
+  private static final int MAX_ACCEPTS_PER_ITERATION = 256;
 
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(250);
   private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
@@ -57,6 +61,10 @@ final class SocketListener extends ChannelInboundHandlerAdapter implements Netwo
     channel.config().setAllocator(transport.getAllocator());
     channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
     channel.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    channel
+        .config()
+        .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+        .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
     SocketListener listener = new SocketListener(channel, eventLoop, maxConnections, initializer);
     channel.pipeline().addLast(listener);
     // On the event loop both operations complete inside the call, so nothing blocks.
