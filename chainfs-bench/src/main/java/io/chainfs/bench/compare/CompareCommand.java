@@ -105,7 +105,7 @@ public final class CompareCommand implements Callable<Integer> {
       names = "--driver-jvm-options",
       paramLabel = "OPTION",
       split = " ",
-      defaultValue = "-Xms8g -Xmx8g -XX:+UseG1GC -XX:+AlwaysPreTouch",
+      defaultValue = "-Xms8g -Xmx8g -XX:+UseG1GC -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages",
       description = "JVM options of the driver, for all systems.")
   private List<String> driverJvmOptions;
 

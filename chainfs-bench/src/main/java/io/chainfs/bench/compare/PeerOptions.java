@@ -32,7 +32,7 @@ final class PeerOptions {
       paramLabel = "OPTION",
       split = " ",
       defaultValue =
-          "-Xms1g -Xmx3g -XX:MaxDirectMemorySize=16g -XX:+UseG1GC -XX:ParallelGCThreads=4 -XX:ConcGCThreads=1",
+          "-Xms1g -Xmx3g -XX:MaxDirectMemorySize=16g -XX:+UseG1GC -XX:ParallelGCThreads=4 -XX:ConcGCThreads=1 -XX:+UseTransparentHugePages",
       description = "JVM options of the HDFS and BookKeeper servers.")
   List<String> serverJvmOptions;
 

@@ -1,6 +1,5 @@
 package io.chainfs.cli.cluster;
 
-import io.chainfs.transport.netty.NettyTransport;
 import static io.chainfs.metadata.leader.LeaderSettings.HEARTBEAT_INTERVAL;
 import static io.chainfs.metadata.leader.LeaderSettings.SLOW_NODE_FLOOR;
 import static io.chainfs.metadata.log.GroupSettings.CACHE_SIZE;
@@ -15,6 +14,7 @@ import static io.chainfs.transport.TransportSettings.SOCKET_THREADS;
 import static io.chainfs.transport.config.Units.formatSize;
 
 import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.netty.NettyTransport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +23,9 @@ import java.util.TreeMap;
 
 /** Divides one host among the processes of a local cluster. */
 record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
+  /** The state of hundreds of streams exceeds what the TLB covers with small pages. */
+  static final String HUGE_PAGES_OPTION = "-XX:+UseTransparentHugePages";
+
   private static final long MIB = 1 << 20;
 
   /** The rest of the memory is left to clients and the page cache. */
@@ -160,7 +163,9 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
             Long.highestOneBit(totalJournalBytes / spec.storageNodeCount()),
             4 * MIB,
             MAX_JOURNAL_BYTES);
-    long bufferBytes = clampToMebibytes(allocatableBytes / 8, 2 * MIB, Math.max(BUFFER_SIZE.defaultValue(), journalBytes / 2));
+    long bufferBytes =
+        clampToMebibytes(
+            allocatableBytes / 8, 2 * MIB, Math.max(BUFFER_SIZE.defaultValue(), journalBytes / 2));
     Map<String, String> settings = new TreeMap<>();
     settings.put(JOURNAL_SIZE.key(), journalBytes / MIB + "MiB");
     settings.put(BUFFER_SIZE.key(), bufferBytes / MIB + "MiB");
@@ -220,7 +225,7 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
       // Otherwise the first collections take page faults during their pauses.
       options.add("-XX:+AlwaysPreTouch");
       // The kernel frees a killed process's pages before it resets the connections.
-      options.add("-XX:+UseTransparentHugePages");
+      options.add(HUGE_PAGES_OPTION);
       options.addAll(EARLY_COMPILATION_JVM_OPTIONS);
     }
     return options;

@@ -142,6 +142,14 @@ public final class LocalNode {
             .redirectOutput(consoleFile.toFile());
     // Each glibc arena retains freed memory, and the default is eight arenas per core.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    // Direct buffers come from malloc, and get the same page size as the heap. The last value wins.
+    int hugePages = jvmOptions.contains(ClusterSizing.HUGE_PAGES_OPTION) ? 1 : 0;
+    builder
+        .environment()
+        .merge(
+            "GLIBC_TUNABLES",
+            "glibc.malloc.hugetlb=" + hugePages,
+            (inherited, added) -> inherited + ":" + added);
     Optional<ProcessIdentity> identity = ProcessIdentity.find(builder.start().pid());
     if (identity.isPresent()) {
       identity.get().writeRecord(processFile);
