@@ -2,7 +2,9 @@ package io.chainfs.metadata.log;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -13,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.rpc.CallId;
@@ -34,6 +37,7 @@ import org.slf4j.LoggerFactory;
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 8;
+  private static final int MAX_PENDING_CHUNKS = 6;
   private static final long LOG_RETENTION_TIMEOUT_MILLIS = 30_000;
 
   private final RaftTransport transport;
@@ -177,23 +181,40 @@ final class FollowerAppender extends LogAppenderBase {
                 LogProtoUtils.toLogEntryProto(
                     configuration, null, configuration.getLogEntryIndex()));
     SnapshotReader reader = new SnapshotReader(snapshot);
-    while (reader.hasNext()) {
+    Queue<CompletableFuture<byte[]>> replies = new ArrayDeque<>();
+    boolean installed = false;
+    while (!installed && reader.hasNext()) {
       if (!isRunning()) {
         return;
       }
-      InstallSnapshotRequestProto request = builder.setSnapshotChunk(reader.readChunk()).build();
+      SnapshotChunkProto chunk = reader.readChunk();
+      // The first chunk may be refused, and the last one installs, so both are sent alone.
+      boolean alone = chunk.getRequestIndex() == 0 || chunk.getDone();
+      if (alone && awaitChunkReplies(replies, 0)) {
+        break;
+      }
       getFollower().updateLastRpcSendTime(false);
+      replies.add(transport.sendSnapshotChunk(builder.setSnapshotChunk(chunk).build()));
+      installed = awaitChunkReplies(replies, alone ? 0 : MAX_PENDING_CHUNKS);
+    }
+    getFollower().setSnapshotIndex(snapshot.getIndex());
+    getFollower().setAttemptedToInstallSnapshot();
+  }
+
+  /** Returns whether the follower already has the snapshot. */
+  private boolean awaitChunkReplies(Queue<CompletableFuture<byte[]>> replies, int maxPendingCount)
+      throws IOException, InterruptedException {
+    while (replies.size() > maxPendingCount) {
       InstallSnapshotReplyProto reply =
-          InstallSnapshotReplyProto.parseFrom(awaitReply(transport.sendSnapshotChunk(request)));
+          InstallSnapshotReplyProto.parseFrom(awaitReply(replies.remove()));
       if (!reply.getServerReply().getSuccess()) {
         throw reportRejection(reply.getTerm());
       }
       if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
-        break;
+        return true;
       }
     }
-    getFollower().setSnapshotIndex(snapshot.getIndex());
-    getFollower().setAttemptedToInstallSnapshot();
+    return false;
   }
 
   private IOException reportRejection(long followerTerm) {
