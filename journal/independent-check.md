@@ -80,3 +80,9 @@ All had 6 storage nodes and 3 members. The first three ran bac9e9a, and the last
 
 In the third run the restart command wrongly left the servers down for 140 s, so its timeouts and
 unverified files say nothing about the system.
+
+## Runs after the fixes
+
+| Commit | Run | Faults | Flushes | Violations |
+|---|---|---|---|---|
+| e14f34c | One host, 90 s, late writers skip records | Rollback, kill, freeze and SIGTERM of two nodes and a member; kill of all servers | 4,955,590 | 0 |
