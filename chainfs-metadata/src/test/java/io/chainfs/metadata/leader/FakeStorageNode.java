@@ -57,6 +57,7 @@ final class FakeStorageNode {
   Duration copyDuration = Duration.ZERO;
   Duration listingDuration = Duration.ZERO;
   LongSupplier syncLatencyMicros = () -> NORMAL_LATENCY_MICROS;
+  boolean writeBackLagging;
   LongSupplier pauseMicros = () -> 0;
   int tailStreamCount;
   long networkDelayMicros;
@@ -184,6 +185,7 @@ final class FakeStorageNode {
         ? load
         : load.setSyncCount(5)
             .setSyncLatencyMicros(syncLatencyMicros.getAsLong())
+            .setWriteBackLagging(writeBackLagging)
             .setPauseMicros(pauseMicros.getAsLong());
   }
 

@@ -161,6 +161,20 @@ class SlowNodeTest {
   }
 
   @Test
+  void backpressureCountsAsSlowLinksOnlyIfOneNodeLags() {
+    LeaderFixture cluster = startCluster(12, 12);
+    FakeStorageNode throttled = cluster.nodes.get(3);
+    throttled.networkDelayMicros = 200_000;
+    throttled.writeBackLagging = true;
+    cluster.nodes.get(7).writeBackLagging = true;
+    assertNoEviction(cluster);
+
+    cluster.nodes.get(7).writeBackLagging = false;
+    cluster.runForSeconds(10);
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(throttled);
+  }
+
+  @Test
   void readmitsRecoveredNodeGradually() {
     LeaderFixture cluster = startCluster(12, 12);
     FakeStorageNode slow = cluster.nodes.get(0);

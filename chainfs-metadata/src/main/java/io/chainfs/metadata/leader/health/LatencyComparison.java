@@ -68,6 +68,7 @@ final class LatencyComparison {
   private final long medianPauseMicros;
   private final long medianLinkMicros;
   private final long medianWriteRate;
+  private final boolean disksSaturated;
 
   LatencyComparison(NodeRegistry registry, List<Node> reporters, long minFloorMicros) {
     this.registry = registry;
@@ -89,6 +90,10 @@ final class LatencyComparison {
     medianPauseMicros = getMedian(loads.stream().mapToLong(NodeLoad::getPauseMicros));
     medianLinkMicros = getMedian(roundTripMicros.keySet().stream().mapToLong(this::getLinkMicros));
     medianWriteRate = getMedian(loads.stream().mapToLong(LatencyComparison::getWriteRate));
+    // One lagging node may have a slow data disk, which only its links reveal.
+    disksSaturated =
+        loads.stream().filter(NodeLoad::getWriteBackLagging).count()
+            > Math.max(1, loads.size() / 10);
     long[] flushMicros =
         loads.stream()
             .mapToLong(NodeLoad::getFlushP50Micros)
@@ -104,7 +109,7 @@ final class LatencyComparison {
   }
 
   boolean isSaturated() {
-    return medianPauseMicros > SATURATED_PAUSE_MICROS;
+    return disksSaturated || medianPauseMicros > SATURATED_PAUSE_MICROS;
   }
 
   /** Returns whether the node writes so much more than its peers that latencies do not compare. */
