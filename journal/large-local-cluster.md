@@ -5,8 +5,8 @@
 T14 and T15 need 1,000 JVMs and 2,000 writers on 32 cores and one disk. Memory was the expected
 limit, and was not: the first run started in 70 s with 44 MiB PSS per node. CPU time was.
 
-All figures are single runs of `chainfs-bench/measure-large-cluster`, whose fault schedule was
-shortened before the last two. The host also ran unrelated builds and tests.
+All figures are single runs of `chainfs-bench/measure-large-cluster`. The first had a longer fault
+schedule, and unrelated builds beside it.
 
 ## The first run collapsed
 
@@ -37,29 +37,39 @@ after the start than the others.
   follows the heartbeat rate, at 7 to 12 ms of CPU time per heartbeat shortly after the start.
 - Pings are paced by heartbeats: by default 20 per second on each of four links, whatever the load.
   That is small beside a production node's 3,000 packets per second, but here it exceeded the traffic.
-- The last row replaced healthy nodes that only waited for a core. With `slow.node.floor=2s`, neither
+- The last row replaced healthy nodes that only waited for a core. With `slow.node.floor=2s`, no
   full-size run had a planned recovery.
 
 The longer interval has a price: the record that reveals an old disk lags by 3.5 s. Only local clusters
 of more than 64 processes and four processes per core get these settings.
 
-## Result
+## Idle CPU time
 
-[docs/sizing.md](../docs/sizing.md) has the figures. The 5 ms cadence was not tried again at full size.
-A rarely woken JVM is expensive: a flush cost 14 ms of CPU time on 1,000 nodes and 4 ms on 400,
-including compilation and the restarts. On 400 nodes, writers also replaced 19 nodes that no fault had
-selected. The slowest of these recoveries followed a stall of the shared disk.
+1,000 idle nodes still took 2.44 cores. In microseconds per second, a node's event loop took 1,088, its
+compiler 659, monitor deflation 379, the bulk loop's empty wake-up 268, disk threads 226 and the VM
+thread 107. Even an empty wake-up costs about 100 µs on this virtual host. On 100 nodes of an 8-core VM:
 
-## 10,000 open streams
+| JVM options | µs per second and node | Ready after |
+|---|---|---|
+| Before | 2,373 and 2,420 | 21 s |
+| No timers for deflation and safepoints | 1,993 and 2,106 | 20 and 21 s |
+| Also compilation thresholds five times as high | 1,460 | 15 s |
 
-On the same VM, 10,000 clients each flushed every 5 s without errors or recoveries. A storage node had
-about 880 sockets in a cluster of 12 and 220 in one of 48: one per stream that it heads, and a few links.
-The leader had 2,300, because a client closes its connection between lease renewals.
+With both, and the timers at 60 s, the full cluster takes 1.89 and 1.84 cores. The thresholds only
+postpone compilation, and they cost under load: at 1,000 flushes/s the servers took 17.5 cores against
+14.6, and p99 was 153 ms against 96, in one run each. That is acceptable, because such a cluster tests
+recovery and the control plane, not latency.
 
-## Repeated runs
+## The 5 ms cadence overloads the host
 
-| Nodes | Cadence | Ready | Idle cores | PSS idle / after load | Threads | Flushes/s | p50 / p99 / max | After one kill |
-|---|---|---|---|---|---|---|---|---|
-| 1,000 | 2 s | 67 s | 2.44 | 44 / 47 MiB | 20 | 1,000 | 3.1 / 96 / 922 ms | 14 ms |
-| 400 | 5 ms | 25 s | 1.39 | 54 / 69 MiB | 20 | 115 | 13 / 35 / 42 s | 37 s |
-| 1,000 | 1 s | 66 s | 1.89 | 42 / 45 MiB | 19 | 2,002 | 20 / 631 / 1,704 ms | 201 ms |
+On 400 nodes it reached 115 flushes/s at a p50 of 13 s, although a 1 s cadence reaches 2,000. The cold
+JVMs fell behind during the warm-up, and flushes grew to 1 MB. The host had no idle time, and a fifth
+to two fifths of it was I/O wait. The backlog was shrinking: the median writer's latency fell from 20 s
+to 6 s during the run. Writers also replaced healthy nodes for lack of disk progress, which added
+copies; the run had 760 recoveries, against 333 at the 1 s cadence. No byte was lost and no writer
+failed. Not tried: raising the load gradually, and this cadence on 1,000 nodes after the changes.
+
+One restarted node logged "its file is missing" for a replica that had already become obsolete. A
+deletion may remove the file before its journal record is durable, which would explain it.
+
+[docs/sizing.md](../docs/sizing.md) has the current figures.
