@@ -65,6 +65,9 @@ added without a separate measurement. Alternating runs of the result:
 |---|---|---|
 | Before | 305, 301, 253; 401, 266, 241; 330, 266, 276 | 276 |
 | After | 181, 144, 137; 196, 150, 198; **220**, 144, 184 | 181 |
+| Later, with paced bulk writes; not alternated | **207**, 162, 170; **208**, 191, 160; **256**, 189, 180 | 189 |
+
+A cluster's first kill missed 200 ms in four of six runs, and no later kill did.
 
 Connecting speculatively at the first late ack was not built. It would lead by under 20 ms, and every disk
 stall would make thousands of writers connect. Instead the leader permits idle connections up to 4,096
@@ -90,13 +93,13 @@ Other cases with these changes:
 |---|---|---|
 | Kill, nearly full 128 MiB blocks | Host | 2.13 s |
 | Kill at 2,000 writers, 545 chains, no prefill | Host | 0.97 s |
-| Settling after `slow-disk,delay=10ms`; after pauses of 45 ms in 50 | Host | 1.4 s; 1.7 s (1.5 s before the changes) |
-| Lease recovery of 1, 200, 2,000 files | Host | 40, 87, 925 ms (19, 74, 598 ms before) |
+| Settling after `slow-disk,delay=10ms`; after pauses of 45 ms in 50 | Host | 1.4, **2.1** s; 1.7, 1.6 s (1.5 s before the changes) |
+| Lease recovery of 1, 200, 2,000 files | Host | 40, 87, 925 ms; 19, 87, 727 ms (19, 74, 598 ms before) |
 | The same on a new cluster | VM | 56, 125, 2,057 ms |
 | Kill, 30 writers, alternately before and after | Six separate machines | 651, 573, 643 ms; 532, 518, 631 ms |
 
-So the earlier misses of the settling time and of lease recovery, below, did not recur on the idle host,
-and no change aimed at them. On separate 2-core machines the copy alone takes 410 to 520 ms, which
+No change aimed at the settling time or at lease recovery. Their earlier figures, below, are from a busier
+fault sequence and from a VM. On separate 2-core machines the copy alone takes 410 to 520 ms, which
 **misses the target** there.
 
 ## Other cases

@@ -113,3 +113,28 @@ The systems alternated for three rounds; cells are median (range). At 30 writers
 | Creates/s | 1,255 (1,222–1,301) | | 277 (245–307) |
 | Stats/s | 7,411 (5,954–11,131) | | **14,080** (7,759–15,765) |
 | Small reads/s | 6,599 (6,106–7,137) | | 5,348 (3,754–6,026) |
+| 1,000 writers, thousand flushes/s | 39.9 (**1.6**–42.8) | **47.4** (43.9–53.0) | 2.6 (1.9–2.7) |
+| 1,000 writers, p99 ms | 165 (146–**9,568**) | **144** (142–210) | 8,716 (7,176–11,141) |
+| Write 1 GiB, MB/s | 103 (93–114) | | 24 (18–25) |
+| Read 1 GiB, MB/s | 156 (146–172) | | 43, 46; the third run was stopped by mistake |
+
+BookKeeper is slightly ahead on this network. A chain has three round trips in sequence where
+BookKeeper has one, and the peers share one client, which batches their packets.
+
+**ChainFS's first round at 1,000 writers collapsed**, without errors. With cold JVMs, one machine paused for
+over 2 s and was excluded. Its 500 chains moved at once, and the copies overloaded the other five, which
+writers then blamed too: 899 rebuilds. Planned replacements are not paced across writers; this is not fixed.
+
+## Cold starts at 1,000 writers
+
+The guess that early compilation caused the collapse was wrong. Alternately, on new clusters:
+
+| Version | p99, ms | Rebuilds |
+|---|---|---|
+| Before the changes in [failure-stalls.md](failure-stalls.md) | 4,751, 108, 71 | 643, 56, 0 |
+| After | 94, 96, 68 | 84, 2, 0 |
+| After, with default compilation thresholds on storage nodes | 4,063, 82, 77 | 616, 17, 0 |
+
+Both bad runs had an exclusion. During the collapse, the leader also logged nine replicas as damaged,
+but no storage node logged damage. A node reports an absent survivor the same way, so the likely cause is a
+late `OpenStream` for a replica that was already replaced and deleted. This was not reproduced.
