@@ -3,8 +3,8 @@
 ## Problem
 
 The goal is 380,000 asynchronous flushes/s at a p99 of 10 ms. The first complete system reached about
-235,000 at 30 ms. The changes below reach 278,000 to 344,000 at 24 to 35 ms, so **the goal is missed**.
-Blocking writers gain nothing.
+235,000 at 30 ms. The first round of changes reached 278,000 to 344,000 at 24 to 35 ms, and the second
+364,000 to 383,000 at 23 to 39 ms, so **the goal is missed**. Blocking writers gain little.
 
 All figures are from virtual machines with 32 AMD EPYC cores and one virtio disk with ext4, on JDK 17
 unless stated:
@@ -111,13 +111,71 @@ flushes of warm-up. 200 writers had 2.1 to 3.6 ms and 7 to 13 ms.
 Overload with 2,000 writers of 1 KiB exhausted a driver heap of 768 MiB. The generator's own buffers could
 grow to 500 MiB, and are now limited to 31 MiB (6eee2c7). The run was not repeated.
 
-## Open
+## Second round
 
-- **Three runs degraded about 30 s after the load began**, two of them to latencies of seconds, and a fourth
-  briefly. Others of that length did not. Journal writes took longer, while the third run's disk traffic
-  stayed at the usual rate. The host's own write-back is one candidate, and the growing page cache is
-  another: memory that the machine has never used is 6 times slower to touch. Neither is confirmed, and
-  neither is the store excluded.
-- A node's first young collections pause it for 20 to 30 ms, which delays a quarter of the writers.
-- Not built: `O_DIRECT` write-back, storing log bytes only once, a second thread per node for client
-  sockets, and sends from the flushing thread.
+On a slower machine of the same type, where BookKeeper reached 99,000 flushes/s at a p99 of 112 ms. Single runs
+of 5 to 14 s after at least 12 s of warm-up, because 16 JVMs compile for the first 12 s. Async unless stated.
+
+| Change | Nodes | 1,000 flushes/s | p99, ms | CPU per flush, µs | Decision |
+|---|---|---|---|---|---|
+| None | 12 | 228, 201, 235 | 38, 45, 36 | 103, 111, 95 | |
+| Huge pages for the nodes' heap and `malloc` | 12 | 267 | 33 | 85 | Kept |
+| Huge pages everywhere, and the driver's parallel collector | 12 | 233 | 40 | 94 | Huge pages kept, for the peers too |
+| Huge pages everywhere, JDK 25 and compact headers | 12 | 232 | 34 | 91 | No further gain |
+| 18 nodes and 12 client loops, as a diagnosis | 18 | 132 | 66 | 165 | |
+| A socket thread per node | 12 | 162 | 46 | 138 | Off with under 4 cores per node |
+| The same with 12 client loops | 12 | 145 | 53 | 150 | 8 loops stay |
+| Blocking: none; a socket thread per node | 12 | 139; 98 | 57; 111 | 158; 224 | |
+| None | 3 | 0.7 | 9,175 | | |
+| Journal of 1 GiB, buffer of 512 MiB | 3 | 10 | 7,438 | | Kept for local clusters of few nodes |
+| Three socket threads, and 16 disk threads | 3 | 98 | 279 | 131 | Write-back uses all threads when it lags |
+| Three socket threads, and the large journal | 3 | 95 | 75 | 133 | Kept |
+| Also huge pages | 3 | 135 | 66 | 103 | |
+
+**Socket threads** (`SocketRelay`). With 12 nodes, 8 to 10 cores were idle while the loops were about 90% runnable,
+so the guess was that more threads would help. It was wrong: every added thread raised the CPU time per flush, and
+the idle time stayed the same. Wake-ups and cold caches are the likely cost. With 3 nodes, which had never been
+measured, one loop per node could not keep up at all, and neither could two write-back threads that sync 64 KiB
+per file. The threads therefore start only at 256 streams, and only where a node has cores to spare.
+
+**Scheduling**, in phases of one blocking run. Figures are the median writer's highest latency per 100 ms. Writer
+threads spent 36 cores' worth of time in run queues beside 10 idle cores.
+
+| Unchanged | Node loops pinned | Client loops pinned too | Loops at niceness −15 |
+|---|---|---|---|
+| 42 ms | 33 to 36 ms | 32 ms, then 335 ms and 505 rebuilds | 43 to 47 ms |
+
+Pinning was not kept: a pinned loop cannot leave a core that a compiler thread occupies.
+
+**`fdatasync` instead of `O_DSYNC`** avoids the kernel's completion worker. With 60 writers, p50 was 2.6 and
+1.8 ms against 2.1 and 2.3 ms, so it was dropped. That load already makes 17,000 syncs per second, the disk's limit.
+
+## Remaining costs
+
+A blocking flush, in µs of CPU time, from thread statistics and sampled stacks at 139,000 flushes/s:
+
+| Threads | Total | Largest parts |
+|---|---|---|
+| Three node loops | 52 | `send` 18, `recv` 4, Java about 22 |
+| Client loop | 40 | Waking the caller 12, `send` 12 |
+| Caller | 39 | Two futex calls 24 |
+| Journal, write-back | 14 | |
+
+Not built:
+
+- **Socket I/O on the flushing thread.** By this table it would save about 30 µs in the client, but move the
+  wake-up's 12 µs into the node's loop, which is the bottleneck on loopback.
+- **Unix domain sockets or shared connections.** They would raise the one-host figures only. Production
+  writers are separate processes on other machines.
+- **Storing log bytes once**, which needs compaction, and `O_DIRECT` write-back.
+
+## Collapse on a saturated disk
+
+Some runs degraded to latencies of seconds about 30 s after the load began. Disk statistics explain it. The logs need
+720 MB/s of a disk that gives about 1,200 at best. Rolling starts at 30 s and adds about 900 discards per second. When
+bulk writes or the hypervisor take the rest, write latency rises from 0.4 to 5 ms, write-back falls behind, and
+backpressure stops the writers. An open-loop load then needs many seconds to clear its backlog.
+
+Backpressure also delays pings, so in a five-minute run the leader excluded six healthy links and 2,842 chains
+moved, which added copies to the overload. Heartbeats now report lagging write-back, and several lagging nodes count
+as saturation.
