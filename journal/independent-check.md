@@ -64,8 +64,9 @@ the sealed length if the caller may not read the file, as documented.
 | d03923a | The fault test connects all clients first | Yes for connected clients. A new client fails after 3 s of an outage; that has its own test but was undocumented. |
 | 67490a8 | Clock jumps end; nodes may refuse tokens | Yes: tokens are new in that commit, and a refusal still must not reach the application. |
 | 17be252 | Another error code after a failed handshake | Yes: the refusal is still asserted, and now its message. |
+| 1ac9337 | The fault test refuses partitions beyond the open file limit | Yes, but a limit of 20,000 allows them for only 1,333 writers. |
 | e7ee728 | Only adds tests | Yes |
-| 30c785a, 333adb3, 16fa3be, cc48ef1, fc78c25, 1bf769c, e40296e, 0356fa3, 63c6ddc | Shared verifiers, more faults and checks, ports, renames | Yes |
+| 30c785a, 333adb3, 16fa3be, cc48ef1, fc78c25, 1bf769c, e40296e, 0356fa3, 63c6ddc, cb14de6 | Shared verifiers, more faults and checks, ports, renames | Yes |
 
 ## Runs before the fixes
 
@@ -86,3 +87,22 @@ unverified files say nothing about the system.
 | Commit | Run | Faults | Flushes | Violations |
 |---|---|---|---|---|
 | e14f34c | One host, 90 s, late writers skip records | Rollback, kill, freeze and SIGTERM of two nodes and a member; kill of all servers | 4,955,590 | 0 |
+| a0c6794 | One host, 175 s | Kill, freeze, SIGTERM, wipe and rollback of two nodes and a member; four nodes frozen; kill of all servers | 2,653,394 | 0 |
+| a0c6794 | 10 virtual machines, 360 s | Power loss of one, two, six and all nine servers; five two-way and two one-way partitions | 4,535,072 | 0 |
+| a0c6794 | The same machines, 170 s, a record per 50 ms | Members cut off from all nodes, both ways and one way; two power losses of all servers, one with two nodes and a member wiped | 3,953,883 | 0 |
+
+The runs on a0c6794 wrote 60 GB, read 32,506 files completely, and made 9,670 `recoverLease` calls
+and 271,246 racing namespace calls. Storage machines had 4 cores, members 2, and the clients 8.
+
+## Known defects and limits
+
+- **Stalls are long under these fault sequences.** The longest flush of the three final runs took 84,
+  107 and 55 s, and can span several faults. The runs at 5 ms wrote 110 and 103 MB/s, below the offered
+  rate, at 15,000 and 13,000 flushes/s, so late records shared flushes. Without faults, this workload
+  already wrote 1.1 GB/s to the one host's disk.
+- On bac9e9a, such an overload also excluded nodes without an injected fault as slow, which rebuilt
+  thousands of pipelines. This was not examined again on a0c6794.
+- A recursive delete of more than 256 open files can return, after a retry, before the further writers
+  are fenced. This follows from the code and was not reproduced.
+- A rename can still move entries beyond the path limits.
+- A client that has never reached a member fails after 3 s instead of `client.metadata.timeout`.
