@@ -171,7 +171,7 @@ Not built:
 
 ## Collapse on a saturated disk
 
-Some runs degraded to latencies of seconds about 30 s after the load began. Disk statistics explain it. The logs need
+Some runs degraded to latencies of seconds about 30 s after the load began. Disk statistics of a later run suggest why. The logs need
 720 MB/s of a disk that gives about 1,200 at best. Rolling starts at 30 s and adds about 900 discards per second. When
 bulk writes or the hypervisor take the rest, write latency rises from 0.4 to 5 ms, write-back falls behind, and
 backpressure stops the writers. An open-loop load then needs many seconds to clear its backlog.
