@@ -169,7 +169,11 @@ class SlowNodeTest {
     cluster.nodes.get(7).writeBackLagging = true;
     assertNoEviction(cluster);
 
+    cluster.nodes.forEach(node -> node.syncLatencyMicros = () -> 10_000);
     cluster.nodes.get(7).writeBackLagging = false;
+    assertNoEviction(cluster);
+
+    cluster.nodes.forEach(node -> node.syncLatencyMicros = () -> NORMAL_MICROS);
     cluster.runForSeconds(10);
     assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(throttled);
   }

@@ -113,7 +113,7 @@ final class LoadMonitor {
     }
     for (ChainLink link : links.listOpenLinks()) {
       if (link.getRoundTripMeter().getPendingNanos(nowNanos) > LINK_TIMEOUT.toNanos()) {
-        link.getConnection().close();
+        link.closeIfSilent(LINK_TIMEOUT); // With acks, the ping only waits behind a backlog.
       } else if (!link.isBulk()) {
         link.sendPing();
       }

@@ -306,7 +306,7 @@ final class JournaledReplicaStore implements ReplicaStore, Journal.Listener {
     load.setReplicaCount(index.getReplicas().size());
     load.setFailedDiskCount((int) volumes.stream().filter(Volume::isFailed).count());
     journal.collectLoad(load);
-    load.setWriteBackLagging(writeBack.isBufferNearlyFull());
+    load.setWriteBackLagging(writeBack.hasRecentlyLagged());
     volumes.forEach(Volume::refreshSpace);
   }
 

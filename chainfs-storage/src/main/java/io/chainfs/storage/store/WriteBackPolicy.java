@@ -24,6 +24,10 @@ final class WriteBackPolicy {
   private static final int LONG_SYNC_STEP_BYTES = 2 << 20;
   private static final int URGENT_SYNC_STEP_BYTES = 4 << 20;
   private static final Duration URGENT_PERIOD = Duration.ofMillis(100);
+
+  /** Backlogs on the links outlast a full buffer, and an overload moves from node to node. */
+  private static final Duration LAG_REPORTING_PERIOD = Duration.ofSeconds(30);
+
   private static final int LARGE_WRITE_BYTES = 1 << 20;
   private static final int SMALL_WRITE_BYTES = 16 << 10;
 
@@ -39,6 +43,7 @@ final class WriteBackPolicy {
   private double dueWriteCount;
   private long shortSyncStepEndNanos;
   private long urgentEndNanos;
+  private long lagEndNanos;
   private boolean journaledAppendSeen;
   private boolean finalizationScheduled;
   private boolean journaledSaturationReported;
@@ -51,6 +56,7 @@ final class WriteBackPolicy {
     this.saturationListener = saturationListener;
     shortSyncStepEndNanos = loop.nanoTime();
     urgentEndNanos = shortSyncStepEndNanos;
+    lagEndNanos = shortSyncStepEndNanos;
   }
 
   void expediteDirectWrites() {
@@ -76,6 +82,10 @@ final class WriteBackPolicy {
 
   long getBufferedBytes() {
     return journaledBytes + directBytes;
+  }
+
+  boolean hasRecentlyLagged() {
+    return isBufferNearlyFull() || loop.nanoTime() - lagEndNanos < 0;
   }
 
   boolean isBufferNearlyFull() {
@@ -116,6 +126,7 @@ final class WriteBackPolicy {
       openWriters.add(writer);
     }
     if (isBufferNearlyFull()) {
+      lagEndNanos = loop.nanoTime() + LAG_REPORTING_PERIOD.toNanos();
       writeAll(sealedWriters);
       writeAll(openWriters);
     }

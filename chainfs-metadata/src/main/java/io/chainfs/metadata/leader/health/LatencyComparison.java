@@ -49,6 +49,7 @@ final class LatencyComparison {
   /** If the median node pauses for longer per heartbeat, the hosts lack CPU time. */
   private static final long SATURATED_PAUSE_MICROS = 20_000;
 
+  private static final long SATURATED_SYNC_MICROS = 5000;
   private static final long EXTREME_MICROS = 150_000;
   private static final long BULK_BYTES_PER_SECOND = 16 << 20;
   private static final int BULK_RATIO = 3;
@@ -90,10 +91,11 @@ final class LatencyComparison {
     medianPauseMicros = getMedian(loads.stream().mapToLong(NodeLoad::getPauseMicros));
     medianLinkMicros = getMedian(roundTripMicros.keySet().stream().mapToLong(this::getLinkMicros));
     medianWriteRate = getMedian(loads.stream().mapToLong(LatencyComparison::getWriteRate));
-    // One lagging node may have a slow data disk, which only its links reveal.
+    // One lagging node among fast ones may have a slow data disk, which only its links reveal.
+    long laggingCount = loads.stream().filter(NodeLoad::getWriteBackLagging).count();
     disksSaturated =
-        loads.stream().filter(NodeLoad::getWriteBackLagging).count()
-            > Math.max(1, loads.size() / 10);
+        laggingCount > Math.max(1, loads.size() / 10)
+            || (laggingCount > 0 && medianSyncMicros > SATURATED_SYNC_MICROS);
     long[] flushMicros =
         loads.stream()
             .mapToLong(NodeLoad::getFlushP50Micros)
