@@ -66,7 +66,7 @@ the sealed length if the caller may not read the file, as documented.
 | 17be252 | Another error code after a failed handshake | Yes: the refusal is still asserted, and now its message. |
 | 1ac9337 | The fault test refuses partitions beyond the open file limit | Yes, but a limit of 20,000 allows them for only 1,333 writers. |
 | e7ee728 | Only adds tests | Yes |
-| 30c785a, 333adb3, 16fa3be, cc48ef1, fc78c25, 1bf769c, e40296e, 0356fa3, 63c6ddc, cb14de6 | Shared verifiers, more faults and checks, ports, renames | Yes |
+| 30c785a, 333adb3, 16fa3be, cc48ef1, fc78c25, 1bf769c, e40296e, 0356fa3, 63c6ddc, cb14de6, 4dc3deb | Shared verifiers, more faults and checks, ports, renames | Yes |
 
 ## Runs before the fixes
 
@@ -90,18 +90,19 @@ unverified files say nothing about the system.
 | a0c6794 | One host, 175 s | Kill, freeze, SIGTERM, wipe and rollback of two nodes and a member; four nodes frozen; kill of all servers | 2,653,394 | 0 |
 | a0c6794 | 10 virtual machines, 360 s | Power loss of one, two, six and all nine servers; five two-way and two one-way partitions | 4,535,072 | 0 |
 | a0c6794 | The same machines, 170 s, a record per 50 ms | Members cut off from all nodes, both ways and one way; two power losses of all servers, one with two nodes and a member wiped | 3,953,883 | 0 |
+| 4dc3deb | 10 virtual machines, 360 s | As in the 360 s run above | 7,099,187 | 0 |
 
 The runs on a0c6794 wrote 60 GB, read 32,506 files completely, and made 9,670 `recoverLease` calls
 and 271,246 racing namespace calls. Storage machines had 4 cores, members 2, and the clients 8.
 
 ## Known defects and limits
 
-- **Stalls are long under these fault sequences.** The longest flush of the three final runs took 84,
-  107 and 55 s, and can span several faults. The runs at 5 ms wrote 110 and 103 MB/s, below the offered
-  rate, at 15,000 and 13,000 flushes/s, so late records shared flushes. Without faults, this workload
+- **Stalls are long under these fault sequences.** The longest flush of the last four runs took 84, 107,
+  55 and 102 s, and can span several faults. The runs at 5 ms wrote 103 to 114 MB/s, below the offered
+  rate, at 13,000 to 20,000 flushes/s, so late records shared flushes. Without faults, this workload
   already wrote 1.1 GB/s to the one host's disk.
-- On bac9e9a, such an overload also excluded nodes without an injected fault as slow, which rebuilt
-  thousands of pipelines. This was not examined again on a0c6794.
+- Such an overload also excludes nodes as slow. In one 360 s run each, 11 exclusions rebuilt 13,504
+  pipelines on bac9e9a, and 2 rebuilt 2,211 on 4dc3deb.
 - A recursive delete of more than 256 open files can return, after a retry, before the further writers
   are fenced. This follows from the code and was not reproduced.
 - A rename can still move entries beyond the path limits.
