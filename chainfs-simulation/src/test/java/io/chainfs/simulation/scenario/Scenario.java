@@ -19,7 +19,7 @@ abstract class Scenario {
   static final int BLOCK_BYTES = 64 << 10;
   static final Duration REPAIR_DURATION = Duration.ofSeconds(60);
 
-  final Simulation simulation = new Simulation(1);
+  final Simulation simulation;
   final SimulatedCluster cluster;
   final SimulatedNetwork network;
   final ScenarioFile file;
@@ -29,6 +29,11 @@ abstract class Scenario {
   }
 
   Scenario(ClusterOptions options) {
+    this(options, 1);
+  }
+
+  Scenario(ClusterOptions options, long seed) {
+    simulation = new Simulation(seed);
     cluster = SimulatedCluster.start(simulation, options);
     network = cluster.getNetwork();
     file = new ScenarioFile(cluster, "log");

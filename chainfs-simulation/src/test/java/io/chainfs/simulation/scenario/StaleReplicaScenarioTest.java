@@ -42,25 +42,6 @@ class StaleReplicaScenarioTest extends Scenario {
     assertThat(file.verifyReplicas()).isEqualTo(2000);
   }
 
-  @Test
-  void readerBeyondTheRecoveredLengthFails() {
-    file.writeAndFlush(1000);
-    List<StorageHost> chain = file.locateChain();
-    file.startFlush(500);
-    holdNextFrame(matchDataPacketTo(chain.get(1)));
-    simulation.runFor(Duration.ofMillis(100));
-    file.getClient().crash();
-    chain.forEach(StorageHost::restart);
-    simulation.runUntil(() -> chain.stream().allMatch(StorageHost::isReady));
-    var reader = simulation.await(cluster.getDefaultClient().open(file.getPath()));
-    assertThat(simulation.await(reader.readToEnd())).hasSize(1500);
-
-    chain.get(0).crash();
-    simulation.await(file.startLeaseRecovery());
-    assertThat(file.verifyReplicas()).isEqualTo(1000);
-    simulation.awaitFailure(reader.getFile().awaitGrowth(1500, Duration.ofSeconds(5)));
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void inventoryFromBeforeARebuildInvalidatesNoReplica(boolean deliverBeforeClose) {

@@ -1,0 +1,50 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.simulation.cluster.ClusterOptions;
+import io.chainfs.simulation.cluster.StorageHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random faults reach this path only once in about 40,000 seeds, so it is scripted for many seeds.
+ */
+class DiscardedBytesScenarioTest {
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void readerBeyondTheRecoveredLengthFails(long seed) {
+    new SeededScenario(seed).verifyReaderFails();
+  }
+
+  private static final class SeededScenario extends Scenario {
+    SeededScenario(long seed) {
+      super(new ClusterOptions(), seed);
+    }
+
+    void verifyReaderFails() {
+      file.writeAndFlush(1000);
+      List<StorageHost> chain = file.locateChain();
+      file.startFlush(500);
+      holdNextFrame(matchDataPacketTo(chain.get(1)));
+      simulation.runFor(Duration.ofMillis(100));
+      file.getClient().crash();
+      chain.forEach(StorageHost::restart);
+      simulation.runUntil(() -> chain.stream().allMatch(StorageHost::isReady));
+      var reader = simulation.await(cluster.getDefaultClient().open(file.getPath()));
+      assertThat(simulation.await(reader.readToEnd())).hasSize(1500);
+
+      chain.get(0).crash();
+      simulation.await(file.startLeaseRecovery());
+      assertThat(file.verifyReplicas()).isEqualTo(1000);
+      simulation.awaitFailure(reader.getFile().awaitGrowth(1500, Duration.ofSeconds(5)));
+    }
+  }
+}
