@@ -96,7 +96,10 @@ final class WriteBackPolicy {
   boolean checkSaturation(boolean direct) {
     boolean saturated = isSaturated(direct);
     directSaturationReported |= saturated && direct;
-    journaledSaturationReported |= saturated && !direct;
+    if (saturated && !direct) {
+      journaledSaturationReported = true;
+      recordLag();
+    }
     return saturated;
   }
 
@@ -126,7 +129,7 @@ final class WriteBackPolicy {
       openWriters.add(writer);
     }
     if (isBufferNearlyFull()) {
-      lagEndNanos = loop.nanoTime() + LAG_REPORTING_PERIOD.toNanos();
+      recordLag();
       writeAll(sealedWriters);
       writeAll(openWriters);
     }
@@ -152,6 +155,10 @@ final class WriteBackPolicy {
       }
     }
     reportEndOfSaturation();
+  }
+
+  private void recordLag() {
+    lagEndNanos = loop.nanoTime() + LAG_REPORTING_PERIOD.toNanos();
   }
 
   private void scheduleFinalization() {

@@ -135,6 +135,7 @@ final class LatencyComparison {
           new Excess(Measurement.LINK_ROUND_TRIP, link.getRoundTripMicros(), medianLinkMicros);
       if (peer != null
           && peer.isHealthy()
+          && !peer.load.getWriteBackLagging() // Its backpressure is not the link's fault.
           && excess.isSevere()
           && isOutlier(excess, LINK_FLOOR_FACTOR * floorMicros)
           && Math.max(node.load.getPauseMicros(), peer.load.getPauseMicros()) == 0) {
