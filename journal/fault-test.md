@@ -54,6 +54,12 @@ None of these found a violation.
 | 1002255720 | 120 s | 6 | 30 | 16 of up to 15 s, with five metadata members | 595,606 |
 | 1503202835 | 60 s | 6 | 200, at 10 ms | 8, from all kinds | 468,864 |
 | 348214268 | 60 s | 4 | 5, and 16 contended files | 7 kills and cluster restarts | 9,200 |
+| 627817743 | 15 min | 6 | 2,000, at 100 ms | 95, from all kinds but partitions | 13,590,510 |
+| 75034410 | 30 min | 6 | 2,000, at 50 ms | 101, likewise | 60,490,663 |
+| 1660490167 | 30 min | 6 | 400, at 20 ms | 208, from all kinds | 27,714,451 |
+
+The long runs used 8-core virtual machines, hence the longer intervals. Their limit of 20,000 open files
+excludes partitions with 2,000 writers.
 
 In one run, a metadata member with a corrupted RocksDB table exited with `CorruptStateException`
 instead of rejoining by itself. It caught up after the test emptied its directory.

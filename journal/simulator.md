@@ -76,3 +76,8 @@ Neither lost data or gave a wrong answer. `NoUnexpectedErrors` found both.
 |---|---|---|---|
 | 32,000 | `03b6f6f` | 1037768: a null pointer while the leader answered a registration whose node was no longer on record | The response no longer needs the node's record. |
 | 45,000 | `015dc92` | 2032011: a bit flip turned stamp 976 into 978, another stream of the same link. That stream was ended, and the real one then refused a gap. | A corrupt packet ends a stream only if its offset matches too. Otherwise it closes the link. |
+
+After those fixes, seeds 2,000,000 to 2,199,999 passed on `e6479fb`: 3.2 million simulated seconds. Of the 67
+counted events and recovery paths, 65 occurred at least 683 times. A reader beyond the recovered length occurred 5
+times, so `DiscardedBytesScenarioTest` scripts it for 100 seeds. No random fault creates a node of another cluster;
+`MembershipTest` covers that refusal.
