@@ -21,7 +21,7 @@ the later commits. Cells are the median and range.
 The ranges are disjoint for T2's rate, p50 and CPU time, for T4 and for T8. They overlap for T1, T5 and T2's p99,
 and T1's median p99.9 is worse. One of the baseline's T1 runs evicted a healthy node.
 
-The five-minute run was not done when the baseline was tagged.
+The five-minute run was not done when the baseline was tagged. The performance page has it for the later code.
 
 A first series of the storage fault cases ran, but a bug in the script's summary lost its figures (fixed in 445380b).
 The published ones are the second series.

@@ -176,6 +176,20 @@ Some runs degraded to latencies of seconds about 30 s after the load began. Disk
 bulk writes or the hypervisor take the rest, write latency rises from 0.4 to 5 ms, write-back falls behind, and
 backpressure stops the writers. An open-loop load then needs many seconds to clear its backlog.
 
-Backpressure also delays pings, so in a five-minute run the leader excluded six healthy links and 2,842 chains
-moved, which added copies to the overload. Heartbeats now report lagging write-back, and several lagging nodes count
-as saturation.
+Backpressure also delays pings, so the leader took healthy links and nodes for slow ones, and the copies of the
+moved chains sustained the overload. Single five-minute runs beside a bulk writer and reader, with a storage
+node and the leader killed. The disk's speed differed between them. None had an error.
+
+| Rule | Chains moved as slow | 1,000 flushes/s | p50 / p99 |
+|---|---|---|---|
+| None | 2,842 | 78 | 36 ms / 3.3 s |
+| Several nodes whose write-back lags count as saturation | 18,797 | 7 | 23 s / 118 s |
+| Also one such node beside slow syncs; the lag counts for 30 s; links with acks stay open | 2,078 | 86 | 32 ms / 4.8 s |
+| Also a saturated journal counts as lag, and no link is blamed for a lagging receiver | 0 | 91 | 30 ms / 12.8 s |
+
+The first rule was a wrong guess: one node at a time lags, because its backpressure relieves the others. In that run
+the disk fell to 500 MB/s for 50 s, and the cluster never recovered. With the second rule and 20 s of `dd` on the
+same disk, it recovered 20 s later, after 8 rebuilds.
+
+Still open: bulk writes and deletions do not yield further while write-back lags, writers sometimes blame a disk
+that is merely shared, and an excluded node's chains all move at once.
