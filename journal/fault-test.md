@@ -57,6 +57,7 @@ None of these found a violation.
 | 627817743 | 15 min | 6 | 2,000, at 100 ms | 95, from all kinds but partitions | 13,590,510 |
 | 75034410 | 30 min | 6 | 2,000, at 50 ms | 101, likewise | 60,490,663 |
 | 1660490167 | 30 min | 6 | 400, at 20 ms | 208, from all kinds | 27,714,451 |
+| 881358631 | 30 min | 6 | 2,000, at 50 ms | 80, without partitions, on `4dc3deb` | 60,639,350 |
 
 The long runs used 8-core virtual machines, hence the longer intervals. Their limit of 20,000 open files
 excludes partitions with 2,000 writers.

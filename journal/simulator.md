@@ -80,4 +80,4 @@ Neither lost data or gave a wrong answer. `NoUnexpectedErrors` found both.
 After those fixes, seeds 2,000,000 to 2,199,999 passed on `e6479fb`: 3.2 million simulated seconds. Of the 67
 counted events and recovery paths, 65 occurred at least 683 times. A reader beyond the recovered length occurred 5
 times, so `DiscardedBytesScenarioTest` scripts it for 100 seeds. No random fault creates a node of another cluster;
-`MembershipTest` covers that refusal.
+`MembershipTest` covers that refusal. Seeds 3,000,000 to 3,200,000 passed on `4dc3deb`.
