@@ -74,14 +74,7 @@ class NettyNetworkTest {
     selectBackend(backend);
     Network server = fixture.getTransport().createNetwork(DEFAULTS);
     String address = LoopbackFixture.findFreeAddress();
-    CompletableFuture<Connection> accepted = new CompletableFuture<>();
-    server.listen(
-        address,
-        connection -> {
-          connection.setReadPaused(true);
-          accepted.complete(connection);
-          return LoopbackFixture.createEchoHandler(connection);
-        });
+    CompletableFuture<Connection> accepted = startPausedEchoServer(server, address);
     RecordingPeer peer = fixture.connect(DEFAULTS, address, trafficClass);
     Connection connection = accepted.get();
     for (int index = 0; index < 48; index++) {
@@ -140,14 +133,7 @@ class NettyNetworkTest {
   void smallFramesStayInOrderWhileTheSocketFillsAndDrains() throws Exception {
     Network server = fixture.getTransport().createNetwork(DEFAULTS);
     String address = LoopbackFixture.findFreeAddress();
-    CompletableFuture<Connection> accepted = new CompletableFuture<>();
-    server.listen(
-        address,
-        connection -> {
-          connection.setReadPaused(true);
-          accepted.complete(connection);
-          return LoopbackFixture.createEchoHandler(connection);
-        });
+    CompletableFuture<Connection> accepted = startPausedEchoServer(server, address);
     RecordingPeer peer = fixture.connect(DEFAULTS, address, TrafficClass.LOW_LATENCY);
     Connection connection = accepted.get();
     Random random = new Random(1);
@@ -267,6 +253,19 @@ class NettyNetworkTest {
 
   private String startEchoServer(Settings settings) throws IOException {
     return fixture.startServer(settings, LoopbackFixture::createEchoHandler);
+  }
+
+  private static CompletableFuture<Connection> startPausedEchoServer(Network server, String address)
+      throws IOException {
+    CompletableFuture<Connection> accepted = new CompletableFuture<>();
+    server.listen(
+        address,
+        connection -> {
+          connection.setReadPaused(true);
+          accepted.complete(connection);
+          return LoopbackFixture.createEchoHandler(connection);
+        });
+    return accepted;
   }
 
   private void selectBackend(String backend) {
