@@ -1,7 +1,7 @@
 package io.chainfs.client;
 
 import com.google.protobuf.MessageLite;
-import io.chainfs.client.async.AsyncClient;
+import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.RpcMethod;

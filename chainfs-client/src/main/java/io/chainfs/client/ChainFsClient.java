@@ -2,10 +2,10 @@ package io.chainfs.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.client.async.AsyncClient;
 import io.chainfs.client.error.Errors;
-import io.chainfs.client.write.FileWriter;
-import io.chainfs.client.write.PipelineRecovery;
+import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.client.internal.write.FileWriter;
+import io.chainfs.client.internal.write.PipelineRecovery;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.SetAttributesRequest;

@@ -3,8 +3,8 @@ package io.chainfs.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.chainfs.client.read.FileReader;
-import io.chainfs.client.read.ReadCursor;
+import io.chainfs.client.internal.read.FileReader;
+import io.chainfs.client.internal.read.ReadCursor;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.EventLoop;

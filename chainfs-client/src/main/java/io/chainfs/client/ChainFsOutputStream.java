@@ -1,7 +1,7 @@
 package io.chainfs.client;
 
 import io.chainfs.client.error.Errors;
-import io.chainfs.client.write.FileWriter;
+import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.protocol.ChainFsException;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,8 +1,8 @@
 package io.chainfs.client;
 
-import io.chainfs.client.async.AsyncClient;
-import io.chainfs.client.read.ReadResources;
-import io.chainfs.client.write.WriteBudget;
+import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.client.internal.read.ReadResources;
+import io.chainfs.client.internal.write.WriteBudget;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;

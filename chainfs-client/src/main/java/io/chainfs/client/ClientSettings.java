@@ -1,7 +1,7 @@
 package io.chainfs.client;
 
-import io.chainfs.client.read.ReadSettings;
-import io.chainfs.client.write.WriteSettings;
+import io.chainfs.client.internal.read.ReadSettings;
+import io.chainfs.client.internal.write.WriteSettings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.TransportSettings;

@@ -1,9 +1,9 @@
 package io.chainfs.simulation.cluster;
 
-import io.chainfs.client.async.AsyncClient;
-import io.chainfs.client.read.ReadResources;
-import io.chainfs.client.write.FileWriter;
-import io.chainfs.client.write.WriteBudget;
+import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.client.internal.read.ReadResources;
+import io.chainfs.client.internal.write.FileWriter;
+import io.chainfs.client.internal.write.WriteBudget;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.AppendRequest;
 import io.chainfs.protocol.message.CreateRequest;

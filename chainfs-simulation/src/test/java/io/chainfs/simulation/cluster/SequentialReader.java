@@ -1,7 +1,7 @@
 package io.chainfs.simulation.cluster;
 
-import io.chainfs.client.read.FileReader;
-import io.chainfs.client.read.ReadCursor;
+import io.chainfs.client.internal.read.FileReader;
+import io.chainfs.client.internal.read.ReadCursor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

@@ -3,7 +3,7 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainfs.client.write.FileWriter;
+import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.simulation.cluster.ClientHost;
 import java.io.IOException;
 import java.nio.ByteBuffer;

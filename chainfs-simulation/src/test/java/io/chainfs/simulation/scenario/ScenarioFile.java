@@ -2,7 +2,7 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.client.write.FileWriter;
+import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.simulation.cluster.ClientHost;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.client.DirectoryPage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
-import io.chainfs.client.async.AsyncClient;
+import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;

@@ -1,6 +1,6 @@
 package io.chainfs.simulation.workload;
 
-import io.chainfs.client.write.FileWriter;
+import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.history.FileRecord;

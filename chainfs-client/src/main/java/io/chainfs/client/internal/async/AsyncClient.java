@@ -1,0 +1,224 @@
+package io.chainfs.client.internal.async;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.MessageLite;
+import io.chainfs.client.BlockLocation;
+import io.chainfs.client.ClientSettings;
+import io.chainfs.client.CreateOptions;
+import io.chainfs.client.DirectoryPage;
+import io.chainfs.client.FileStatus;
+import io.chainfs.client.LeaseRecoveryStatus;
+import io.chainfs.client.LengthMode;
+import io.chainfs.client.internal.read.FileReader;
+import io.chainfs.client.internal.read.ReadResources;
+import io.chainfs.client.internal.read.ReadSession;
+import io.chainfs.client.internal.write.FileWriter;
+import io.chainfs.client.internal.write.WriteBudget;
+import io.chainfs.client.internal.write.WriteSession;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.AppendRequest;
+import io.chainfs.protocol.message.AwaitRecoveryRequest;
+import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.CreateDirectoriesRequest;
+import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.RecoverLeaseRequest;
+import io.chainfs.protocol.message.RecoverLeaseResponse;
+import io.chainfs.protocol.message.RenameRequest;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.RpcClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * One client as a deterministic state machine. Any thread may construct it. Its methods run, and
+ * its futures complete, on the network's event loop. {@link io.chainfs.client.ChainFsClient} is the
+ * thread-safe interface and documents the operations.
+ */
+public final class AsyncClient {
+  private final EventLoop loop;
+  private final RpcClient rpc;
+  private final MetadataChannel metadata;
+  private final Duration metadataTimeout;
+  private final WriteSession writeSession;
+  private final ReadSession readSession;
+  private final StatusReader statusReader;
+
+  /** {@code settings} must contain {@code metadata.addresses}. */
+  public AsyncClient(
+      Network network, Settings settings, WriteBudget writeBudget, ReadResources readResources) {
+    loop = network.getEventLoop();
+    rpc = new RpcClient(network);
+    metadata = new MetadataChannel(loop, rpc, settings.get(TransportSettings.METADATA_ADDRESSES));
+    metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
+    writeSession = new WriteSession(network, rpc, metadata, settings, writeBudget);
+    readSession = new ReadSession(loop, rpc, metadata, settings, readResources);
+    statusReader = new StatusReader(metadata, metadataTimeout, readSession);
+  }
+
+  public CompletableFuture<FileWriter> create(String path, CreateOptions options) {
+    CreateRequest.Builder request =
+        CreateRequest.newBuilder()
+            .setPath(path)
+            .setOverwrite(options.overwrite())
+            .setCreateParents(options.createParents())
+            .setBlockSize(options.blockSize())
+            .setMode(options.mode());
+    return mutate(NamespaceMethods.CREATE, call -> request.setCall(call).build())
+        .thenApply(writeSession::openWriter);
+  }
+
+  public CompletableFuture<FileWriter> append(String path) {
+    return mutate(
+            NamespaceMethods.APPEND,
+            call -> AppendRequest.newBuilder().setCall(call).setPath(path).build())
+        .thenApply(writeSession::openWriter);
+  }
+
+  public CompletableFuture<FileReader> open(String path) {
+    return readSession.openReader(path);
+  }
+
+  public CompletableFuture<FileStatus> getStatus(String path, LengthMode lengthMode) {
+    return statusReader.getStatus(path, lengthMode);
+  }
+
+  public CompletableFuture<DirectoryPage> listDirectory(
+      String path, String startAfter, int limit, LengthMode lengthMode) {
+    return statusReader.listDirectory(path, startAfter, limit, lengthMode);
+  }
+
+  public CompletableFuture<List<BlockLocation>> getBlockLocations(
+      String path, long offset, long length) {
+    long endOffset = offset + Math.min(length, Long.MAX_VALUE - offset);
+    return open(path)
+        .thenCompose(reader -> reader.listBlocks(offset, endOffset))
+        .thenApply(blocks -> blocks.stream().map(AsyncClient::createBlockLocation).toList());
+  }
+
+  public CompletableFuture<Empty> createDirectories(String path, int mode) {
+    return mutate(
+        NamespaceMethods.CREATE_DIRECTORIES,
+        call ->
+            CreateDirectoriesRequest.newBuilder()
+                .setCall(call)
+                .setPath(path)
+                .setMode(mode)
+                .build());
+  }
+
+  public CompletableFuture<Empty> rename(String source, String destination, boolean overwrite) {
+    RenameRequest.Builder request =
+        RenameRequest.newBuilder()
+            .setSource(source)
+            .setDestination(destination)
+            .setOverwrite(overwrite);
+    return mutate(NamespaceMethods.RENAME, call -> request.setCall(call).build());
+  }
+
+  public CompletableFuture<Empty> delete(String path, boolean recursive) {
+    DeleteRequest.Builder request =
+        DeleteRequest.newBuilder().setPath(path).setRecursive(recursive);
+    return mutate(NamespaceMethods.DELETE, call -> request.setCall(call).build());
+  }
+
+  /** Adds the call ID to {@code request}. */
+  public CompletableFuture<Empty> setAttributes(SetAttributesRequest request) {
+    return mutate(
+        NamespaceMethods.SET_ATTRIBUTES, call -> request.toBuilder().setCall(call).build());
+  }
+
+  public CompletableFuture<LeaseRecoveryStatus> recoverLease(String path, Duration timeout) {
+    long deadlineNanos = loop.nanoTime() + timeout.toNanos();
+    int waitMillis = getWaitMillis(deadlineNanos);
+    RecoverLeaseRequest.Builder request =
+        RecoverLeaseRequest.newBuilder().setPath(path).setWaitMillis(waitMillis);
+    return metadata
+        .mutate(
+            NamespaceMethods.RECOVER_LEASE,
+            call -> request.setCall(call).build(),
+            metadataTimeout.plusMillis(waitMillis))
+        .thenCompose(response -> awaitRecovery(response, deadlineNanos));
+  }
+
+  /** Sends an idempotent request to the metadata leader. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request) {
+    return metadata.call(method, request, metadataTimeout);
+  }
+
+  /** Like {@link #call(RpcMethod, MessageLite)}, for a request that may run for longer. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return metadata.call(method, request, timeout);
+  }
+
+  /** Sends a request that the metadata leader applies once. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> mutate(
+      RpcMethod<Q, R> method, Function<CallId, Q> requestFactory) {
+    return metadata.mutate(method, requestFactory, metadataTimeout);
+  }
+
+  public RpcClient getRpcClient() {
+    return rpc;
+  }
+
+  public WriteSession getWriteSession() {
+    return writeSession;
+  }
+
+  /** Aborts the open writers, and fails all pending and later calls. */
+  public void close() {
+    writeSession.close();
+    metadata.close();
+    rpc.close();
+  }
+
+  /** Repeating {@code RecoverLease} instead could preempt the next writer. */
+  private CompletableFuture<LeaseRecoveryStatus> awaitRecovery(
+      RecoverLeaseResponse response, long deadlineNanos) {
+    int waitMillis = getWaitMillis(deadlineNanos);
+    if (response.getClosed() || waitMillis == 0) {
+      return completedFuture(
+          new LeaseRecoveryStatus(response.getClosed(), response.getPendingReason()));
+    }
+    AwaitRecoveryRequest request =
+        AwaitRecoveryRequest.newBuilder()
+            .setRecovery(response.getRecovery())
+            .setWaitMillis(waitMillis)
+            .build();
+    return metadata
+        .call(NamespaceMethods.AWAIT_RECOVERY, request, metadataTimeout.plusMillis(waitMillis))
+        .thenCompose(next -> awaitRecovery(next, deadlineNanos));
+  }
+
+  private int getWaitMillis(long deadlineNanos) {
+    long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - loop.nanoTime());
+    return (int) Math.max(0, Math.min(remainingMillis, Limits.MAX_WAIT_MILLIS));
+  }
+
+  private static BlockLocation createBlockLocation(LocatedBlock block) {
+    return new BlockLocation(
+        block.getBlockId(),
+        block.getStamp(),
+        block.getFileOffset(),
+        block.getLength(),
+        block.getSealed(),
+        block.getReplicasList().stream().map(ReplicaLocation::getAddress).toList(),
+        block.getReplicasList().stream().map(ReplicaLocation::getRack).toList());
+  }
+}

@@ -1,0 +1,240 @@
+package io.chainfs.client.internal.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.LocateBlocksRequest;
+import io.chainfs.protocol.message.LocateBlocksResponse;
+import io.chainfs.protocol.message.LocatedBlock;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one reader knows of its file: the length, a cache of sealed blocks, and all open blocks. At
+ * most one metadata call is in flight, so an older response never replaces a newer one.
+ */
+final class BlockMap {
+  /** A page from the start of the open blocks still covers them all after they are sealed. */
+  private static final int PAGE_BLOCK_COUNT = 4 * Limits.MAX_OPEN_BLOCKS_PER_FILE;
+
+  private static final int MAX_CACHED_BLOCK_COUNT = 4096;
+
+  private final ReadContext context;
+  private final NavigableMap<Long, LocatedBlock> sealedBlocksByOffset = new TreeMap<>();
+  private List<LocatedBlock> openBlocks = List.of();
+  private CompletableFuture<Void> pendingFetch = completedFuture(null);
+  private volatile FileInfo file = FileInfo.getDefaultInstance();
+  private volatile long length;
+  private long consumedLength;
+  private int truncationCount;
+  private long startedTailFetchCount;
+  private long lastAppliedTailFetch;
+  private @Nullable ChainFsException failure;
+
+  private BlockMap(ReadContext context) {
+    this.context = context;
+  }
+
+  static CompletableFuture<BlockMap> load(
+      ReadContext context, LocateBlocksRequest.Builder request) {
+    BlockMap blocks = new BlockMap(context);
+    return blocks
+        .fetchPage(request)
+        .thenCompose(
+            page -> {
+              blocks.applyTailPage(page);
+              return lacksOpenBlocks(page) ? blocks.fetchTail() : completedFuture(null);
+            })
+        .thenApply(loaded -> blocks);
+  }
+
+  FileInfo getFile() {
+    return file;
+  }
+
+  long getLength() {
+    return length;
+  }
+
+  /** Counts the recoveries that cut the known length. Each one invalidates the reads in flight. */
+  int getTruncationCount() {
+    return truncationCount;
+  }
+
+  /** Returns the error with which every further operation of the reader fails, if any. */
+  @Nullable ChainFsException getFailure() {
+    return failure;
+  }
+
+  void invalidate(ChainFsException cause) {
+    failure = cause;
+  }
+
+  /** Records that the application depends on the bytes below {@code endOffset}. */
+  void markConsumed(long endOffset) {
+    consumedLength = Math.max(consumedLength, Math.min(endOffset, length));
+  }
+
+  /** Returns the cached sealed block that contains {@code offset}, or the open one that can. */
+  @Nullable LocatedBlock findBlock(long offset) {
+    if (offset < file.getSealedLength()) {
+      Map.Entry<Long, LocatedBlock> entry = sealedBlocksByOffset.floorEntry(offset);
+      return entry != null && offset < getEndOffset(entry.getValue()) ? entry.getValue() : null;
+    }
+    return openBlocks.stream()
+        .filter(block -> offset < getCapacityEndOffset(block))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the file offset up to which {@code block} is known to be readable. */
+  long getEndOffset(LocatedBlock block) {
+    return block.getSealed()
+        ? block.getFileOffset() + block.getLength()
+        : Math.min(length, getCapacityEndOffset(block));
+  }
+
+  long getCapacityEndOffset(LocatedBlock block) {
+    return block.getFileOffset() + file.getBlockSize();
+  }
+
+  /** Applies a replica's length, unless metadata has meanwhile sealed or dropped the block. */
+  void raiseLength(LocatedBlock block, long replicaLength) {
+    for (LocatedBlock openBlock : openBlocks) {
+      if (openBlock.getBlockId() == block.getBlockId()) {
+        length = Math.max(length, openBlock.getFileOffset() + replicaLength);
+      }
+    }
+  }
+
+  /**
+   * Fetches the block at {@code offset}, unless a newer entry than {@code staleBlock} is cached.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  CompletableFuture<Void> locateBlock(long offset, @Nullable LocatedBlock staleBlock) {
+    return fetchUnless(
+        () -> {
+          LocatedBlock block = findBlock(offset);
+          return block != null && block != staleBlock;
+        },
+        offset);
+  }
+
+  /** Updates the open blocks from a metadata read that starts after this call. */
+  CompletableFuture<Void> refreshTail() {
+    long earlierFetchCount = startedTailFetchCount;
+    return fetchUnless(() -> lastAppliedTailFetch > earlierFetchCount, Long.MAX_VALUE);
+  }
+
+  private CompletableFuture<Void> fetchUnless(BooleanSupplier satisfied, long offset) {
+    if (failure != null) {
+      return failedFuture(failure);
+    }
+    if (satisfied.getAsBoolean()) {
+      return completedFuture(null);
+    }
+    if (!pendingFetch.isDone()) {
+      return pendingFetch.thenCompose(fetched -> fetchUnless(satisfied, offset));
+    }
+    pendingFetch =
+        offset < file.getSealedLength()
+            ? fetchPage(offset).thenAccept(this::cacheSealedBlocks)
+            : fetchTail();
+    return pendingFetch;
+  }
+
+  private CompletableFuture<Void> fetchTail() {
+    long fetchNumber = ++startedTailFetchCount;
+    return fetchPage(file.getSealedLength())
+        .thenCompose(
+            page -> {
+              checkSurvivingLength(getSurvivingLength(page));
+              if (failure != null) {
+                return failedFuture(failure);
+              }
+              applyTailPage(page);
+              if (lacksOpenBlocks(page)) {
+                return fetchTail();
+              }
+              lastAppliedTailFetch = fetchNumber;
+              return completedFuture(null);
+            });
+  }
+
+  private CompletableFuture<LocateBlocksResponse> fetchPage(long offset) {
+    return fetchPage(
+        LocateBlocksRequest.newBuilder().setFileId(file.getFileId()).setOffset(offset));
+  }
+
+  private CompletableFuture<LocateBlocksResponse> fetchPage(LocateBlocksRequest.Builder request) {
+    return context
+        .metadata()
+        .call(
+            NamespaceMethods.LOCATE_BLOCKS,
+            request.setLimit(PAGE_BLOCK_COUNT).build(),
+            context.readTimeout());
+  }
+
+  private static boolean lacksOpenBlocks(LocateBlocksResponse page) {
+    return page.getHasMore() && page.getFile().getOpen();
+  }
+
+  /** Returns the file offset at which {@code page} ends the blocks that were open until now. */
+  private long getSurvivingLength(LocateBlocksResponse page) {
+    for (int index = 0; index < openBlocks.size(); index++) {
+      LocatedBlock previous = openBlocks.get(index);
+      if (index == page.getBlocksCount()
+          || page.getBlocks(index).getBlockId() != previous.getBlockId()) {
+        return previous.getFileOffset();
+      }
+      LocatedBlock current = page.getBlocks(index);
+      if (current.getSealed() && current.getLength() < file.getBlockSize()) {
+        return current.getFileOffset() + current.getLength();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** An append can put other bytes at the offsets of unflushed bytes that a recovery discarded. */
+  private void checkSurvivingLength(long survivingLength) {
+    if (survivingLength < consumedLength) {
+      failure =
+          new ChainFsException(
+              ErrorCode.STALE_STAMP,
+              "lease recovery sealed fileId=%d at length=%d, but this reader has reached offset=%d; the bytes in between were never flushed"
+                  .formatted(file.getFileId(), survivingLength, consumedLength));
+    } else if (survivingLength < length) {
+      length = survivingLength;
+      truncationCount++;
+    }
+  }
+
+  private void applyTailPage(LocateBlocksResponse page) {
+    // Another thread that sees the file closed must also see its final length.
+    length = Math.max(length, page.getFile().getSealedLength());
+    file = page.getFile();
+    openBlocks = page.getBlocksList().stream().filter(block -> !block.getSealed()).toList();
+    cacheSealedBlocks(page);
+  }
+
+  private void cacheSealedBlocks(LocateBlocksResponse page) {
+    if (sealedBlocksByOffset.size() + page.getBlocksCount() > MAX_CACHED_BLOCK_COUNT) {
+      sealedBlocksByOffset.clear();
+    }
+    for (LocatedBlock block : page.getBlocksList()) {
+      if (block.getFileOffset() < file.getSealedLength()) {
+        sealedBlocksByOffset.put(block.getFileOffset(), block);
+      }
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.chainfs.client.internal.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.LocatedBlock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An open file, identified by its file ID, so it survives a rename. Confined to the event loop,
+ * unless a method says otherwise.
+ */
+public final class FileReader {
+  private final ReadContext context;
+  private final BlockMap blocks;
+  private final Follower follower;
+
+  FileReader(ReadContext context, BlockMap blocks) {
+    this.context = context;
+    this.blocks = blocks;
+    follower = new Follower(context, blocks);
+  }
+
+  /** Returns the length at which reads report EOF. Thread-safe. */
+  public long getLength() {
+    return blocks.getLength();
+  }
+
+  /** Returns the file's most recently fetched metadata. Thread-safe. */
+  public FileInfo getFile() {
+    return blocks.getFile();
+  }
+
+  /** Returns a cursor that requests nothing at or above {@code endOffset}. Thread-safe. */
+  public ReadCursor createCursor(long endOffset) {
+    return new ReadCursor(context, blocks, endOffset);
+  }
+
+  /** Extends the length to every flush that returned before this call, and returns it. */
+  public CompletableFuture<Long> refreshLength() {
+    return blocks
+        .refreshTail()
+        .thenCompose(refreshed -> new LengthResolution(context, blocks).start())
+        .thenApply(resolved -> getLength());
+  }
+
+  /**
+   * Completes with the length once it exceeds {@code position}, a writer closes the file, or the
+   * timeout elapses. On a closed file it waits for an append.
+   */
+  public CompletableFuture<Long> awaitGrowth(long position, Duration timeout) {
+    return follower.awaitGrowth(position, timeout);
+  }
+
+  /**
+   * Returns the blocks that overlap a range. An open block has the length that this reader knows.
+   */
+  public CompletableFuture<List<LocatedBlock>> listBlocks(long startOffset, long endOffset) {
+    return collectBlocks(startOffset, endOffset, new ArrayList<>());
+  }
+
+  /** Ends retries and following. The owner of each cursor resets it. */
+  public void close() {
+    ChainFsException cause =
+        new ChainFsException(ErrorCode.INVALID_ARGUMENT, "the input stream is closed");
+    blocks.invalidate(cause);
+    follower.failWaiters(cause);
+  }
+
+  private CompletableFuture<List<LocatedBlock>> collectBlocks(
+      long startOffset, long endOffset, List<LocatedBlock> collected) {
+    long offset = startOffset;
+    while (offset < Math.min(endOffset, getLength())) {
+      LocatedBlock block = blocks.findBlock(offset);
+      if (block == null) {
+        long missingOffset = offset;
+        return blocks
+            .locateBlock(missingOffset, null)
+            .thenCompose(located -> collectBlocks(missingOffset, endOffset, collected));
+      }
+      offset = blocks.getEndOffset(block);
+      collected.add(block.toBuilder().setLength(offset - block.getFileOffset()).build());
+    }
+    return completedFuture(collected);
+  }
+}

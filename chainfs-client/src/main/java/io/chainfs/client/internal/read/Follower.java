@@ -1,0 +1,116 @@
+package io.chainfs.client.internal.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Waits for a file to grow. It holds a long poll on a member of the last open block, and reads
+ * metadata when no bytes arrive or no block is open. All waiters share one poll.
+ */
+final class Follower {
+  /** Bounds the time that a frozen or superseded member can hide new bytes. */
+  private static final Duration POLL_WAIT = Duration.ofMillis(400);
+
+  private record Waiter(long position, CompletableFuture<Long> result) {}
+
+  private final ReadContext context;
+  private final BlockMap blocks;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private RetrySchedule retries;
+  private boolean polling;
+
+  Follower(ReadContext context, BlockMap blocks) {
+    this.context = context;
+    this.blocks = blocks;
+    retries = new RetrySchedule(context.loop());
+  }
+
+  CompletableFuture<Long> awaitGrowth(long position, Duration timeout) {
+    ChainFsException failure = blocks.getFailure();
+    if (failure != null) {
+      return failedFuture(failure);
+    }
+    blocks.markConsumed(position);
+    if (blocks.getLength() > position) {
+      return completedFuture(blocks.getLength());
+    }
+    Waiter waiter = new Waiter(position, new CompletableFuture<>());
+    EventLoop.Timer timer =
+        context.loop().schedule(timeout, () -> waiter.result().complete(blocks.getLength()));
+    waiters.add(waiter);
+    waiter.result().whenComplete((length, error) -> timer.cancel());
+    startPoll();
+    return waiter.result();
+  }
+
+  void failWaiters(Throwable error) {
+    List.copyOf(waiters).forEach(waiter -> waiter.result().completeExceptionally(error));
+  }
+
+  private void startPoll() {
+    waiters.removeIf(waiter -> waiter.result().isDone());
+    if (polling || waiters.isEmpty()) {
+      return;
+    }
+    polling = true;
+    long previousLength = blocks.getLength();
+    boolean wasOpen = blocks.getFile().getOpen();
+    pollMembers(previousLength)
+        .thenCompose(
+            polled ->
+                blocks.getLength() > previousLength ? completedFuture(null) : blocks.refreshTail())
+        .whenComplete(
+            (polled, error) -> {
+              if (error == null) {
+                notifyWaiters(previousLength, wasOpen);
+              } else {
+                failWaiters(error);
+              }
+              polling = false;
+              startPoll();
+            });
+  }
+
+  /** Completes when bytes have arrived, or when it is time to read metadata again. */
+  private CompletableFuture<Void> pollMembers(long length) {
+    LocatedBlock block = blocks.findBlock(length);
+    if (block == null) {
+      return retries.awaitBackoff();
+    }
+    RetrySchedule poll = new RetrySchedule(context.loop());
+    LengthQuery query =
+        new LengthQuery(context, block, poll, length - block.getFileOffset(), POLL_WAIT);
+    // A follower reports no EOF, so the bytes of a restarted member are as useful as any.
+    return query
+        .start()
+        .exceptionally(error -> query.getLongestRestartedLength())
+        .thenCompose(
+            replicaLength -> {
+              blocks.raiseLength(block, replicaLength);
+              return blocks.getLength() > length || poll.hasElapsed(POLL_WAIT.dividedBy(2))
+                  ? completedFuture(null)
+                  : retries.awaitBackoff();
+            });
+  }
+
+  private void notifyWaiters(long previousLength, boolean wasOpen) {
+    long length = blocks.getLength();
+    boolean open = blocks.getFile().getOpen();
+    if (length > previousLength || open != wasOpen) {
+      retries = new RetrySchedule(context.loop());
+    }
+    for (Waiter waiter : List.copyOf(waiters)) {
+      if (length > waiter.position() || (wasOpen && !open)) {
+        waiter.result().complete(length);
+      }
+    }
+  }
+}

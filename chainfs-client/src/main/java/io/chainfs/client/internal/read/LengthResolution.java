@@ -1,0 +1,109 @@
+package io.chainfs.client.internal.read;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.LocatedBlock;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Raises a reader's length to cover every flush that preceded its last metadata read. It visits the
+ * open blocks in order and stops at the first one below capacity.
+ */
+final class LengthResolution {
+  /** A restarted member may have an old disk, so its answer waits this long for the others. */
+  private static final Duration RESTARTED_MEMBER_DELAY = Duration.ofSeconds(10);
+
+  private final ReadContext context;
+  private final BlockMap blocks;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+
+  /** The start of the first block whose length is not established. */
+  private long offset;
+
+  // The state of the rounds for one block.
+  private long blockId;
+  private RetrySchedule retries;
+  private long longestRestartedLength;
+
+  LengthResolution(ReadContext context, BlockMap blocks) {
+    this.context = context;
+    this.blocks = blocks;
+    retries = new RetrySchedule(context.loop());
+  }
+
+  CompletableFuture<Void> start() {
+    startRound();
+    return result;
+  }
+
+  private void startRound() {
+    offset = Math.max(offset, blocks.getFile().getSealedLength());
+    LocatedBlock block = offset > blocks.getLength() ? null : blocks.findBlock(offset);
+    if (block == null) {
+      result.complete(null);
+      return;
+    }
+    if (block.getBlockId() != blockId) {
+      blockId = block.getBlockId();
+      retries = new RetrySchedule(context.loop());
+      longestRestartedLength = -1;
+    }
+    // Only a round that starts after the delay shows that the others stayed silent throughout.
+    boolean delayElapsed = retries.hasElapsed(RESTARTED_MEMBER_DELAY);
+    LengthQuery query = new LengthQuery(context, block, retries, 0, Duration.ZERO);
+    query
+        .start()
+        .whenComplete(
+            (length, error) -> {
+              if (error == null) {
+                acceptLength(block, length);
+              } else {
+                handleFailedRound(block, query, delayElapsed, ChainFsException.from(error));
+              }
+            });
+  }
+
+  private void acceptLength(LocatedBlock block, long length) {
+    blocks.raiseLength(block, length);
+    offset = blocks.getCapacityEndOffset(block);
+    if (block.getFileOffset() + length < offset) {
+      result.complete(null);
+    } else {
+      startRound();
+    }
+  }
+
+  private void handleFailedRound(
+      LocatedBlock block, LengthQuery query, boolean delayElapsed, ChainFsException error) {
+    if (query.getRestartedAnswerCount() > 0) {
+      longestRestartedLength = Math.max(longestRestartedLength, query.getLongestRestartedLength());
+    }
+    if (longestRestartedLength >= 0
+        && (delayElapsed || query.getRestartedAnswerCount() == block.getReplicasCount())) {
+      acceptLength(block, longestRestartedLength);
+    } else if (retries.hasElapsed(context.readTimeout())) {
+      result.completeExceptionally(
+          new ChainFsException(
+              ErrorCode.BLOCK_UNAVAILABLE,
+              "cannot establish the length of blockId=%d of %s within %d ms: %s"
+                  .formatted(
+                      blockId,
+                      blocks.getFile().getPath(),
+                      context.readTimeout().toMillis(),
+                      error.getMessage())));
+    } else {
+      retries
+          .awaitBackoff()
+          .thenCompose(elapsed -> blocks.refreshTail())
+          .whenComplete(
+              (refreshed, refreshError) -> {
+                if (refreshError == null) {
+                  startRound();
+                } else {
+                  result.completeExceptionally(refreshError);
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.chainfs.client.internal.read;
+
+import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.LocateBlocksRequest;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.RpcClient;
+import java.util.concurrent.CompletableFuture;
+
+/** Opens the readers of one client. They share what they learn about slow nodes. */
+public final class ReadSession {
+  private final ReadContext context;
+
+  /** May be called from any thread. All other methods run on {@code loop}. */
+  public ReadSession(
+      EventLoop loop,
+      RpcClient rpc,
+      MetadataChannel metadata,
+      Settings settings,
+      ReadResources resources) {
+    context =
+        new ReadContext(
+            loop,
+            rpc,
+            metadata,
+            new ReplicaSelector(loop),
+            resources,
+            settings.get(ReadSettings.READ_TIMEOUT),
+            settings.get(ReadSettings.READ_AHEAD_SIZE));
+  }
+
+  /** Returns a reader whose length covers every flush that returned before this call. */
+  public CompletableFuture<FileReader> openReader(String path) {
+    return openReader(LocateBlocksRequest.newBuilder().setPath(path));
+  }
+
+  /** Returns a length that covers every flush that returned before {@code file} was requested. */
+  public CompletableFuture<Long> resolveLength(FileInfo file) {
+    return openReader(
+            LocateBlocksRequest.newBuilder()
+                .setFileId(file.getFileId())
+                .setOffset(file.getSealedLength()))
+        .thenApply(FileReader::getLength);
+  }
+
+  private CompletableFuture<FileReader> openReader(LocateBlocksRequest.Builder request) {
+    return BlockMap.load(context, request)
+        .thenCompose(
+            blocks ->
+                new LengthResolution(context, blocks)
+                    .start()
+                    .thenApply(resolved -> new FileReader(context, blocks)));
+  }
+}

@@ -1,0 +1,253 @@
+package io.chainfs.client.internal.write;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.BlockCommit;
+import io.chainfs.protocol.message.CommitRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.WriterHandle;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open blocks of one file, on the event loop. It adds blocks ahead of the data, derives the
+ * file's durable length, seals blocks in order and closes the file.
+ */
+final class BlockSequence {
+  private static final int MAX_OPEN_BLOCKS = Limits.MAX_OPEN_BLOCKS_PER_FILE;
+  private static final long LOG_LOOKAHEAD_BYTES = 512 << 10;
+  private static final long BULK_LOOKAHEAD_BYTES = 16 << 20;
+
+  /** Deletions free space asynchronously, so a full cluster gets this long to recover. */
+  private static final Duration NO_SPACE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final WriteContext context;
+  private final WriterHandle handle;
+  private final long blockSize;
+  private final WriteBuffer buffer;
+  private final LongConsumer durableLengthListener;
+  private final List<BlockWriter> openBlocks = new ArrayList<>();
+  private final CompletableFuture<Long> result = new CompletableFuture<>();
+  private @Nullable Pipeline initialPipeline;
+  private WriteDemand demand;
+  private int nextBlockIndex;
+  private long nextBlockOffset;
+  private long durableLength;
+  private boolean closeRequested;
+  private boolean advancing;
+  private boolean advanceRequested;
+  private long lastCheckedLength = -1;
+  private long stallStartNanos;
+
+  BlockSequence(
+      WriteContext context,
+      OpenWriterResponse file,
+      WriteBuffer buffer,
+      LongConsumer durableLengthListener) {
+    this.context = context;
+    this.buffer = buffer;
+    this.durableLengthListener = durableLengthListener;
+    handle = file.getHandle();
+    blockSize = file.getFile().getBlockSize();
+    initialPipeline = file.hasPipeline() ? file.getPipeline() : null;
+    nextBlockIndex = file.getNextBlockIndex();
+    durableLength = file.getFile().getSealedLength();
+    nextBlockOffset = durableLength;
+    demand = new WriteDemand(durableLength, durableLength, false, false);
+  }
+
+  /** Completes when the file is closed or the writer has failed. */
+  CompletableFuture<Long> getResult() {
+    return result;
+  }
+
+  WriterHandle getHandle() {
+    return handle;
+  }
+
+  WriteDemand getDemand() {
+    return demand;
+  }
+
+  void setDemand(WriteDemand newDemand) {
+    demand = newDemand;
+    advance();
+  }
+
+  /** Takes every step that the current state allows. Each event ends with a call to this. */
+  void advance() {
+    advanceRequested = true;
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    try {
+      while (advanceRequested && !result.isDone()) {
+        advanceRequested = false;
+        advanceBlocks();
+      }
+    } catch (RuntimeException e) {
+      fail(ChainFsException.from(e));
+    } finally {
+      advancing = false;
+    }
+  }
+
+  /** Sends a commit, which also closes the file if it seals the last block. */
+  CompletableFuture<Empty> commitBlock(BlockCommit commit, long blockOffset) {
+    CommitRequest.Builder request = CommitRequest.newBuilder().setBlock(commit);
+    boolean last =
+        commit.getSeal()
+            && demand.closing()
+            && blockOffset + commit.getLength() == demand.sendLength();
+    return last ? closeFile(request) : sendCommit(request);
+  }
+
+  /** Called about once a second. */
+  void checkProgress() {
+    openBlocks.forEach(BlockWriter::sendKeepaliveIfIdle);
+    long nowNanos = context.loop().nanoTime();
+    boolean waiting = demand.closing() || durableLength < demand.sendLength();
+    if (!waiting || durableLength != lastCheckedLength) {
+      lastCheckedLength = waiting ? durableLength : -1;
+      stallStartNanos = nowNanos;
+      return;
+    }
+    ChainFsException cause =
+        openBlocks.stream()
+            .flatMap(block -> Stream.ofNullable(block.getLastError()))
+            .findFirst()
+            .orElseGet(
+                () -> new ChainFsException(ErrorCode.TIMEOUT, "the cluster does not respond"));
+    Duration stall = Duration.ofNanos(nowNanos - stallStartNanos);
+    if (stall.compareTo(context.writeTimeout()) >= 0
+        || (cause.getCode() == ErrorCode.NO_SPACE && stall.compareTo(NO_SPACE_TIMEOUT) >= 0)) {
+      fail(
+          new ChainFsException(
+              cause.getCode(),
+              "the write made no progress for %d s at durableLength=%d: %s"
+                  .formatted(stall.toSeconds(), durableLength, cause.getMessage()),
+              cause));
+    }
+  }
+
+  void onLeaseLost() {
+    // The writer's own close also ends the lease, and that call's result decides.
+    if (!closeRequested) {
+      fail(
+          new ChainFsException(
+              ErrorCode.LEASE_LOST,
+              "the lease of fileId="
+                  + handle.getFileId()
+                  + " was recovered, or the file was deleted"));
+    }
+  }
+
+  void fail(ChainFsException cause) {
+    openBlocks.forEach(BlockWriter::abort);
+    result.completeExceptionally(cause);
+  }
+
+  private void advanceBlocks() {
+    while (!openBlocks.isEmpty() && openBlocks.get(0).isSealed()) {
+      publishDurableLength();
+      openBlocks.remove(0);
+    }
+    if (demand.closing()) {
+      dropEmptyBlocks();
+    }
+    addBlockIfNeeded();
+    for (int index = 0; index < openBlocks.size(); index++) {
+      openBlocks.get(index).advance(index == 0);
+    }
+    publishDurableLength();
+    if (demand.closing() && openBlocks.isEmpty() && !closeRequested && !result.isDone()) {
+      closeFile(CommitRequest.newBuilder())
+          .exceptionally(
+              error -> {
+                fail(ChainFsException.from(error));
+                return Empty.getDefaultInstance();
+              });
+    }
+  }
+
+  /** The file is durable up to the first block that is not acked to its capacity. */
+  private void publishDurableLength() {
+    long length = durableLength;
+    for (int index = 0; index < openBlocks.size(); index++) {
+      BlockWriter block = openBlocks.get(index);
+      length = block.getRange().fileOffset() + block.getAckedLength();
+      if (block.getAckedLength() < blockSize) {
+        break;
+      }
+    }
+    raiseDurableLength(length);
+  }
+
+  private void raiseDurableLength(long length) {
+    if (length > durableLength && !result.isDone()) {
+      durableLength = length;
+      durableLengthListener.accept(length);
+    }
+  }
+
+  private void addBlockIfNeeded() {
+    int count = openBlocks.size();
+    long lookaheadBytes = 0;
+    if (count > 0 && !demand.closing()) {
+      lookaheadBytes =
+          demand.bulk()
+              ? Math.min(BULK_LOOKAHEAD_BYTES, blockSize / 2)
+              : Math.min(LOG_LOOKAHEAD_BYTES, blockSize / 8);
+    }
+    // Metadata accepts new blocks only in order.
+    if (demand.sendLength() + lookaheadBytes > nextBlockOffset
+        && count < MAX_OPEN_BLOCKS
+        && (count == 0 || openBlocks.get(count - 1).isAllocated())) {
+      BlockRange range = new BlockRange(nextBlockIndex++, nextBlockOffset, blockSize, buffer);
+      openBlocks.add(new BlockWriter(context, this, range, initialPipeline));
+      initialPipeline = null;
+      nextBlockOffset += blockSize;
+      advanceRequested = true;
+    }
+  }
+
+  private void dropEmptyBlocks() {
+    while (!openBlocks.isEmpty()
+        && openBlocks.get(openBlocks.size() - 1).getRange().fileOffset() >= demand.sendLength()) {
+      openBlocks.remove(openBlocks.size() - 1).abort();
+    }
+  }
+
+  private CompletableFuture<Empty> closeFile(CommitRequest.Builder request) {
+    closeRequested = true;
+    long length = demand.sendLength();
+    return sendCommit(request.setCloseFile(true).setFileLength(length))
+        .whenComplete(
+            (response, error) -> {
+              closeRequested = error == null;
+              if (closeRequested) {
+                // Deferred, so that the last block first counts its acks and seals its replicas.
+                context.loop().execute(() -> result.complete(length));
+              }
+            });
+  }
+
+  private CompletableFuture<Empty> sendCommit(CommitRequest.Builder request) {
+    return context
+        .metadata()
+        .mutate(
+            NamespaceMethods.COMMIT,
+            call -> request.setCall(call).setHandle(handle).build(),
+            context.writeTimeout());
+  }
+}

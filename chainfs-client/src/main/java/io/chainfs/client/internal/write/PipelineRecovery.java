@@ -1,0 +1,28 @@
+package io.chainfs.client.internal.write;
+
+import java.time.Duration;
+
+/**
+ * A completed rebuild of a chain. Each duration is summed over all attempts.
+ *
+ * @param blamedAddress the first member that was replaced, or empty if none was at fault
+ * @param planned whether a member asked to leave, so that the old chain ran until {@code copy}
+ * @param detection from the last progress to the diagnosis
+ * @param stamp waiting for the new stamp and members
+ * @param copy opening the new chain, which includes the copy to the replacement
+ * @param commit committing the pipeline
+ * @param resend from the commit to the first new ack
+ */
+public record PipelineRecovery(
+    long blockId,
+    long oldStamp,
+    long newStamp,
+    String blamedAddress,
+    String cause,
+    boolean planned,
+    int attemptCount,
+    Duration detection,
+    Duration stamp,
+    Duration copy,
+    Duration commit,
+    Duration resend) {}

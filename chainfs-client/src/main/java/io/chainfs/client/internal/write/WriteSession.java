@@ -1,0 +1,163 @@
+package io.chainfs.client.internal.write;
+
+import io.chainfs.protocol.ChainFrames;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.RenewLeasesRequest;
+import io.chainfs.protocol.message.WriterHandle;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.chain.ChainLinkPool;
+import io.chainfs.transport.config.Settings;
+import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.RpcClient;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The open files of one client: it renews their leases and drives their periodic checks. */
+public final class WriteSession {
+  private static final Logger logger = LoggerFactory.getLogger(WriteSession.class);
+  private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+  private static final int RENEWALS_PER_LEASE_TIMEOUT = 4;
+
+  private final WriteContext context;
+  private final Map<WriterHandle, BlockSequence> openFiles = new LinkedHashMap<>();
+  private volatile Consumer<PipelineRecovery> recoveryListener = recovery -> {};
+  private Duration renewalInterval = TICK_INTERVAL;
+  private boolean tickScheduled;
+  private boolean renewalScheduled;
+  private boolean closed;
+
+  /** May be called from any thread. All other methods but the listener's setter run on the loop. */
+  public WriteSession(
+      Network network,
+      RpcClient rpc,
+      MetadataChannel metadata,
+      Settings settings,
+      WriteBudget budget) {
+    EventLoop loop = network.getEventLoop();
+    context =
+        new WriteContext(
+            loop,
+            network.getAllocator(),
+            rpc,
+            metadata,
+            new ChainLinkPool(network),
+            new SuspectList(loop),
+            budget,
+            Unpooled.wrappedBuffer(new byte[ChainFrames.HEADER_BYTES]),
+            settings.get(WriteSettings.WINDOW_SIZE),
+            settings.get(WriteSettings.WRITE_TIMEOUT),
+            settings.get(WriteSettings.ACK_TIMEOUT),
+            this::reportRecovery);
+  }
+
+  /** Sets a listener that runs on the event loop after each pipeline recovery. */
+  public void setRecoveryListener(Consumer<PipelineRecovery> listener) {
+    recoveryListener = listener;
+  }
+
+  public FileWriter openWriter(OpenWriterResponse file) {
+    FileWriter writer = new FileWriter(context, file);
+    openFiles.put(file.getHandle(), writer.getBlocks());
+    writer.getBlocks().getResult().whenComplete((length, error) -> removeFile(file.getHandle()));
+    renewalInterval =
+        Duration.ofMillis(Math.max(10, file.getLeaseTimeoutMillis() / RENEWALS_PER_LEASE_TIMEOUT));
+    keepMetadataConnection(file.getKeepConnection());
+    if (closed) {
+      close();
+    }
+    scheduleTimers();
+    return writer;
+  }
+
+  /** Aborts the open writers. */
+  public void close() {
+    closed = true;
+    ChainFsException cause = new ChainFsException(ErrorCode.LEASE_LOST, "the client is closed");
+    List.copyOf(openFiles.values()).forEach(file -> file.fail(cause));
+    // The packets that seal the last blocks may still be queued.
+    context.loop().schedule(Duration.ofMillis(10), context.links()::close);
+  }
+
+  private void removeFile(WriterHandle handle) {
+    openFiles.remove(handle);
+    if (openFiles.isEmpty()) {
+      keepMetadataConnection(false);
+    }
+  }
+
+  /** An open connection shortens a recovery, above all when many writers recover at once. */
+  private void keepMetadataConnection(boolean permitted) {
+    context
+        .metadata()
+        .setIdleExtension(permitted && !openFiles.isEmpty() ? renewalInterval : Duration.ZERO);
+  }
+
+  private void scheduleTimers() {
+    if (openFiles.isEmpty()) {
+      return;
+    }
+    if (!tickScheduled) {
+      tickScheduled = true;
+      context.loop().schedule(TICK_INTERVAL, this::checkFiles);
+    }
+    if (!renewalScheduled) {
+      renewalScheduled = true;
+      context.loop().schedule(renewalInterval, this::renewLeases);
+    }
+  }
+
+  private void checkFiles() {
+    tickScheduled = false;
+    List.copyOf(openFiles.values()).forEach(BlockSequence::checkProgress);
+    scheduleTimers();
+  }
+
+  private void renewLeases() {
+    renewalScheduled = false;
+    List<WriterHandle> handles = List.copyOf(openFiles.keySet());
+    for (int start = 0; start < handles.size(); start += Limits.MAX_PAGE_ENTRIES) {
+      List<WriterHandle> page =
+          handles.subList(start, Math.min(handles.size(), start + Limits.MAX_PAGE_ENTRIES));
+      // A failed renewal needs no handling: the next one starts when this one times out.
+      context
+          .metadata()
+          .call(
+              NamespaceMethods.RENEW_LEASES,
+              RenewLeasesRequest.newBuilder().addAllHandles(page).build(),
+              renewalInterval)
+          .thenAccept(
+              response -> {
+                keepMetadataConnection(response.getKeepConnection());
+                response.getLostHandlesList().forEach(this::handleLostLease);
+              });
+    }
+    scheduleTimers();
+  }
+
+  private void handleLostLease(WriterHandle handle) {
+    BlockSequence file = openFiles.get(handle);
+    if (file != null) {
+      file.onLeaseLost();
+    }
+  }
+
+  private void reportRecovery(PipelineRecovery recovery) {
+    logger.info("{}", recovery);
+    try {
+      recoveryListener.accept(recovery);
+    } catch (RuntimeException e) {
+      logger.warn("The pipeline recovery listener failed", e);
+    }
+  }
+}
