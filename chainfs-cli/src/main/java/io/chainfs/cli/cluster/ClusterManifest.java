@@ -12,7 +12,9 @@ import java.util.UUID;
 /** The content of {@code cluster.json}: everything needed to start the same cluster again. */
 record ClusterManifest(
     int formatVersion, String clusterId, ClusterSpec spec, ClusterSizing sizing) {
-  private static final int FORMAT_VERSION = 1;
+  /** Rises when the settings in {@code sizing} change their names or meanings. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final String FILE_NAME = "cluster.json";
 
   /** Sizes a new cluster for {@code host} and selects its ports. */
@@ -28,16 +30,19 @@ record ClusterManifest(
       return Optional.empty();
     }
     ClusterManifest manifest = Json.read(file, ClusterManifest.class);
-    if (manifest.formatVersion() != FORMAT_VERSION) {
+    if (manifest.formatVersion() < 1 || manifest.formatVersion() > FORMAT_VERSION) {
       throw new IOException(
-          "%s has format_version %d; expected %d"
+          "%s has format_version %d; expected 1 to %d"
               .formatted(file, manifest.formatVersion(), FORMAT_VERSION));
     }
     return Optional.of(manifest);
   }
 
-  /** Returns a copy with the settings of {@code request}, whose shape must be this cluster's. */
-  ClusterManifest update(ClusterSpec request) throws IOException {
+  /**
+   * Returns a copy with the settings of {@code request}, whose shape must be this cluster's. A
+   * cluster of an earlier version is sized again for {@code host}.
+   */
+  ClusterManifest update(ClusterSpec request, HostResources host) throws IOException {
     if (request.storageNodeCount() != spec.storageNodeCount()
         || request.metadataNodeCount() != spec.metadataNodeCount()
         || (request.basePort() != ClusterSpec.ANY_PORT && request.basePort() != spec.basePort())) {
@@ -48,8 +53,12 @@ record ClusterManifest(
     if (request.tls() != spec.tls()) {
       throw new IOException("the existing cluster has tls=" + spec.tls() + ", which cannot change");
     }
+    ClusterSpec updatedSpec = spec.withSettings(request.settings());
     return new ClusterManifest(
-        formatVersion, clusterId, spec.withSettings(request.settings()), sizing);
+        FORMAT_VERSION,
+        clusterId,
+        updatedSpec,
+        formatVersion == FORMAT_VERSION ? sizing : ClusterSizing.compute(updatedSpec, host));
   }
 
   void write(Path directory) throws IOException {

@@ -59,10 +59,11 @@ public final class LocalCluster {
     try (FileChannel lockFile = openLockFile(directory)) {
       lockFile.lock();
       Optional<ClusterManifest> existing = ClusterManifest.read(directory);
+      HostResources host = HostResources.measure(directory);
       ClusterManifest manifest =
           existing.isPresent()
-              ? existing.get().update(spec)
-              : ClusterManifest.create(spec, HostResources.measure(directory));
+              ? existing.get().update(spec, host)
+              : ClusterManifest.create(spec, host);
       LocalCluster cluster = new LocalCluster(directory, manifest, temporary);
       // Only a new cluster is formatted. A member that loses its disk later must catch up instead.
       if (existing.isEmpty()) {

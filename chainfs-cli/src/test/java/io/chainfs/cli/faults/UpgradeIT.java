@@ -1,0 +1,157 @@
+package io.chainfs.cli.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.chainfs.bench.support.Directories;
+import io.chainfs.cli.cluster.ClusterSpec;
+import io.chainfs.cli.cluster.LocalCluster;
+import io.chainfs.cli.cluster.LocalNode;
+import io.chainfs.cli.server.ServerRole;
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.client.FileStatus;
+import io.chainfs.client.error.LeaseHeldException;
+import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.metadata.server.MetadataBackup;
+import io.chainfs.metadata.server.MetadataServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens the killed cluster and the backup that {@code create-upgrade-fixture} got from e5083e0. */
+@Timeout(300)
+class UpgradeIT {
+  private static final Path FIXTURE = Path.of("src/test/fixtures/format-1.tar.gz");
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void extractFixture() throws Exception {
+    Process tar =
+        new ProcessBuilder("tar", "-xzf", FIXTURE.toString(), "-C", directory.toString()).start();
+    String errorOutput = new String(tar.getErrorStream().readAllBytes(), UTF_8);
+    assertThat(tar.waitFor()).as(errorOutput).isZero();
+    cluster =
+        LocalCluster.prepare(
+            directory.resolve("cluster"),
+            new ClusterSpec(4, 3, ClusterSpec.ANY_PORT, Map.of()),
+            /* temporary= */ true);
+  }
+
+  @AfterEach
+  void killCluster() throws IOException {
+    cluster.kill();
+  }
+
+  @Test
+  void killedClusterOpensWhole() throws IOException {
+    cluster.start();
+    try (ChainFsClient client = connectClient()) {
+      verifyFiles(client, "/sealed");
+      verifyFiles(client, "/open");
+      assertThat(client.getStatus("/sealed/small"))
+          .extracting(FileStatus::owner, FileStatus::group, FileStatus::mode)
+          .containsExactly("alice", "ingest", 0640);
+      assertThatThrownBy(() -> client.open("/deleted")).isInstanceOf(PathNotFoundException.class);
+      assertThatThrownBy(() -> client.append("/open/small")).isInstanceOf(LeaseHeldException.class);
+      await().atMost(TIMEOUT).until(() -> !client.getStatus("/open/recovering").open());
+    }
+
+    // The second start reads the migrated state, with files still open.
+    cluster.kill();
+    cluster.start();
+    try (ChainFsClient client = connectClient()) {
+      for (String parent : List.of("/sealed", "/open")) {
+        for (String path : listExpectedPaths(parent)) {
+          client.recoverLease(path);
+          appendRecord(client, path);
+          await()
+              .atMost(TIMEOUT)
+              .untilAsserted(
+                  () -> assertThat(client.getAdmin().checkFile(path).getProblemsList()).isEmpty());
+        }
+      }
+      cluster.getNode("storage-0").kill();
+      cluster.getNode("storage-1").kill();
+      verifyFiles(client, "/sealed");
+      verifyFiles(client, "/open");
+    }
+  }
+
+  @Test
+  void backupRestores() throws IOException {
+    List<LocalNode> members = cluster.getNodes(ServerRole.METADATA);
+    for (LocalNode member : members) {
+      Directories.deleteRecursively(member.getDataDirectory());
+    }
+    MetadataBackup.restore(members.get(0).getSettings(), directory.resolve("backup"));
+    for (LocalNode member : members.subList(1, members.size())) {
+      MetadataServer.format(member.getSettings());
+    }
+    cluster.start();
+
+    try (ChainFsClient client = connectClient()) {
+      appendRecord(client, "/sealed/appended");
+      verifyFiles(client, "/sealed");
+      client.recoverLease("/open/bulk");
+      verifyFile(client, "/open/bulk");
+    }
+  }
+
+  private ChainFsClient connectClient() throws IOException {
+    return ChainFsClient.connect(cluster.getUri(), Map.of("security.user", "root"));
+  }
+
+  private void appendRecord(ChainFsClient client, String path) throws IOException {
+    byte[] record = "appended after the upgrade\n".getBytes(UTF_8);
+    try (ChainFsOutputStream output = client.append(path)) {
+      output.write(record);
+    }
+    Files.write(getExpectedFile(path), record, StandardOpenOption.APPEND);
+  }
+
+  private void verifyFiles(ChainFsClient client, String parent) throws IOException {
+    List<String> paths = listExpectedPaths(parent);
+    assertThat(client.listDirectory(parent)).extracting(FileStatus::path).isEqualTo(paths);
+    for (String path : paths) {
+      verifyFile(client, path);
+    }
+  }
+
+  private void verifyFile(ChainFsClient client, String path) throws IOException {
+    byte[] expected = Files.readAllBytes(getExpectedFile(path));
+    assertThat(client.getStatus(path).length()).as(path).isEqualTo(expected.length);
+    try (InputStream input = client.open(path)) {
+      assertThat(Arrays.mismatch(input.readAllBytes(), expected))
+          .as("first different offset of %s", path)
+          .isEqualTo(-1);
+    }
+  }
+
+  private List<String> listExpectedPaths(String parent) throws IOException {
+    try (Stream<Path> files = Files.list(getExpectedFile(parent))) {
+      return files.map(file -> parent + "/" + file.getFileName()).sorted().toList();
+    }
+  }
+
+  private Path getExpectedFile(String path) {
+    return directory.resolve("expected" + path);
+  }
+}
