@@ -20,8 +20,10 @@
   </licenses>
 
   <modules>
+    <module>chainfs-config</module>
     <module>chainfs-protocol</module>
     <module>chainfs-transport</module>
+    <module>chainfs-http</module>
     <module>chainfs-client</module>
     <module>chainfs-storage</module>
     <module>chainfs-metadata</module>
@@ -104,8 +106,25 @@
       </dependency>
       <dependency>
         <groupId>io.chainfs</groupId>
+        <artifactId>chainfs-config</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.chainfs</groupId>
+        <artifactId>chainfs-http</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.chainfs</groupId>
         <artifactId>chainfs-client</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <!-- Needs chainfs-transport, which the POM of the shaded client omits. -->
+      <dependency>
+        <groupId>io.chainfs</groupId>
+        <artifactId>chainfs-client</artifactId>
+        <version>${project.version}</version>
+        <classifier>unshaded</classifier>
       </dependency>
       <dependency>
         <groupId>io.chainfs</groupId>

@@ -17,6 +17,11 @@
     <dependency>
       <groupId>io.chainfs</groupId>
       <artifactId>chainfs-client</artifactId>
+      <classifier>unshaded</classifier>
+    </dependency>
+    <dependency>
+      <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-transport</artifactId>
     </dependency>
     <dependency>
       <groupId>io.chainfs</groupId>

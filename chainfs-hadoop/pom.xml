@@ -21,6 +21,11 @@
     <dependency>
       <groupId>io.chainfs</groupId>
       <artifactId>chainfs-client</artifactId>
+      <classifier>unshaded</classifier>
+    </dependency>
+    <dependency>
+      <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-transport</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.hadoop</groupId>
@@ -92,10 +97,6 @@
                   <include>io.netty:*</include>
                   <include>org.jctools:*</include>
                 </includes>
-                <excludes>
-                  <exclude>io.netty:netty-codec-compression</exclude>
-                  <exclude>io.netty:netty-codec-http</exclude>
-                </excludes>
               </artifactSet>
               <filters>
                 <filter>
@@ -108,7 +109,6 @@
                     <exclude>META-INF/io.netty.versions.properties</exclude>
                     <exclude>META-INF/native-image/**</exclude>
                     <exclude>META-INF/services/reactor.*</exclude>
-                    <exclude>io/chainfs/transport/http/**</exclude>
                   </excludes>
                 </filter>
               </filters>
@@ -117,6 +117,10 @@
                 <relocation>
                   <pattern>io.chainfs.client</pattern>
                   <shadedPattern>io.chainfs.shaded.client</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>io.chainfs.config</pattern>
+                  <shadedPattern>io.chainfs.shaded.config</shadedPattern>
                 </relocation>
                 <relocation>
                   <pattern>io.chainfs.protocol</pattern>

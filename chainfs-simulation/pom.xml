@@ -26,6 +26,7 @@
     <dependency>
       <groupId>io.chainfs</groupId>
       <artifactId>chainfs-client</artifactId>
+      <classifier>unshaded</classifier>
       <scope>test</scope>
     </dependency>
     <dependency>

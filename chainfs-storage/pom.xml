@@ -19,6 +19,10 @@
       <artifactId>chainfs-transport</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-http</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

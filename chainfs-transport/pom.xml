@@ -11,9 +11,13 @@
   </parent>
 
   <artifactId>chainfs-transport</artifactId>
-  <description>Connections, RPC, TLS, configuration, and the clock, scheduler and network interfaces.</description>
+  <description>Connections, RPC, TLS, and the clock, scheduler and network interfaces.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-config</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.chainfs</groupId>
       <artifactId>chainfs-protocol</artifactId>
@@ -24,23 +28,11 @@
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
       <artifactId>netty-transport-classes-epoll</artifactId>
     </dependency>
     <dependency>
       <groupId>org.jctools</groupId>
       <artifactId>jctools-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.micrometer</groupId>
-      <artifactId>micrometer-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.micrometer</groupId>
-      <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -5,7 +5,7 @@ import io.chainfs.bench.ClusterLauncher;
 import io.chainfs.bench.Report;
 import io.chainfs.bench.wal.WalBenchmark;
 import io.chainfs.cli.cluster.ClusterSpec;
-import io.chainfs.transport.config.Setting;
+import io.chainfs.config.Setting;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

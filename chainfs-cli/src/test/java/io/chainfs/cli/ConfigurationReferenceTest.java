@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.cli.server.ServerRole;
 import io.chainfs.client.ClientSettings;
-import io.chainfs.transport.config.Setting;
-import io.chainfs.transport.config.Settings;
+import io.chainfs.config.Setting;
+import io.chainfs.config.Settings;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -2,12 +2,12 @@ package io.chainfs.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.transport.Network;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.netty.LoopbackFixture;
 import io.chainfs.transport.rpc.RpcServer;
 import java.io.IOException;

@@ -2,11 +2,11 @@ package io.chainfs.client;
 
 import io.chainfs.client.internal.read.ReadSettings;
 import io.chainfs.client.internal.write.WriteSettings;
+import io.chainfs.config.Setting;
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Setting;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.netty.Addresses;
 import java.time.Duration;
 import java.util.HashMap;

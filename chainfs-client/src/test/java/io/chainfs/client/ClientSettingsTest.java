@@ -3,9 +3,9 @@ package io.chainfs.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

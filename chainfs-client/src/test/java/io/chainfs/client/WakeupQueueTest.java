@@ -2,8 +2,8 @@ package io.chainfs.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.config.Settings;
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.netty.NettyTransport;
 import java.io.IOException;
 import java.io.InterruptedIOException;

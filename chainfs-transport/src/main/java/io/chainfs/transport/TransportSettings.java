@@ -1,7 +1,7 @@
 package io.chainfs.transport;
 
-import io.chainfs.transport.config.Setting;
-import io.chainfs.transport.config.Settings;
+import io.chainfs.config.Setting;
+import io.chainfs.config.Settings;
 import java.util.List;
 
 /** Configuration keys of listeners, connections and TLS. */

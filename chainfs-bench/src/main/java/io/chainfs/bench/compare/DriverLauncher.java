@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.chainfs.bench.Report;
 import io.chainfs.bench.backend.BackendConfiguration;
 import io.chainfs.bench.support.JavaProcess;
-import io.chainfs.transport.config.Units;
+import io.chainfs.config.Units;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;

@@ -3,9 +3,9 @@ package io.chainfs.bench.fault;
 import static io.chainfs.bench.support.OptionValues.checkArgument;
 
 import io.chainfs.bench.support.OptionValues;
-import io.chainfs.transport.config.Setting;
-import io.chainfs.transport.config.Settings;
-import io.chainfs.transport.config.Units;
+import io.chainfs.config.Setting;
+import io.chainfs.config.Settings;
+import io.chainfs.config.Units;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.HashMap;

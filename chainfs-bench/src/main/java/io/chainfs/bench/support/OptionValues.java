@@ -1,6 +1,6 @@
 package io.chainfs.bench.support;
 
-import io.chainfs.transport.config.Units;
+import io.chainfs.config.Units;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;

@@ -2,7 +2,7 @@ package io.chainfs.bench.wal;
 
 import io.chainfs.bench.Content;
 import io.chainfs.bench.support.OptionValues;
-import io.chainfs.transport.config.Units;
+import io.chainfs.config.Units;
 import java.io.Serializable;
 
 /** A weighted distribution of record sizes. Immutable. */

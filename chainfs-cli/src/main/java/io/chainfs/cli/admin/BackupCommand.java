@@ -2,10 +2,10 @@ package io.chainfs.cli.admin;
 
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.support.OutputOptions;
+import io.chainfs.config.Units;
 import io.chainfs.metadata.server.MetadataBackup;
 import io.chainfs.protocol.message.BackupFile;
 import io.chainfs.protocol.message.BackupManifest;
-import io.chainfs.transport.config.Units;
 import io.chainfs.transport.netty.NettyTransport;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LeaseRecoveryStatus;
 import io.chainfs.client.LengthMode;
-import io.chainfs.transport.config.Setting;
+import io.chainfs.config.Setting;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;

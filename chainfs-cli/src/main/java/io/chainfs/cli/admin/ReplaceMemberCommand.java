@@ -2,7 +2,7 @@ package io.chainfs.cli.admin;
 
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.client.ChainFsAdmin;
-import io.chainfs.transport.config.Setting;
+import io.chainfs.config.Setting;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;

@@ -1,7 +1,7 @@
 package io.chainfs.cli.certs;
 
+import io.chainfs.config.ConfigurationException;
 import io.chainfs.protocol.Role;
-import io.chainfs.transport.config.ConfigurationException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

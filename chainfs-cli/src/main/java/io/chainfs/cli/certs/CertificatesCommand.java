@@ -2,9 +2,9 @@ package io.chainfs.cli.certs;
 
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.cli.support.TerminalText;
+import io.chainfs.config.Setting;
 import io.chainfs.protocol.Role;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package io.chainfs.cli.cluster;
 
 import io.chainfs.cli.certs.CertificateAuthority;
 import io.chainfs.cli.certs.CertificateRequest;
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.Role;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -6,13 +6,13 @@ import static io.chainfs.cli.cluster.PortRanges.formatAddress;
 import static java.util.stream.Collectors.joining;
 
 import io.chainfs.cli.server.ServerRole;
+import io.chainfs.config.ConfigurationException;
+import io.chainfs.config.Setting;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.storage.node.NodeSettings;
 import io.chainfs.storage.store.StoreSettings;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.ConfigurationException;
-import io.chainfs.transport.config.Setting;
-import io.chainfs.transport.config.Settings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.chainfs.cli.cluster;
 
+import static io.chainfs.config.Units.formatSize;
 import static io.chainfs.metadata.leader.LeaderSettings.HEARTBEAT_INTERVAL;
 import static io.chainfs.metadata.leader.LeaderSettings.SLOW_NODE_FLOOR;
 import static io.chainfs.metadata.log.GroupSettings.CACHE_SIZE;
@@ -11,9 +12,8 @@ import static io.chainfs.storage.store.StoreSettings.JOURNAL_SIZE;
 import static io.chainfs.storage.store.StoreSettings.RESERVED_SIZE;
 import static io.chainfs.transport.TransportSettings.BULK_THREADS;
 import static io.chainfs.transport.TransportSettings.SOCKET_THREADS;
-import static io.chainfs.transport.config.Units.formatSize;
 
-import io.chainfs.transport.config.Settings;
+import io.chainfs.config.Settings;
 import io.chainfs.transport.netty.NettyTransport;
 import java.io.IOException;
 import java.util.ArrayList;

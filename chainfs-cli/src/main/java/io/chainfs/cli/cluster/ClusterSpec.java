@@ -1,7 +1,7 @@
 package io.chainfs.cli.cluster;
 
+import io.chainfs.config.ConfigurationException;
 import io.chainfs.protocol.Limits;
-import io.chainfs.transport.config.ConfigurationException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

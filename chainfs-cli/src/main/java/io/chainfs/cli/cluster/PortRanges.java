@@ -1,6 +1,6 @@
 package io.chainfs.cli.cluster;
 
-import io.chainfs.transport.config.ConfigurationException;
+import io.chainfs.config.ConfigurationException;
 import io.chainfs.transport.netty.Addresses;
 import io.chainfs.transport.netty.PortReservations;
 import java.io.IOException;

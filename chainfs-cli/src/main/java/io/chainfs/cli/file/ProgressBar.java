@@ -1,6 +1,6 @@
 package io.chainfs.cli.file;
 
-import static io.chainfs.transport.config.Units.formatSize;
+import static io.chainfs.config.Units.formatSize;
 
 import java.io.PrintWriter;
 import java.time.Duration;

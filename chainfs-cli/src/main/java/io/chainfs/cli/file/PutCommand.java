@@ -5,7 +5,7 @@ import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.CreateOptions;
-import io.chainfs.transport.config.Setting;
+import io.chainfs.config.Setting;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,6 +1,6 @@
 package io.chainfs.cli.file;
 
-import io.chainfs.transport.config.Units;
+import io.chainfs.config.Units;
 import picocli.CommandLine.Option;
 
 /** The {@code -h} option. */

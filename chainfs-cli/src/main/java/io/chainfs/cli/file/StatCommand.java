@@ -8,7 +8,7 @@ import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.cli.support.Table;
 import io.chainfs.client.BlockLocation;
 import io.chainfs.client.FileStatus;
-import io.chainfs.transport.config.Units;
+import io.chainfs.config.Units;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;

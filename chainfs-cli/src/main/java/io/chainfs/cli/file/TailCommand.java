@@ -3,7 +3,7 @@ package io.chainfs.cli.file;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.client.ChainFsInputStream;
-import io.chainfs.transport.config.Setting;
+import io.chainfs.config.Setting;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

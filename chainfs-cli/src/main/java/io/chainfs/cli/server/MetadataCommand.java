@@ -1,9 +1,9 @@
 package io.chainfs.cli.server;
 
 import io.chainfs.bench.support.Cleanup;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.server.MetadataBackup;
 import io.chainfs.metadata.server.MetadataServer;
-import io.chainfs.transport.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.chainfs.cli.server;
 
+import io.chainfs.config.Setting;
 import io.chainfs.metadata.server.MetadataServer;
 import io.chainfs.storage.server.StorageServer;
-import io.chainfs.transport.config.Setting;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;

@@ -1,8 +1,8 @@
 package io.chainfs.cli.server;
 
 import io.chainfs.bench.support.Cleanup;
+import io.chainfs.config.Settings;
 import io.chainfs.storage.server.StorageServer;
-import io.chainfs.transport.config.Settings;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 

@@ -1,6 +1,6 @@
 package io.chainfs.cli.support;
 
-import io.chainfs.transport.config.ConfigurationException;
+import io.chainfs.config.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;

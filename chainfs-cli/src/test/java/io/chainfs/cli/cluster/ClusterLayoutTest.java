@@ -3,7 +3,7 @@ package io.chainfs.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainfs.transport.config.ConfigurationException;
+import io.chainfs.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.chainfs.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.chainfs.config.Settings;
 import io.chainfs.storage.store.StoreSettings;
-import io.chainfs.transport.config.Settings;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.admin.AdminService;
 import io.chainfs.metadata.leader.admin.ClusterReporter;
 import io.chainfs.metadata.leader.admin.PipelineRecoveryLog;
@@ -25,7 +26,6 @@ import io.chainfs.metadata.service.Leader;
 import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
-import io.chainfs.transport.config.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.runtime.LeaderMetrics;
 import io.chainfs.metadata.service.Leader;
 import io.chainfs.metadata.service.LeaderContext;
@@ -7,7 +8,6 @@ import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
-import io.chainfs.transport.config.Settings;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 

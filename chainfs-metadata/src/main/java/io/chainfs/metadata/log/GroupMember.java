@@ -1,5 +1,6 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.DurableFiles;
 import io.chainfs.metadata.kv.RocksDbStore;
 import io.chainfs.protocol.ChainFsException;
@@ -9,7 +10,6 @@ import io.chainfs.protocol.message.ReplaceMemberRequest;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

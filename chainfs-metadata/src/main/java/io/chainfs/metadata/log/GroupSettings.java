@@ -1,9 +1,9 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.config.ConfigurationException;
+import io.chainfs.config.Setting;
+import io.chainfs.config.Settings;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.ConfigurationException;
-import io.chainfs.transport.config.Setting;
-import io.chainfs.transport.config.Settings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.message.GroupPeer;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

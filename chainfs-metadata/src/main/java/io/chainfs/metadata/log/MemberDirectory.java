@@ -1,8 +1,8 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.DurableFiles;
 import io.chainfs.metadata.kv.RocksDbStore;
-import io.chainfs.transport.config.Settings;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.config.ConfigurationException;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.kv.RocksDbStore;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.ConfigurationException;
-import io.chainfs.transport.config.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

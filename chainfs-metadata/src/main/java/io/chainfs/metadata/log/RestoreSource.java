@@ -3,8 +3,8 @@ package io.chainfs.metadata.log;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.DurableFiles;
-import io.chainfs.transport.config.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

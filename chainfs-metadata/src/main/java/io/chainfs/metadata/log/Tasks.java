@@ -1,9 +1,9 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.config.ConfigurationException;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.config.ConfigurationException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.concurrent.ArrayBlockingQueue;

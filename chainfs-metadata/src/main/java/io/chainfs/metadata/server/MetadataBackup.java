@@ -1,6 +1,7 @@
 package io.chainfs.metadata.server;
 
 import com.google.protobuf.ByteString;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.DurableFiles;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.log.GroupSettings;
@@ -21,7 +22,6 @@ import io.chainfs.protocol.message.ReadBackupRequest;
 import io.chainfs.protocol.message.ReleaseBackupRequest;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
 import java.io.IOException;

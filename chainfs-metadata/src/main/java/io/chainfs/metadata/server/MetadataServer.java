@@ -1,5 +1,8 @@
 package io.chainfs.metadata.server;
 
+import io.chainfs.config.Setting;
+import io.chainfs.config.Settings;
+import io.chainfs.http.HttpEndpoint;
 import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.log.GroupMember;
 import io.chainfs.metadata.log.GroupSettings;
@@ -10,9 +13,6 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Setting;
-import io.chainfs.transport.config.Settings;
-import io.chainfs.transport.http.HttpEndpoint;
 import io.chainfs.transport.netty.NettyTransport;
 import java.io.IOException;
 import java.util.List;

@@ -2,6 +2,8 @@ package io.chainfs.metadata.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.config.Settings;
+import io.chainfs.http.HttpEndpoint;
 import io.chainfs.metadata.log.GroupMember;
 import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.metadata.log.Tasks;
@@ -10,8 +12,6 @@ import io.chainfs.protocol.GroupMethods;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
-import io.chainfs.transport.http.HttpEndpoint;
 import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,13 +1,13 @@
 package io.chainfs.metadata.service;
 
 import com.google.protobuf.MessageLite;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.MeterRegistry;

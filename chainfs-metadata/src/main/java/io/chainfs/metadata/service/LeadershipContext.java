@@ -3,6 +3,7 @@ package io.chainfs.metadata.service;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
@@ -10,7 +11,6 @@ import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.MeterRegistry;

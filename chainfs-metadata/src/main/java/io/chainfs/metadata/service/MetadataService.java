@@ -2,6 +2,7 @@ package io.chainfs.metadata.service;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.leader.LeaderFactory;
 import io.chainfs.metadata.log.ReplicatedLog;
@@ -13,7 +14,6 @@ import io.chainfs.metadata.state.StateListener;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;

@@ -2,11 +2,11 @@ package io.chainfs.metadata.service;
 
 import static io.chainfs.protocol.message.ErrorCode.NOT_LEADER;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorResponse;
 import io.chainfs.transport.Network;
-import io.chainfs.transport.config.Settings;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;

@@ -1,7 +1,7 @@
 package io.chainfs.metadata.service;
 
+import io.chainfs.config.Setting;
 import io.chainfs.protocol.Limits;
-import io.chainfs.transport.config.Setting;
 import java.util.List;
 
 /** The configuration keys of the metadata service's front end and state. */

@@ -3,6 +3,7 @@ package io.chainfs.metadata.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.service.MetadataService;
@@ -28,7 +29,6 @@ import io.chainfs.protocol.message.RecoverLeaseResponse;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.WriterHandle;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;

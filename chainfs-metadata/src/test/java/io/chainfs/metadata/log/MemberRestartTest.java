@@ -3,7 +3,7 @@ package io.chainfs.metadata.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainfs.transport.config.Settings;
+import io.chainfs.config.Settings;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

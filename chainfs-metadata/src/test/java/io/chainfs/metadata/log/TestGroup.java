@@ -2,11 +2,11 @@ package io.chainfs.metadata.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.transport.Network;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.netty.LoopbackFixture;
 import io.chainfs.transport.rpc.RpcServer;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.DurableFiles;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.netty.NettyTransport;
 import java.io.IOException;
 import java.nio.file.Files;

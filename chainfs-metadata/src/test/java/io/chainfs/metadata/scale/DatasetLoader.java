@@ -2,6 +2,7 @@ package io.chainfs.metadata.scale;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.kv.KeyValueStore.Mutation;
@@ -14,7 +15,6 @@ import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.server.MetadataServer;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
-import io.chainfs.transport.config.Settings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -2,12 +2,12 @@ package io.chainfs.metadata.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.RocksDbStore;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.state.MetadataState;
-import io.chainfs.transport.config.Settings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

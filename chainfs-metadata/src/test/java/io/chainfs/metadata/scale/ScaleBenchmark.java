@@ -2,13 +2,13 @@ package io.chainfs.metadata.scale;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.chainfs.config.Settings;
+import io.chainfs.config.Units;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
-import io.chainfs.transport.config.Settings;
-import io.chainfs.transport.config.Units;
 import io.chainfs.transport.netty.NettyTransport;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;

@@ -3,13 +3,13 @@ package io.chainfs.metadata.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.PathRequest;
-import io.chainfs.transport.config.Settings;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;

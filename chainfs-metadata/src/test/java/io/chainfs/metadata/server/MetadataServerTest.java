@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.DurableFiles;
 import io.chainfs.metadata.log.MemberAddresses;
 import io.chainfs.metadata.log.Tasks;
@@ -20,7 +21,6 @@ import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.transport.Network;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.netty.Addresses;
 import io.chainfs.transport.netty.TlsContext;
 import io.chainfs.transport.rpc.RpcClient;

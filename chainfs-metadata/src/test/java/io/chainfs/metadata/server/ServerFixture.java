@@ -1,6 +1,7 @@
 package io.chainfs.metadata.server;
 
 import com.google.protobuf.MessageLite;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.log.MemberAddresses;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.TestGroup;
@@ -14,7 +15,6 @@ import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.transport.Network;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.netty.LoopbackFixture;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;

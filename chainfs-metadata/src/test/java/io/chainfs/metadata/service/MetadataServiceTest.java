@@ -8,6 +8,7 @@ import static io.chainfs.protocol.message.ErrorCode.PERMISSION_DENIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.kv.KeyValueStore.Mutation;
 import io.chainfs.metadata.log.SimulatedLogGroup;
@@ -44,7 +45,6 @@ import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.transport.PeerIdentity;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;

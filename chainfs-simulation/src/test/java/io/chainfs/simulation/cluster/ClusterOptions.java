@@ -1,9 +1,9 @@
 package io.chainfs.simulation.cluster;
 
+import io.chainfs.config.Settings;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.store.ReplicaStore;
-import io.chainfs.transport.config.Settings;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 

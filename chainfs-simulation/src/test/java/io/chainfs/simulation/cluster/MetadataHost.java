@@ -1,5 +1,6 @@
 package io.chainfs.simulation.cluster;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.leader.LeaderFactory;
 import io.chainfs.metadata.log.ReplicatedLog;
@@ -10,7 +11,6 @@ import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.RpcServer;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;

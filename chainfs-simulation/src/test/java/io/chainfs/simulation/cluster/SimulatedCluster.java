@@ -2,11 +2,11 @@ package io.chainfs.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.simulation.SimulatedNetwork;
 import io.chainfs.transport.simulation.Simulation;
 import io.micrometer.core.instrument.MeterRegistry;

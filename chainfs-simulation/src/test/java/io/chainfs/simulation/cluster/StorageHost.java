@@ -1,5 +1,6 @@
 package io.chainfs.simulation.cluster;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.Disk;
@@ -9,7 +10,6 @@ import io.chainfs.storage.store.Replica;
 import io.chainfs.storage.store.ReplicaStore;
 import io.chainfs.storage.store.ReplicaStores;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.simulation.Simulation;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.chainfs.storage.node;
 
-import io.chainfs.transport.config.Setting;
+import io.chainfs.config.Setting;
 import java.util.List;
 
 /** Configuration keys of a storage node's protocol layer. */

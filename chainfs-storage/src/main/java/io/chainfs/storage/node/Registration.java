@@ -1,6 +1,7 @@
 package io.chainfs.storage.node;
 
 import com.google.protobuf.ByteString;
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.message.NodeLoad;
@@ -9,7 +10,6 @@ import io.chainfs.protocol.message.RegisterNodeResponse;
 import io.chainfs.storage.store.Replica;
 import io.chainfs.storage.store.ReplicaStore;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.MetadataChannel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,11 +1,11 @@
 package io.chainfs.storage.node;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.storage.store.Replica;
 import io.chainfs.storage.store.ReplicaStore;
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.RpcClient;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;

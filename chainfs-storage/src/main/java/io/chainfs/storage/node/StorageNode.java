@@ -1,5 +1,6 @@
 package io.chainfs.storage.node;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.storage.store.Replica;
 import io.chainfs.storage.store.ReplicaStore;
@@ -7,7 +8,6 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.chain.ChainLinkPool;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;

@@ -1,5 +1,9 @@
 package io.chainfs.storage.server;
 
+import io.chainfs.config.ConfigurationException;
+import io.chainfs.config.Setting;
+import io.chainfs.config.Settings;
+import io.chainfs.http.HttpEndpoint;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.storage.node.NodeSettings;
 import io.chainfs.storage.node.StorageNode;
@@ -9,10 +13,6 @@ import io.chainfs.storage.store.StoreSettings;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.ConfigurationException;
-import io.chainfs.transport.config.Setting;
-import io.chainfs.transport.config.Settings;
-import io.chainfs.transport.http.HttpEndpoint;
 import io.chainfs.transport.netty.NettyTransport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;

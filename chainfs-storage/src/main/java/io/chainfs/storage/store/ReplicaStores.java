@@ -1,11 +1,11 @@
 package io.chainfs.storage.store;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.LocalDisk;
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.config.Settings;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.file.Path;

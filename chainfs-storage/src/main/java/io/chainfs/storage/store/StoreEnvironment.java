@@ -1,8 +1,8 @@
 package io.chainfs.storage.store;
 
+import io.chainfs.config.Settings;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.config.Settings;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;

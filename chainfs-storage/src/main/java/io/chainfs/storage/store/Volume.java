@@ -1,12 +1,12 @@
 package io.chainfs.storage.store;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.ResourceExhaustedException;
-import io.chainfs.transport.config.Settings;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

@@ -2,13 +2,13 @@ package io.chainfs.storage.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.store.ReplicaStore;
 import io.chainfs.storage.store.ReplicaStores;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;
 import io.chainfs.transport.simulation.SimulatedProcess;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.chainfs.config.Settings;
 import io.chainfs.transport.Network;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.netty.NettyTransport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;

@@ -3,12 +3,12 @@ package io.chainfs.storage.store;
 import static io.chainfs.protocol.Checksums.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.storage.disk.SimulatedDisk;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,9 +1,9 @@
 package io.chainfs.transport.netty;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,8 +1,8 @@
 package io.chainfs.transport.netty;
 
+import io.chainfs.config.ConfigurationException;
+import io.chainfs.config.Settings;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.ConfigurationException;
-import io.chainfs.transport.config.Settings;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;

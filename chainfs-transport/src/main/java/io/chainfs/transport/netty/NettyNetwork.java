@@ -1,5 +1,6 @@
 package io.chainfs.transport.netty;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.Connection;
@@ -9,7 +10,6 @@ import io.chainfs.transport.Network;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TrafficClass;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;

@@ -1,8 +1,8 @@
 package io.chainfs.transport.netty;
 
+import io.chainfs.config.Settings;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
 import io.netty.util.ResourceLeakDetector;

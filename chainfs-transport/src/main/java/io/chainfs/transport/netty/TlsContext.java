@@ -1,11 +1,11 @@
 package io.chainfs.transport.netty;
 
+import io.chainfs.config.ConfigurationException;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.ConfigurationException;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;

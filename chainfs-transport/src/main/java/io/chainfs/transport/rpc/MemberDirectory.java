@@ -1,6 +1,6 @@
 package io.chainfs.transport.rpc;
 
-import io.chainfs.transport.config.ConfigurationException;
+import io.chainfs.config.ConfigurationException;
 import java.util.List;
 import java.util.stream.Stream;
 

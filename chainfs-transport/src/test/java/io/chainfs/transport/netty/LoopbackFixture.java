@@ -2,12 +2,12 @@ package io.chainfs.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TrafficClass;
-import io.chainfs.transport.config.Settings;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;

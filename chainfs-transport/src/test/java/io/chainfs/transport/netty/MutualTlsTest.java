@@ -2,12 +2,12 @@ package io.chainfs.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TrafficClass;
-import io.chainfs.transport.config.Settings;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.nio.file.Files;

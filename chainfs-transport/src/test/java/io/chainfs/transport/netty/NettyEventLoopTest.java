@@ -3,9 +3,9 @@ package io.chainfs.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainfs.config.Settings;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
-import io.chainfs.transport.config.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;

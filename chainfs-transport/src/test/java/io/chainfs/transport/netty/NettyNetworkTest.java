@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Limits;
@@ -12,7 +13,6 @@ import io.chainfs.transport.Connection;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TrafficClass;
-import io.chainfs.transport.config.Settings;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;

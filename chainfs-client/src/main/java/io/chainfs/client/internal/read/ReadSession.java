@@ -1,9 +1,9 @@
 package io.chainfs.client.internal.read;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
 import java.util.concurrent.CompletableFuture;

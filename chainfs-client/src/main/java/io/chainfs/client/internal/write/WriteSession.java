@@ -1,5 +1,6 @@
 package io.chainfs.client.internal.write;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -11,7 +12,6 @@ import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.chain.ChainLinkPool;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
 import io.netty.buffer.Unpooled;

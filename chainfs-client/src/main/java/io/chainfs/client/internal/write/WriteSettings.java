@@ -1,6 +1,6 @@
 package io.chainfs.client.internal.write;
 
-import io.chainfs.transport.config.Setting;
+import io.chainfs.config.Setting;
 import java.time.Duration;
 import java.util.List;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.write.WriteBudget;
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.Empty;
@@ -14,7 +15,6 @@ import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.ReadReplicaRequest;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.rpc.RpcServer;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;

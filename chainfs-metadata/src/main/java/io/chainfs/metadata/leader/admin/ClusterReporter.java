@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader.admin;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.lease.LeaseMonitor;
@@ -17,7 +18,6 @@ import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenFileInfo;
-import io.chainfs.transport.config.Settings;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;

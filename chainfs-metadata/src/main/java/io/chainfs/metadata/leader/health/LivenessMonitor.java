@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader.health;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
@@ -7,7 +8,6 @@ import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Empty;
-import io.chainfs.transport.config.Settings;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

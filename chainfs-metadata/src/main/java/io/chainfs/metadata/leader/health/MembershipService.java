@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader.health;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.Command;
@@ -14,7 +15,6 @@ import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.HeartbeatResponse;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.RegisterNodeResponse;
-import io.chainfs.transport.config.Settings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;

@@ -1,11 +1,11 @@
 package io.chainfs.metadata.leader.health;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.LatencyComparison.Excess;
 import io.chainfs.metadata.leader.health.LatencyComparison.Measurement;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
-import io.chainfs.transport.config.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader.placement;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
 import io.chainfs.metadata.leader.health.Node;
@@ -12,7 +13,6 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.transport.config.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader.repair;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
@@ -13,7 +14,6 @@ import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.CopyReplicaRequest;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.transport.config.Settings;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

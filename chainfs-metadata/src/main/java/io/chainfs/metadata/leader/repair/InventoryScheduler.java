@@ -2,6 +2,7 @@ package io.chainfs.metadata.leader.repair;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
@@ -9,7 +10,6 @@ import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.state.StateView;
-import io.chainfs.transport.config.Settings;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;

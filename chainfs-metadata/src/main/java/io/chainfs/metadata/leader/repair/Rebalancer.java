@@ -2,6 +2,7 @@ package io.chainfs.metadata.leader.repair;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
@@ -11,7 +12,6 @@ import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.Limits;
-import io.chainfs.transport.config.Settings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.chainfs.metadata.leader.repair;
 
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.placement.NodeSelector;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
-import io.chainfs.transport.config.Settings;
 
 /** Starts the jobs that keep every sealed block on three healthy nodes. */
 public final class ReplicationManager {

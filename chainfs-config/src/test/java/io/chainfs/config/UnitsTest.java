@@ -1,4 +1,4 @@
-package io.chainfs.transport.config;
+package io.chainfs.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;

@@ -1,4 +1,4 @@
-package io.chainfs.transport.http;
+package io.chainfs.http;
 
 import io.chainfs.protocol.Role;
 import io.chainfs.transport.netty.TlsContext;

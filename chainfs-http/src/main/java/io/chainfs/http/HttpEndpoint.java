@@ -1,8 +1,8 @@
-package io.chainfs.transport.http;
+package io.chainfs.http;
 
+import io.chainfs.config.Settings;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
-import io.chainfs.transport.config.Settings;
 import io.chainfs.transport.netty.NettyTransport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

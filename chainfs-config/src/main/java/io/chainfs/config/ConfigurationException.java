@@ -1,4 +1,4 @@
-package io.chainfs.transport.config;
+package io.chainfs.config;
 
 /** An unknown key or an invalid value. The message is one line, addressed to the operator. */
 public final class ConfigurationException extends IllegalArgumentException {

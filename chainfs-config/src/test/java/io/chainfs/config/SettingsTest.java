@@ -1,4 +1,4 @@
-package io.chainfs.transport.config;
+package io.chainfs.config;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;

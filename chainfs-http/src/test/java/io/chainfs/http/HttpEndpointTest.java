@@ -1,9 +1,9 @@
-package io.chainfs.transport.http;
+package io.chainfs.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.transport.config.Settings;
+import io.chainfs.config.Settings;
 import io.chainfs.transport.netty.LoopbackFixture;
 import java.io.IOException;
 import java.net.Socket;

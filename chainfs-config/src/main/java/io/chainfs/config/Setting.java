@@ -1,4 +1,4 @@
-package io.chainfs.transport.config;
+package io.chainfs.config;
 
 import java.time.Duration;
 import java.util.Arrays;

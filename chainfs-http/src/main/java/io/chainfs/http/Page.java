@@ -1,4 +1,4 @@
-package io.chainfs.transport.http;
+package io.chainfs.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

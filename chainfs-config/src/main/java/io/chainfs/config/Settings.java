@@ -1,4 +1,4 @@
-package io.chainfs.transport.config;
+package io.chainfs.config;
 
 import java.io.IOException;
 import java.nio.file.Path;
