@@ -14,7 +14,7 @@ import org.HdrHistogram.AbstractHistogram;
 /** The result of a benchmark: a JSON object that can also be printed as text. Not thread-safe. */
 public final class Report {
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final int VALUE_COLUMN = 28;
+  private static final int VALUE_COLUMN = 30;
 
   private final ObjectNode root;
 

@@ -27,7 +27,7 @@ public record Target(
     @Nullable ClusterControl cluster,
     @Nullable ProxyNetwork network,
     List<Long> additionalPids) {
-  private static final int REPLICA_COUNT = 3;
+  public static final int REPLICA_COUNT = 3;
 
   /** Creates a target whose run directory is below the path of the backend's URI. */
   public static Target create(

@@ -149,7 +149,7 @@ class BenchCommandTest {
     "wal --writers=0, --writers=0",
     "wal --record-size=1KiB:x, weight=x",
     "wal --fault=explode@1s, rolling-restart",
-    "wal --fault=kill@30s, --duration",
+    "wal --fault=kill@130s, --duration",
     "wal --storage-nodes=3, mutually exclusive",
     "stream --size=1KiB, --positioned-size",
     "metadata --operations=stat, require create"

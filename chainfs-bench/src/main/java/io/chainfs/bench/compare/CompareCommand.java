@@ -58,7 +58,8 @@ public final class CompareCommand implements Callable<Integer> {
       names = "--systems",
       paramLabel = "SYSTEM",
       split = ",",
-      defaultValue = "chainfs,bookkeeper,hdfs,chainfs-async,bookkeeper-async,hdfs-hflush",
+      defaultValue =
+          "chainfs,bookkeeper,hdfs,chainfs-shared-client,bookkeeper-own-clients,chainfs-async,bookkeeper-async,hdfs-hflush",
       description = "Any of ${COMPLETION-CANDIDATES}.")
   private List<Variant> variants;
 
@@ -129,6 +130,7 @@ public final class CompareCommand implements Callable<Integer> {
     }
     Path directory = createOutputDirectory();
     List<Report> comparisons = new ArrayList<>();
+    Map<String, List<Comparison>> walComparisonsByCluster = new LinkedHashMap<>();
     for (Workload workload : workloads) {
       for (int nodeCount : targets.isEmpty() ? nodeCounts : List.of(0)) {
         String label = targets.isEmpty() ? nodeCount + "-nodes" : "remote";
@@ -136,6 +138,14 @@ public final class CompareCommand implements Callable<Integer> {
         Comparison comparison = new Comparison(workload, label);
         runRounds(comparison, workload, nodeCount, directory.resolve(name));
         comparisons.add(comparison.toReport());
+        if (workload.isWal()) {
+          List<Comparison> series =
+              walComparisonsByCluster.computeIfAbsent(label, key -> new ArrayList<>());
+          series.add(comparison);
+          if (series.size() > 1) {
+            LoadPlots.writePlots(series, label, directory);
+          }
+        }
         if (!json) {
           comparison.printTable(spec.commandLine().getOut());
         }

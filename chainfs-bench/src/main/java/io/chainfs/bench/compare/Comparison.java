@@ -124,7 +124,7 @@ final class Comparison {
         .toArray();
   }
 
-  private double computeMedian(Variant variant, Metric metric) {
+  double computeMedian(Variant variant, Metric metric) {
     double[] values = collectSortedValues(variant, metric);
     return values.length == 0
         ? Double.NaN

@@ -8,11 +8,13 @@ import java.util.List;
 enum Variant {
   CHAINFS(Product.CHAINFS),
   CHAINFS_ASYNC(Product.CHAINFS),
+  CHAINFS_SHARED_CLIENT(Product.CHAINFS),
   CHAINFS_HADOOP(Product.CHAINFS),
   HDFS(Product.HDFS),
   HDFS_HFLUSH(Product.HDFS),
   BOOKKEEPER(Product.BOOKKEEPER),
-  BOOKKEEPER_ASYNC(Product.BOOKKEEPER);
+  BOOKKEEPER_ASYNC(Product.BOOKKEEPER),
+  BOOKKEEPER_OWN_CLIENTS(Product.BOOKKEEPER);
 
   final Product product;
 
@@ -43,7 +45,9 @@ enum Variant {
       arguments.add("--client-set=bench.flush=hflush");
     }
     // The peers' clients own threads and connection pools, and are designed to be shared.
-    if (product != Product.CHAINFS && !workload.getCommand().equals("stream")) {
+    boolean sharesClient =
+        product == Product.CHAINFS ? this == CHAINFS_SHARED_CLIENT : this != BOOKKEEPER_OWN_CLIENTS;
+    if (sharesClient && !workload.getCommand().equals("stream")) {
       arguments.add("--shared-client");
     }
     return arguments;

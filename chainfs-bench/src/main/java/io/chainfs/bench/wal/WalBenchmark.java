@@ -8,7 +8,6 @@ import io.chainfs.bench.backend.BackendClient;
 import io.chainfs.bench.fault.FaultEvent;
 import io.chainfs.bench.fault.FaultSchedule;
 import io.chainfs.bench.support.ClientPool;
-import io.chainfs.bench.support.CpuMeter;
 import io.chainfs.bench.support.Histograms;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;
@@ -27,16 +26,12 @@ public final class WalBenchmark {
   /** The time for all threads of all processes to receive the start signal. */
   private static final Duration START_DELAY = Duration.ofMillis(300);
 
-  private static final long CPU_SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
-
   private final WalOptions options;
   private final Target target;
   private final Backend backend;
   private final PrintWriter progress;
   private final List<WriterGroup> groups = new ArrayList<>();
   private final WalResult result;
-  private long clientCpuNanos;
-  private long serverCpuNanos;
 
   WalBenchmark(WalOptions options, Target target, Backend backend, PrintWriter progress) {
     this.options = options;
@@ -70,7 +65,11 @@ public final class WalBenchmark {
       Window window = startGroups();
       streams.start(window);
       faults.start(window, result.errors, progress);
-      measureCpu(window);
+      progress.printf("Warming up for %.1f s%n", options.warmup.toMillis() / 1e3);
+      Tasks.sleepUntil(window.start());
+      progress.printf("Measuring for %.1f s%n", window.getSeconds());
+      ResourceUsage usage =
+          ResourceUsage.measure(window, groups.stream().map(WriterGroup::getPid).toList(), target);
 
       progress.println("Verifying");
       List<FaultEvent> events = faults.awaitEvents();
@@ -80,7 +79,7 @@ public final class WalBenchmark {
       result.verifiedBytes += streams.awaitVerification();
       target.deleteRunDirectory(cleanupClient, result.errors);
       result.errors.runTask("write output files", () -> writeOutputFiles(events));
-      return createReport(window, streams, events);
+      return createReport(window, usage, streams, events);
     }
   }
 
@@ -125,23 +124,6 @@ public final class WalBenchmark {
     return Window.startAt(loadStart, options.warmup, options.duration);
   }
 
-  /** Blocks until the window ends. Samples periodically, because a fault may end a server. */
-  private void measureCpu(Window window) throws IOException, InterruptedException {
-    progress.printf("Warming up for %.1f s%n", options.warmup.toMillis() / 1e3);
-    Tasks.sleepUntil(window.start());
-    List<Long> clientPids = groups.stream().map(WriterGroup::getPid).toList();
-    CpuMeter clientMeter = new CpuMeter(clientPids);
-    CpuMeter serverMeter = new CpuMeter(target.listServerPids());
-    progress.printf("Measuring for %.1f s%n", window.getSeconds());
-    long sampleTime = window.start();
-    while (sampleTime < window.end()) {
-      sampleTime = Math.min(window.end(), System.nanoTime() + CPU_SAMPLE_NANOS);
-      Tasks.sleepUntil(sampleTime);
-      clientCpuNanos = clientMeter.sampleNanos(clientPids);
-      serverCpuNanos = serverMeter.sampleNanos(target.listServerPids());
-    }
-  }
-
   private void writeOutputFiles(List<FaultEvent> events) throws IOException {
     if (options.plotFile != null) {
       result.timeline.writePlot(options.plotFile, events);
@@ -154,7 +136,8 @@ public final class WalBenchmark {
     }
   }
 
-  private Report createReport(Window window, BackgroundStreams streams, List<FaultEvent> events) {
+  private Report createReport(
+      Window window, ResourceUsage usage, BackgroundStreams streams, List<FaultEvent> events) {
     double seconds = window.getSeconds();
     double offeredRate =
         IntStream.range(0, options.writerCount)
@@ -180,9 +163,8 @@ public final class WalBenchmark {
             .putPercentiles("latency_ms", result.recordLatency)
             .put("worst_writer_p99_ms", result.worstWriterP99Micros / 1e3)
             .putPercentiles("flush_call_ms", result.flushLatency)
-            .put("longest_stall_ms", result.flushLatency.getMaxValue() / 1e3)
-            .put("cpu_us_per_flush", createCpuReport(1e3 * result.flushCount))
-            .put("cpu_cores", createCpuReport(1e9 * seconds));
+            .put("longest_stall_ms", result.flushLatency.getMaxValue() / 1e3);
+    usage.addFiguresTo(report, result, window);
     if (options.followerCount > 0) {
       report.putPercentiles("follower_latency_ms", result.followerLatency);
     }
@@ -193,16 +175,6 @@ public final class WalBenchmark {
         .put("rolled_logs", result.rollCount)
         .put("verified_bytes", result.verifiedBytes)
         .putErrors(result.errors);
-  }
-
-  /** The servers' share is null if no server process is on this machine. */
-  private Report createCpuReport(double divisor) {
-    double client = clientCpuNanos / divisor;
-    double servers = serverCpuNanos == 0 ? Double.NaN : serverCpuNanos / divisor;
-    return new Report()
-        .put("client", client)
-        .put("servers", servers)
-        .put("total", client + servers);
   }
 
   /** Attributes to each fault the records that were due between it and the next fault. */

@@ -89,9 +89,9 @@ final class WalOptions implements Serializable {
   @Option(
       names = "--duration",
       paramLabel = "DURATION",
-      defaultValue = "20s",
+      defaultValue = "120s",
       converter = DurationConverter.class,
-      description = "Length of the measurement.")
+      description = "Length of the measurement. The default covers two rolls of each log.")
   Duration duration;
 
   @Option(

@@ -9,7 +9,6 @@ import java.util.concurrent.ExecutionException;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.BookKeeper.DigestType;
-import org.apache.bookkeeper.conf.ClientConfiguration;
 
 /** One BookKeeper client. Ensemble size, write quorum and ack quorum are all 3. */
 final class BookKeeperClient implements BackendClient {
@@ -23,10 +22,10 @@ final class BookKeeperClient implements BackendClient {
   private final BookKeeper client;
   private final Map<String, Long> ledgerIdsByPath;
 
-  BookKeeperClient(ClientConfiguration configuration, Map<String, Long> ledgerIdsByPath)
+  BookKeeperClient(BookKeeper.Builder builder, Map<String, Long> ledgerIdsByPath)
       throws IOException {
     this.ledgerIdsByPath = ledgerIdsByPath;
-    client = runCall(() -> new BookKeeper(configuration));
+    client = runCall(builder::build);
   }
 
   /** Converts the checked exceptions of BookKeeper's blocking API. */

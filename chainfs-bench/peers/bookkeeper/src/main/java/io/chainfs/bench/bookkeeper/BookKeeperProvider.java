@@ -4,7 +4,6 @@ import io.chainfs.bench.backend.Backend;
 import io.chainfs.bench.backend.BackendProvider;
 import java.net.URI;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 
 /** BookKeeper, with one ledger per file and one entry per flush. */
@@ -26,8 +25,6 @@ public final class BookKeeperProvider implements BackendProvider {
     configuration.setAddEntryTimeout(30);
     configuration.setReadEntryTimeout(30);
     clientSettings.forEach(configuration::setProperty);
-    // BookKeeper has no namespace. A file is read only by the process that wrote it.
-    Map<String, Long> ledgerIdsByPath = new ConcurrentHashMap<>();
-    return () -> new BookKeeperClient(configuration, ledgerIdsByPath);
+    return new BookKeeperBackend(configuration, uri.getAuthority());
   }
 }
