@@ -23,6 +23,7 @@ final class StatusCommand extends ClientCommand {
     Table table =
         new Table()
             .addRow("Cluster ID:", summary.getClusterId())
+            .addRow("Cluster UUID:", summary.getClusterUuid())
             .addRow("Leader:", summary.getLeaderAddress())
             .addRow("Members:", String.join(" ", summary.getMemberAddressesList()))
             .addRow("Storage nodes:", summary.getNodeCount())

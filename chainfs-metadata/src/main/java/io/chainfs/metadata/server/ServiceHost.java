@@ -41,9 +41,7 @@ final class ServiceHost implements GroupMember.Service {
   @Override
   public void start(GroupMember member, String clusterId) throws IOException {
     RpcServer rpcServer = new RpcServer(loop);
-    rpcServer.register(
-        GroupMethods.GET_MEMBER_STATUS,
-        (peer, request) -> CompletableFuture.completedFuture(member.getStatus()));
+
     rpcServer.register(
         GroupMethods.REPLACE_MEMBER, (peer, request) -> member.replaceMember(request));
 
@@ -60,6 +58,14 @@ final class ServiceHost implements GroupMember.Service {
     service = newService;
     newService.start();
     closeActions.push(newService::close);
+    rpcServer.register(
+        GroupMethods.GET_MEMBER_STATUS,
+        (peer, request) ->
+            CompletableFuture.completedFuture(
+                member.getStatus().toBuilder()
+                    .setClusterId(clusterId)
+                    .setClusterUuid(newService.getClusterUuid())
+                    .build()));
 
     Gauge.builder("chainfs.raft.term", () -> member.getStatus().getTerm()).register(registry);
     Gauge.builder("chainfs.raft.applied.index", () -> member.getStatus().getAppliedLogIndex())

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.Authority;
@@ -32,6 +33,11 @@ public interface LeaderContext {
 
   String getClusterId();
 
+  /** Returns an empty string until the cluster's first log entry is applied. */
+  default String getClusterUuid() {
+    return ClusterIdentity.getUuid(getView().getSummary());
+  }
+
   String getLeaderAddress();
 
   List<String> getMemberAddresses();
@@ -56,6 +62,7 @@ public interface LeaderContext {
   default Authority createAuthority(long storageId) {
     return Authority.newBuilder()
         .setClusterId(getClusterId())
+        .setClusterUuid(getClusterUuid())
         .setLogIndex(getView().getAppliedIndex())
         .setStorageId(storageId)
         .build();

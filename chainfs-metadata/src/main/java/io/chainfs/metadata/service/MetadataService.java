@@ -9,9 +9,11 @@ import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.StateListener;
 import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.Authority;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcServer;
@@ -104,6 +106,16 @@ public final class MetadataService {
   /** Returns the addresses of the storage nodes in this member's applied state. */
   public List<String> getStorageAddresses() {
     return getState().getNodes().stream().map(NodeRecord::getAddress).distinct().toList();
+  }
+
+  /** Returns an empty string until this member has applied the cluster's first log entry. */
+  public String getClusterUuid() {
+    return ClusterIdentity.getUuid(getState().getSummary());
+  }
+
+  /** Returns whether the storage node that reported {@code history} belongs to this cluster. */
+  public boolean isOwnNode(Authority history) {
+    return ClusterIdentity.isOwnNode(getState(), history.getStorageId(), history.getClusterUuid());
   }
 
   /** May be called from any thread. */

@@ -13,6 +13,7 @@ import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.HeartbeatRequest;
@@ -56,6 +57,7 @@ class MetadataServerTest {
       Stream.generate(MemberAddresses::findFreeAddress).limit(3).toList();
   private ServerFixture fixture;
   private long witnessedIndex;
+  private Authority authority = Authority.getDefaultInstance();
   private long bootId;
 
   @AfterEach
@@ -141,6 +143,8 @@ class MetadataServerTest {
   @Test
   void fatalErrorTerminatesTheServer() throws IOException {
     startGroup(1);
+    authority =
+        fixture.callLeader(MembershipMethods.REGISTER_NODE, createRegistration(0)).getAuthority();
     witnessedIndex = 1_000_000;
 
     fixture.callMember(0, MembershipMethods.REGISTER_NODE, createRegistration(0));
@@ -249,11 +253,11 @@ class MetadataServerTest {
   /** Registers three storage nodes, and returns the first pipeline of a new file. */
   private Pipeline createFile(String path) throws IOException {
     for (int index = 0; index < storageAddresses.size(); index++) {
-      long logIndex =
+      authority =
           fixture
               .callLeader(MembershipMethods.REGISTER_NODE, createRegistration(index))
-              .getAuthority()
-              .getLogIndex();
+              .getAuthority();
+      long logIndex = authority.getLogIndex();
       assertThat(logIndex).isGreaterThanOrEqualTo(witnessedIndex);
       witnessedIndex = logIndex;
       fixture.callLeader(
@@ -274,7 +278,8 @@ class MetadataServerTest {
 
   private RegisterNodeRequest createRegistration(int nodeIndex) {
     return RegisterNodeRequest.newBuilder()
-        .setClusterId("test-cluster")
+        .setClusterId(authority.getClusterId())
+        .setClusterUuid(authority.getClusterUuid())
         .setStorageId(nodeIndex + 1L)
         .setBootId(++bootId)
         .setAddress(storageAddresses.get(nodeIndex))

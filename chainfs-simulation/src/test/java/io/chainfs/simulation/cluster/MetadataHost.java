@@ -53,7 +53,8 @@ public final class MetadataHost extends SimulatedHost {
     SimulatedProcess process = getProcess();
     RpcServer server = new RpcServer(process.getEventLoop());
     ReplicatedLog log = logGroup.startMember(getAddress(), process);
-    new MetadataService(
+    MetadataService service =
+        new MetadataService(
             process,
             log,
             getStore(),
@@ -62,17 +63,19 @@ public final class MetadataHost extends SimulatedHost {
             CLUSTER_ID,
             meters,
             new LeaderFactory(settings, meters),
-            process.getEventLoop().getRandom())
-        .start();
+            process.getEventLoop().getRandom());
+    service.start();
     server.register(
         GroupMethods.GET_MEMBER_STATUS,
-        (peer, request) -> CompletableFuture.completedFuture(describeMember(log)));
+        (peer, request) -> CompletableFuture.completedFuture(describeMember(log, service)));
     process.listen(getAddress(), server::accept);
   }
 
-  private MemberStatus describeMember(ReplicatedLog log) {
+  private MemberStatus describeMember(ReplicatedLog log, MetadataService service) {
     return MemberStatus.newBuilder()
         .setAddress(getAddress())
+        .setClusterId(CLUSTER_ID)
+        .setClusterUuid(service.getClusterUuid())
         .setLeaderAddress(log.getLeaderAddress())
         .addAllMemberAddresses(log.getMemberAddresses())
         .build();

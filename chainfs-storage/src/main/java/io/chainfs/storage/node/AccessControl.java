@@ -77,13 +77,16 @@ final class AccessControl {
     checkAddressee(authority.getStorageId());
   }
 
+  ClusterReference getCluster() {
+    return ClusterReference.parse(store.getClusterId());
+  }
+
   void checkCluster(Authority authority) throws ChainFsException {
-    String clusterId = store.getClusterId();
-    if (!clusterId.isEmpty() && !clusterId.equals(authority.getClusterId())) {
+    if (!getCluster().matches(authority)) {
       throw new ChainFsException(
           ErrorCode.WRONG_CLUSTER,
-          "the node belongs to clusterId=%s, the metadata service to clusterId=%s"
-              .formatted(clusterId, authority.getClusterId()));
+          "the node belongs to cluster %s, the metadata service to cluster %s"
+              .formatted(store.getClusterId(), ClusterReference.format(authority)));
     }
   }
 

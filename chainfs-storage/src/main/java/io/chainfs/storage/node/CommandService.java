@@ -139,7 +139,8 @@ final class CommandService {
   /** Answered even before registration, because metadata members ask before they vote. */
   private Authority getWitnessedHistory() {
     return Authority.newBuilder()
-        .setClusterId(store.getClusterId())
+        .setClusterId(access.getCluster().name())
+        .setClusterUuid(access.getCluster().uuid())
         .setStorageId(store.getStorageId())
         .setLogIndex(access.getWitnessedLogIndex())
         .build();

@@ -152,7 +152,8 @@ final class Membership {
     heartbeatRequested = false;
     HeartbeatRequest request =
         HeartbeatRequest.newBuilder()
-            .setClusterId(store.getClusterId())
+            .setClusterId(access.getCluster().name())
+            .setClusterUuid(access.getCluster().uuid())
             .setStorageId(store.getStorageId())
             .setBootId(bootId)
             .setDurableSequence(store.getDurableSequence())

@@ -12,6 +12,11 @@ public final class NodeSettings {
           "The machine's name. No block has two replicas on one host. Empty selects the host of advertised.address.");
   public static final Setting<String> RACK =
       Setting.ofString("node.rack", "", "The rack's name. Blocks span racks where racks are set.");
+  public static final Setting<String> UPGRADE_CLUSTER_UUID =
+      Setting.ofString(
+          "storage.upgrade.cluster.uuid",
+          "",
+          "Assigns a node of format version 1 to the cluster with this UUID, although that cluster has no record of it. Other nodes ignore it.");
   public static final Setting<Long> REPAIR_RATE =
       Setting.ofSize(
               "storage.repair.rate",
@@ -33,7 +38,8 @@ public final class NodeSettings {
           .withRange("64KiB", "16GiB");
 
   public static final List<Setting<?>> ALL =
-      List.of(HOST, RACK, REPAIR_RATE, TRANSFER_BUFFER_SIZE, READ_BUFFER_SIZE);
+      List.of(
+          HOST, RACK, UPGRADE_CLUSTER_UUID, REPAIR_RATE, TRANSFER_BUFFER_SIZE, READ_BUFFER_SIZE);
 
   private NodeSettings() {}
 }

@@ -44,9 +44,14 @@ final class Registration {
   CompletableFuture<ByteString> registerNode(long bootId, NodeLoad load) {
     String address = TransportSettings.getAdvertisedAddress(settings);
     String host = settings.get(NodeSettings.HOST);
+    ClusterReference cluster = access.getCluster();
     RegisterNodeRequest request =
         RegisterNodeRequest.newBuilder()
-            .setClusterId(store.getClusterId())
+            .setClusterId(cluster.name())
+            .setClusterUuid(
+                cluster.uuid().isEmpty()
+                    ? settings.get(NodeSettings.UPGRADE_CLUSTER_UUID)
+                    : cluster.uuid())
             .setStorageId(store.getStorageId())
             .setBootId(bootId)
             .setAddress(address)
@@ -100,6 +105,7 @@ final class Registration {
         .thenCompose(
             updated ->
                 store.completeRegistration(
-                    response.getAuthority().getClusterId(), response.getMinimumSequence()));
+                    ClusterReference.format(response.getAuthority()),
+                    response.getMinimumSequence()));
   }
 }

@@ -53,6 +53,7 @@ public final class ClusterReporter {
     List<NodeLoad> loads = nodes.stream().filter(Node::isReachable).map(Node::getLoad).toList();
     return ClusterSummary.newBuilder()
         .setClusterId(context.getClusterId())
+        .setClusterUuid(context.getClusterUuid())
         .setLeaderAddress(context.getLeaderAddress())
         .addAllMemberAddresses(context.getMemberAddresses())
         .setDefaultBlockSize(defaultBlockSize)

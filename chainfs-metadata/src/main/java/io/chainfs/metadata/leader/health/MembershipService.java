@@ -8,6 +8,7 @@ import io.chainfs.metadata.message.InvalidateReplicasCommand;
 import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.metadata.service.RequestClass;
 import io.chainfs.metadata.service.ServiceSettings;
+import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.message.ErrorCode;
@@ -54,9 +55,11 @@ public final class MembershipService {
       throws ChainFsException {
     long storageId = request.getStorageId();
     if (!request.getClusterId().isEmpty()) {
-      checkCluster(storageId, request.getClusterId());
+      if (!isOwnNode(storageId, request.getClusterId(), request.getClusterUuid())) {
+        return refuseForeignNode(storageId, request.getClusterId(), request.getClusterUuid());
+      }
+      checkWitness(storageId, request.getWitnessedLogIndex());
     }
-    checkWitness(storageId, request.getWitnessedLogIndex());
     return runtime
         .propose(
             Command.newBuilder().setRegisterNode(request.toBuilder().clearLoad()),
@@ -86,7 +89,10 @@ public final class MembershipService {
 
   private CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request)
       throws ChainFsException {
-    checkCluster(request.getStorageId(), request.getClusterId());
+    if (!isOwnNode(request.getStorageId(), request.getClusterId(), request.getClusterUuid())) {
+      return refuseForeignNode(
+          request.getStorageId(), request.getClusterId(), request.getClusterUuid());
+    }
     checkWitness(request.getStorageId(), request.getWitnessedLogIndex());
     Node node = registry.findNode(request.getStorageId());
     if (node == null || node.record.getBootId() != request.getBootId()) {
@@ -172,14 +178,34 @@ public final class MembershipService {
                 .formatted(request.getStorageId(), request.getBootId())));
   }
 
-  private void checkCluster(long storageId, String clusterId) throws ChainFsException {
-    if (!clusterId.equals(context.getClusterId())) {
-      runtime.countEvent(LeaderEvent.NODE_WRONG_CLUSTER);
-      throw new ChainFsException(
-          ErrorCode.WRONG_CLUSTER,
-          "storageId=%d belongs to clusterId=%s, the metadata service to clusterId=%s"
-              .formatted(storageId, clusterId, context.getClusterId()));
-    }
+  private boolean isOwnNode(long storageId, String clusterId, String clusterUuid) {
+    return clusterId.equals(context.getClusterId())
+        && ClusterIdentity.isOwnNode(runtime.getView(), storageId, clusterUuid);
+  }
+
+  /** The refusal stops the node, so a deposed leader with an outdated state must not send it. */
+  private <R> CompletableFuture<R> refuseForeignNode(
+      long storageId, String clusterId, String clusterUuid) {
+    return context
+        .awaitReadBarrier(RequestClass.MEMBERSHIP)
+        .thenCompose(
+            confirmed -> {
+              runtime.countEvent(LeaderEvent.NODE_WRONG_CLUSTER);
+              String message =
+                  clusterUuid.isEmpty() && clusterId.equals(context.getClusterId())
+                      ? "storageId=%d has format version 1 and is unknown to clusterId=%s clusterUuid=%s; if it joined this cluster after the restored backup was taken, start it once with storage.upgrade.cluster.uuid set to that UUID"
+                          .formatted(storageId, clusterId, context.getClusterUuid())
+                      : "storageId=%d belongs to clusterId=%s clusterUuid=%s, the metadata service to clusterId=%s clusterUuid=%s; correct metadata.addresses, or restore the node's metadata"
+                          .formatted(
+                              storageId,
+                              clusterId,
+                              clusterUuid,
+                              context.getClusterId(),
+                              context.getClusterUuid());
+              logger.warn("Refused a storage node: {}", message);
+              return CompletableFuture.failedFuture(
+                  new ChainFsException(ErrorCode.WRONG_CLUSTER, message));
+            });
   }
 
   /** A leader behind a witness is deposed or has lost history. The node tries another member. */

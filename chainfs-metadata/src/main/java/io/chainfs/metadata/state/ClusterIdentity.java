@@ -1,0 +1,38 @@
+package io.chainfs.metadata.state;
+
+import io.chainfs.metadata.message.StateSummary;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.UUID;
+
+/**
+ * The generated identity of a cluster. It is a hash of the random token key in the cluster's first
+ * log entry, so every snapshot and backup has it, including those of format version 1.
+ */
+public final class ClusterIdentity {
+  private ClusterIdentity() {}
+
+  /** Returns an empty string until the first log entry is applied. */
+  public static String getUuid(StateSummary summary) {
+    if (summary.getTokenKey().isEmpty()) {
+      return "";
+    }
+    try {
+      byte[] hash =
+          MessageDigest.getInstance("SHA-256").digest(summary.getTokenKey().toByteArray());
+      return UUID.nameUUIDFromBytes(hash).toString();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("SHA-256 is unavailable", e);
+    }
+  }
+
+  /**
+   * Returns whether the storage node belongs to this cluster. A node of format version 1 has no
+   * {@code clusterUuid}, and is recognized by its random storage ID.
+   */
+  public static boolean isOwnNode(StateView view, long storageId, String clusterUuid) {
+    return clusterUuid.isEmpty()
+        ? view.getNode(storageId) != null
+        : clusterUuid.equals(getUuid(view.getSummary()));
+  }
+}
