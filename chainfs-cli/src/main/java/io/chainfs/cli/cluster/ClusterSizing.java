@@ -5,11 +5,11 @@ import static io.chainfs.metadata.leader.LeaderSettings.HEARTBEAT_INTERVAL;
 import static io.chainfs.metadata.leader.LeaderSettings.SLOW_NODE_FLOOR;
 import static io.chainfs.metadata.log.GroupSettings.CACHE_SIZE;
 import static io.chainfs.storage.node.NodeSettings.TRANSFER_BUFFER_SIZE;
-import static io.chainfs.storage.store.StoreSettings.BUFFER_SIZE;
-import static io.chainfs.storage.store.StoreSettings.BULK_DISK_PERCENT;
-import static io.chainfs.storage.store.StoreSettings.DISK_THREADS;
-import static io.chainfs.storage.store.StoreSettings.JOURNAL_SIZE;
-import static io.chainfs.storage.store.StoreSettings.RESERVED_SIZE;
+import static io.chainfs.storage.replica.StoreSettings.BUFFER_SIZE;
+import static io.chainfs.storage.replica.StoreSettings.BULK_DISK_PERCENT;
+import static io.chainfs.storage.replica.StoreSettings.DISK_THREADS;
+import static io.chainfs.storage.replica.StoreSettings.JOURNAL_SIZE;
+import static io.chainfs.storage.replica.StoreSettings.RESERVED_SIZE;
 import static io.chainfs.transport.TransportSettings.BULK_THREADS;
 import static io.chainfs.transport.TransportSettings.SOCKET_THREADS;
 

@@ -13,7 +13,7 @@ import io.chainfs.simulation.history.History;
 import io.chainfs.simulation.history.ReaderRecord;
 import io.chainfs.simulation.workload.RecordedWriter;
 import io.chainfs.simulation.workload.Workload;
-import io.chainfs.storage.store.Replica;
+import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.simulation.Simulation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

@@ -10,7 +10,7 @@ import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.simulation.invariant.PipelineTracker.ObservedPipeline;
-import io.chainfs.storage.store.Replica;
+import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.simulation.SimulatedFrame;
 
 /** P6: a replica with an old stamp is never listed, never served and never decides a length. */

@@ -8,7 +8,7 @@ import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
-import io.chainfs.storage.store.Replica;
+import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.simulation.Simulation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

@@ -8,7 +8,7 @@ import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
-import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.PeerIdentity;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.chainfs.storage.node;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.storage.store.Replica;
+import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;

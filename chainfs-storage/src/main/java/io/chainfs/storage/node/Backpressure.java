@@ -1,7 +1,7 @@
 package io.chainfs.storage.node;
 
 import io.chainfs.protocol.Limits;
-import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;

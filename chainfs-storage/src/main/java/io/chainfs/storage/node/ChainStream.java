@@ -7,7 +7,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.ProbeStreamResponse;
 import io.chainfs.protocol.message.StreamError;
-import io.chainfs.storage.store.Replica;
+import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.chain.ChainLink;

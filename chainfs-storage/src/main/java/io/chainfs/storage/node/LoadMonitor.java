@@ -3,7 +3,7 @@ package io.chainfs.storage.node;
 import io.chainfs.protocol.message.HeartbeatResponse;
 import io.chainfs.protocol.message.LinkLatency;
 import io.chainfs.protocol.message.NodeLoad;
-import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.chain.ChainLink;
 import io.chainfs.transport.chain.ChainLinkPool;

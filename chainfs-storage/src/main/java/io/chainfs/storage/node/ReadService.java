@@ -8,7 +8,7 @@ import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaResponse;
 import io.chainfs.protocol.message.ReplicaLength;
-import io.chainfs.storage.store.Replica;
+import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.RpcReply;

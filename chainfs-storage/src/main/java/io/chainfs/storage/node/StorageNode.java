@@ -2,8 +2,8 @@ package io.chainfs.storage.node;
 
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.storage.store.Replica;
-import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;

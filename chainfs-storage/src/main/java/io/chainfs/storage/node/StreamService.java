@@ -12,7 +12,7 @@ import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.PrecopyReplicaRequest;
 import io.chainfs.protocol.message.ProbeStreamResponse;
-import io.chainfs.storage.store.Replica;
+import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;

@@ -1,0 +1,84 @@
+package io.chainfs.storage.replica;
+
+import io.chainfs.protocol.ChainFsException;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica instance, under the threading rules of {@link ReplicaStore}. Pending futures fail
+ * when the replica is damaged or deleted.
+ */
+public interface Replica {
+  /**
+   * Chunks of a replica. The receiver releases {@code data}.
+   *
+   * @param offset the block offset of {@code data}, a multiple of the chunk size
+   * @param checksums the CRC32C of each chunk of {@code data}; the last chunk may be partial
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Chunks(long offset, ByteBuf data, int[] checksums) {}
+
+  long getReplicaId();
+
+  long getBlockId();
+
+  /** Returns the latest stamp, which may not be durable yet. Meaningless once sealed. */
+  long getStamp();
+
+  /** Returns the number of appended bytes. */
+  long getLength();
+
+  /** Returns the length of the contiguous prefix that survives a power loss. */
+  long getDurableLength();
+
+  boolean isSealed();
+
+  /** A damaged replica is not provably intact, and its lengths mean nothing. This is durable. */
+  boolean isDamaged();
+
+  void markDamaged(String reason);
+
+  /** Raises the stamp of an open replica. {@link #sync} awaits its durability. */
+  void adoptStamp(long stamp);
+
+  /**
+   * Appends a range of {@code data}, which is copied or retained.
+   *
+   * @param direct false journals the bytes in the next group commit. True writes them to the
+   *     replica file at once, except for a partial last chunk, which awaits more bytes, a {@link
+   *     #sync} or a journaled append.
+   * @throws ChainFsException with {@code NO_SPACE}, {@code DISK_FAILED} or {@code REPLICA_UNKNOWN}
+   */
+  void append(ByteBuf data, int index, int length, boolean direct) throws ChainFsException;
+
+  /** Writes the direct appends so far before those of other replicas, and without pacing. */
+  void expediteWrites();
+
+  /** Gives all direct appends the disk share of repair instead of that of bulk streams. */
+  void markAsRepair();
+
+  /**
+   * Returns whether the appender should wait for {@link ReplicaStore.Listener#onSaturationEnded},
+   * because the log or this replica's data disk is behind. Appends are still accepted.
+   */
+  boolean isSaturated(boolean direct);
+
+  /** Completes when the creation, the stamp and all bytes appended so far are durable. */
+  CompletableFuture<Void> sync();
+
+  /** Sets the callback that runs after the durable length has grown. */
+  void setDurabilityListener(@Nullable Runnable listener);
+
+  /**
+   * Makes an open replica immutable at {@code length}, which must not exceed {@link #getLength},
+   * and discards later bytes. Completes when the bytes and the seal are durable.
+   */
+  CompletableFuture<Void> seal(long length);
+
+  /**
+   * Reads and verifies chunks that cover a range within the durable length. A mismatch marks the
+   * replica as damaged. Intact chunks of a damaged replica stay readable where possible.
+   */
+  CompletableFuture<Chunks> read(long offset, int length);
+}

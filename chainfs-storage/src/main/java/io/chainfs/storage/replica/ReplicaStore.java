@@ -1,0 +1,91 @@
+package io.chainfs.storage.replica;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.NodeLoad;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of one storage node. Every method, callback and future completion runs on the
+ * node's event loop, and no method blocks or invokes a listener inside the call. A mutation takes
+ * effect in memory at once and becomes durable later. Futures fail with {@link ChainFsException}.
+ */
+public interface ReplicaStore {
+  /** Receives events that concern the whole node. */
+  interface Listener {
+    /** A read, the scrubber, a failed data disk or {@link Replica#markDamaged} found damage. */
+    void onReplicaDamaged(Replica replica);
+
+    /** {@link #isSaturated} has returned true for a budget, and would now return false. */
+    void onSaturationEnded();
+
+    /** The journal or the last data disk has failed. Nothing becomes durable anymore. */
+    void onStoreFailed(ChainFsException cause);
+  }
+
+  void setListener(Listener listener);
+
+  /** Returns the positive random ID that formatting assigned. */
+  long getStorageId();
+
+  /** Returns an empty string until the first {@link #completeRegistration}. */
+  String getClusterId();
+
+  /**
+   * Returns a number that is lower after a restart only if synced writes were lost. It keeps its
+   * recovered value until {@link #completeRegistration}, and then grows with every journal sync.
+   */
+  long getDurableSequence();
+
+  /**
+   * Returns whether the journal was missing, older than the data directories, or corrupt before its
+   * tail. This persists across restarts until {@link #completeRegistration}.
+   */
+  boolean isJournalLost();
+
+  /** Durably records the cluster and raises the sequence, after all earlier mutations. */
+  CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence);
+
+  /** Returns the highest metadata log index that is durably recorded. */
+  long getWitnessedLogIndex();
+
+  /** Raises the witnessed index. Always performs a journal sync, so it also probes the device. */
+  CompletableFuture<Void> recordWitnessedLogIndex(long logIndex);
+
+  @Nullable Replica getReplica(long replicaId);
+
+  /**
+   * Creates an empty open replica, whose ID must be absent.
+   *
+   * @throws ChainFsException with {@code NO_SPACE} or {@code DISK_FAILED}
+   */
+  Replica createReplica(long replicaId, long blockId, long stamp) throws ChainFsException;
+
+  /** Removes the replica, if present, and completes when a restart would not restore it as open. */
+  CompletableFuture<Void> deleteReplica(long replicaId);
+
+  /** Returns up to {@code limit} replicas in ascending order of ID. */
+  List<Replica> listReplicas(long startAfterReplicaId, int limit);
+
+  /** Returns the replicas that are not sealed, damaged ones included. */
+  List<Replica> listOpenReplicas();
+
+  List<Replica> listDamagedReplicas();
+
+  /** Moves the replica to the front of the scrubber's queue. */
+  void scrubReplica(long replicaId);
+
+  /**
+   * Returns whether callers should stop reading from the network. Appends are still accepted.
+   *
+   * @param direct selects the budget of direct appends instead of that of journaled appends
+   */
+  boolean isSaturated(boolean direct);
+
+  /** Sets the space, replica, disk and sync fields, and starts a new measurement interval. */
+  void collectLoad(NodeLoad.Builder load);
+
+  /** Finishes running I/O and releases files and buffers. */
+  CompletableFuture<Void> close();
+}

@@ -1,0 +1,243 @@
+package io.chainfs.storage.replica;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ErrorCode;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The index entry of a replica. It validates calls and passes them to its {@link ReplicaWriter},
+ * which exists until the replica is <i>finalized</i>: sealed, with a complete and durable file.
+ */
+final class StoredReplica implements Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
+
+  private final Volume volume;
+  private ReplicaFileName name;
+  private @Nullable ReplicaWriter writer;
+
+  /** Repeats {@code name.isSealed()}, which would add a cache miss to every append and ack. */
+  private boolean sealed;
+
+  private boolean damaged;
+  private boolean deleted;
+
+  StoredReplica(Volume volume, ReplicaFileName name, boolean damaged) {
+    this.volume = volume;
+    this.name = name;
+    sealed = name.isSealed();
+    this.damaged = damaged;
+  }
+
+  Volume getVolume() {
+    return volume;
+  }
+
+  /** Returns the sealed name as soon as the replica is sealed. The file is renamed later. */
+  ReplicaFileName getName() {
+    return name;
+  }
+
+  @Nullable ReplicaWriter getWriter() {
+    return writer;
+  }
+
+  void setWriter(@Nullable ReplicaWriter writer) {
+    this.writer = writer;
+  }
+
+  /** Returns the number of bytes in the file and the buffer, including those beyond a seal. */
+  int getStoredLength() {
+    return writer == null ? Math.max(0, name.storedLength()) : writer.getBuffer().getLength();
+  }
+
+  @Override
+  public long getReplicaId() {
+    return name.replicaId();
+  }
+
+  @Override
+  public long getBlockId() {
+    return name.blockId();
+  }
+
+  @Override
+  public long getStamp() {
+    return writer == null ? 0 : writer.getStamp();
+  }
+
+  @Override
+  public long getLength() {
+    return writer == null || isSealed() ? name.length() : writer.getLength();
+  }
+
+  @Override
+  public long getDurableLength() {
+    if (writer == null) {
+      return name.length();
+    }
+    return sealed ? Math.min(name.length(), writer.getDurableLength()) : writer.getDurableLength();
+  }
+
+  @Override
+  public boolean isSealed() {
+    return sealed;
+  }
+
+  @Override
+  public boolean isDamaged() {
+    return damaged;
+  }
+
+  @Override
+  public void markDamaged(String reason) {
+    if (recordDamage()) {
+      LOG.warn("replicaId={} of blockId={} is damaged: {}", getReplicaId(), getBlockId(), reason);
+    }
+  }
+
+  /** Returns false if the replica was already damaged or deleted. */
+  boolean recordDamage() {
+    if (damaged || deleted) {
+      return false;
+    }
+    damaged = true;
+    if (writer != null) {
+      writer.failWaiters(createError(ErrorCode.REPLICA_UNKNOWN, "is damaged"));
+    }
+    volume.getStore().onReplicaDamaged(this);
+    return true;
+  }
+
+  void markDeleted() {
+    deleted = true;
+    if (writer != null) {
+      writer.abandon(createError(ErrorCode.REPLICA_UNKNOWN, "is deleted"));
+    }
+  }
+
+  @Override
+  public void adoptStamp(long stamp) {
+    if (writer != null && !deleted && !isSealed() && stamp > writer.getStamp()) {
+      writer.setStamp(stamp);
+    }
+  }
+
+  @Override
+  public void append(ByteBuf data, int index, int length, boolean direct) throws ChainFsException {
+    requireIntact();
+    if (writer == null || isSealed()) {
+      throw createError(ErrorCode.INVALID_ARGUMENT, "is sealed");
+    }
+    if (getLength() + length > Limits.MAX_BLOCK_BYTES) {
+      throw createError(ErrorCode.LIMIT_EXCEEDED, "would exceed length=" + Limits.MAX_BLOCK_BYTES);
+    }
+    volume.requireSpace(length);
+    writer.append(data, index, length, direct);
+  }
+
+  @Override
+  public void markAsRepair() {
+    // Repair shares the lane of bulk streams.
+  }
+
+  @Override
+  public boolean isSaturated(boolean direct) {
+    return volume.getStore().isSaturated(direct);
+  }
+
+  @Override
+  public void expediteWrites() {
+    if (writer != null) {
+      writer.expediteWrites();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> sync() {
+    try {
+      requireIntact();
+      return writer == null ? CompletableFuture.completedFuture(null) : writer.sync();
+    } catch (ChainFsException error) {
+      return CompletableFuture.failedFuture(error);
+    }
+  }
+
+  @Override
+  public void setDurabilityListener(@Nullable Runnable listener) {
+    if (writer != null) {
+      writer.setDurabilityListener(listener);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> seal(long length) {
+    try {
+      requireIntact();
+      if (length < 0 || length > getLength() || (isSealed() && length != getLength())) {
+        throw createError(
+            ErrorCode.INVALID_ARGUMENT,
+            "has length=%d and cannot be sealed at length=%d".formatted(getLength(), length));
+      }
+    } catch (ChainFsException error) {
+      return CompletableFuture.failedFuture(error);
+    }
+    if (writer != null && !isSealed()) {
+      name = name.toSealed((int) length, getStoredLength());
+      sealed = true;
+      writer.recordSeal();
+    }
+    return sync();
+  }
+
+  @Override
+  public CompletableFuture<Chunks> read(long offset, int length) {
+    CompletableFuture<Chunks> result = new CompletableFuture<>();
+    startRead(offset, length, result);
+    return result;
+  }
+
+  void startRead(long offset, int length, CompletableFuture<Chunks> result) {
+    try {
+      requirePresent();
+      if (offset < 0 || length < 0 || length > Limits.MAX_READ_BYTES) {
+        throw createError(
+            ErrorCode.INVALID_ARGUMENT,
+            "cannot be read with offset=%d length=%d".formatted(offset, length));
+      }
+      if (offset > Math.min(getDurableLength(), getStoredLength()) - length) {
+        throw createError(
+            damaged ? ErrorCode.REPLICA_UNKNOWN : ErrorCode.STALE_REPLICA,
+            "has durableLength=%d, which does not cover offset=%d length=%d"
+                .formatted(getDurableLength(), offset, length));
+      }
+      new ReplicaRead(this, (int) offset, length, result).start();
+    } catch (ChainFsException error) {
+      result.completeExceptionally(error);
+    }
+  }
+
+  /** Throws if the store has stopped or the replica is deleted. */
+  void requirePresent() throws ChainFsException {
+    volume.getStore().requireRunning();
+    if (deleted) {
+      throw createError(ErrorCode.REPLICA_UNKNOWN, "is deleted");
+    }
+  }
+
+  private void requireIntact() throws ChainFsException {
+    requirePresent();
+    if (damaged) {
+      throw createError(ErrorCode.REPLICA_UNKNOWN, "is damaged");
+    }
+  }
+
+  ChainFsException createError(ErrorCode code, String predicate) {
+    return new ChainFsException(
+        code, "replicaId=%d of blockId=%d %s".formatted(getReplicaId(), getBlockId(), predicate));
+  }
+}

@@ -1,0 +1,275 @@
+package io.chainfs.storage.replica;
+
+import static io.chainfs.storage.replica.StoreFixture.appendContent;
+import static io.chainfs.storage.replica.StoreFixture.listReplicaFiles;
+import static io.chainfs.storage.replica.StoreFixture.verifyChunks;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.journal.CheckpointFile;
+import io.chainfs.storage.journal.JournalFile;
+import io.chainfs.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoreFaultTest {
+  private final StoreFixture fixture = new StoreFixture(1, 1).startStore();
+  private final Simulation simulation = fixture.simulation;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedSyncIsNeverRetriedOrAcknowledged(boolean direct) throws Exception {
+    Replica replica = fixture.createReplica(1, 10_000, direct);
+    SimulatedDisk disk = direct ? fixture.getDataDisk() : fixture.journalDisk;
+    fixture.runBackgroundWork();
+    long syncCount = disk.getSyncCount();
+    disk.failNextSync(name -> true);
+    appendContent(replica, 5000, direct);
+
+    assertThat(simulation.awaitFailure(replica.sync()).getCode()).isEqualTo(ErrorCode.DISK_FAILED);
+    assertThat(simulation.awaitFailure(replica.sync()).getCode()).isEqualTo(ErrorCode.DISK_FAILED);
+    fixture.runBackgroundWork();
+    assertThat(fixture.storeFailure).isNotNull();
+    assertThat(replica.getDurableLength()).isEqualTo(10_000);
+    assertThat(disk.getSyncCount()).isEqualTo(syncCount + 1);
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(1, 10_000);
+  }
+
+  @Test
+  void journalSyncWithoutSpaceStopsTheStore() throws Exception {
+    Replica replica = fixture.createReplica(1, 10_000, false);
+    fixture.journalDisk.exhaustNextSync(JournalFile.NAME::equals);
+    appendContent(replica, 5000, false);
+
+    assertThat(simulation.awaitFailure(replica.sync()).getCode()).isEqualTo(ErrorCode.NO_SPACE);
+    fixture.runBackgroundWork();
+    assertThat(fixture.storeFailure).isNotNull();
+    assertThat(replica.getDurableLength()).isEqualTo(10_000);
+  }
+
+  @Test
+  void fileSyncWithoutSpaceCountsOnlyAfterItsBytesAreWrittenAgain() throws Exception {
+    Replica replica = fixture.createReplica(1, 8192, true);
+    fixture.getDataDisk().exhaustNextSync(name -> name.endsWith(".open"));
+    appendContent(replica, 8192, true);
+    simulation.runFor(Volume.RETRY_DELAY.dividedBy(2));
+    assertThat(replica.getDurableLength()).isEqualTo(8192);
+
+    simulation.await(replica.sync());
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(1, 16_384);
+  }
+
+  @Test
+  void checkpointSyncWithoutSpaceReleasesNoJournalSpace() throws Exception {
+    fixture.getDataDisk().setWritesBlocked(true);
+    fixture.journalDisk.exhaustNextSync(name -> name.startsWith(CheckpointFile.NAME));
+    fixture.createReplica(1, 50_000, false);
+    simulation.runFor(Volume.RETRY_DELAY.dividedBy(2));
+    assertThat(fixture.meters.counter("chainfs.storage.checkpoints").count()).isZero();
+
+    fixture.runBackgroundWork();
+    fixture.losePower();
+    fixture.getDataDisk().setWritesBlocked(false);
+    fixture.openStore();
+    fixture.assertIntact(1, 50_000);
+  }
+
+  @Test
+  void storeStartsRepeatedlyOnAFullJournalDisk() throws Exception {
+    fixture.createReplica(1, 3000, false);
+    fillJournalDisk();
+
+    for (int restart = 0; restart < 3; restart++) {
+      fixture.restartAfterPowerLoss();
+      fixture.registerStore();
+      fixture.assertIntact(1, 3000);
+    }
+  }
+
+  @Test
+  void startThatNeedsMoreThanTheReserveIsRefusedAndLosesNothing() throws Exception {
+    fixture.createReplica(1, 8000, false);
+    fixture.createReplica(2, 8000, false);
+    fillJournalDisk();
+    fixture.losePower();
+    assertThat(simulation.awaitFailure(fixture.startOpening()).getCode())
+        .isEqualTo(ErrorCode.NO_SPACE);
+
+    fixture.journalDisk.setCapacityBytes(1 << 20);
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(1, 8000);
+    fixture.assertIntact(2, 8000);
+  }
+
+  @Test
+  void failedDataDiskDamagesOnlyItsReplicas() throws Exception {
+    List<Long> expectedIds = populateTwoDisks();
+    fixture.getDataDisk().failNextSync(name -> true);
+    appendContent(fixture.store.getReplica(expectedIds.get(0)), 9000, true);
+    fixture.runBackgroundWork();
+
+    assertThat(fixture.damagedReplicaIds).containsExactlyInAnyOrderElementsOf(expectedIds);
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+    for (long replicaId = 100; replicaId < 110; replicaId++) {
+      fixture.createReplica(replicaId, 9000, true);
+    }
+    fixture.restartAfterPowerLoss();
+    assertOnlyDamaged(expectedIds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"wiped", "rolled back", "unreadable"})
+  void lostDataDirectoryDamagesOnlyItsOpenReplicas(String fault) throws Exception {
+    List<Long> expectedIds = populateTwoDisks();
+    SimulatedDisk.Snapshot snapshot = fixture.getDataDisk().takeSnapshot();
+    fixture.registerStore();
+    fixture.losePower();
+    switch (fault) {
+      case "wiped" -> fixture.getDataDisk().wipe();
+      case "rolled back" -> fixture.getDataDisk().rollBack(snapshot);
+      default -> fixture.getDataDisk().setFailed(true);
+    }
+    fixture.openStore();
+
+    assertOnlyDamaged(expectedIds);
+  }
+
+  @Test
+  void dataDirectoryOfAnotherNodeIsRefused() {
+    StoreFixture other = new StoreFixture(2, 1).startStore();
+    other.closeStore();
+    fixture.closeStore();
+    fixture.dataDisks.add(other.getDataDisk());
+
+    assertThat(simulation.awaitFailure(fixture.startOpening()))
+        .hasMessageContaining("different storage nodes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"wiped", "rolled back", "corrupt"})
+  void lostJournalDamagesOpenReplicasAndKeepsSealedOnes(String fault) throws Exception {
+    long storageId = fixture.store.getStorageId();
+    Replica open = fixture.createReplica(1, 9000, true);
+    SimulatedDisk.Snapshot snapshot = fixture.journalDisk.takeSnapshot();
+    fixture.createFinalizedReplica(2, 9000);
+    fixture.appendDurably(open, 300, false);
+    int batchPosition = getLastBatchPosition();
+    fixture.registerStore();
+    fixture.losePower();
+    switch (fault) {
+      case "wiped" -> fixture.journalDisk.wipe();
+      case "rolled back" -> fixture.journalDisk.rollBack(snapshot);
+      default -> fixture.journalDisk.flipBit(JournalFile.NAME, batchPosition + 100);
+    }
+    fixture.openStore();
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.store.isJournalLost()).isTrue();
+    assertThat(fixture.store.getStorageId()).isEqualTo(storageId);
+    assertThat(fixture.store.getClusterId()).isEqualTo(StoreFixture.CLUSTER_ID);
+    fixture.registerStore();
+    fixture.restartAfterPowerLoss();
+    assertOnlyDamaged(List.of(1L));
+    fixture.assertIntact(2, 9000);
+  }
+
+  @Test
+  void bitFlipInLastBatchLowersSequenceUntilRegistration() throws Exception {
+    fixture.appendDurably(fixture.createReplica(1, 300, false), 300, false);
+    long reportedSequence = fixture.store.getDurableSequence();
+    fixture.journalDisk.flipBit(JournalFile.NAME, getLastBatchPosition() + 100);
+    for (int restart = 0; restart < 3; restart++) {
+      fixture.restartAfterPowerLoss();
+      simulation.await(fixture.store.recordWitnessedLogIndex(restart));
+      assertThat(fixture.store.getDurableSequence()).isLessThan(reportedSequence);
+    }
+  }
+
+  @Test
+  void readDetectsBitFlipAndOtherChunksStayReadable() throws Exception {
+    Replica replica = fixture.createFinalizedReplica(1, 20_000);
+    fixture.getDataDisk().flipBit(fixture.getFileName(1), 5000);
+
+    assertThat(simulation.awaitFailure(replica.read(4096, 10)).getCode())
+        .isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
+    fixture.runBackgroundWork();
+    assertThat(fixture.damagedReplicaIds).containsExactly(1L);
+    fixture.restartAfterPowerLoss();
+    assertOnlyDamaged(List.of(1L));
+    verifyChunks(1, 8192, 9000, simulation.await(fixture.store.getReplica(1).read(8192, 9000)));
+  }
+
+  @Test
+  void scrubberDetectsBitFlipAtEveryPositionOfSealedFile() throws Exception {
+    fixture.createFinalizedReplica(1000, 20);
+    int fileSize = fixture.getDataDisk().getFileSize(fixture.getFileName(1000));
+    for (int position = 0; position < fileSize; position++) {
+      fixture.createFinalizedReplica(position, 20);
+      fixture.getDataDisk().flipBit(fixture.getFileName(position), position);
+    }
+    assertThat(fixture.damagedReplicaIds).isEmpty();
+    simulation.runFor(Duration.ofMinutes(11));
+
+    assertThat(fixture.damagedReplicaIds).hasSize(fileSize).doesNotContain(1000L);
+  }
+
+  @Test
+  void scrubberKeepsItsRate() throws Exception {
+    fixture.settings.put("storage.scrub.rate", "1MiB");
+    fixture.restartAfterPowerLoss();
+    fixture.createFinalizedReplica(1, 4 << 20);
+    fixture.store.scrubReplica(1);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(fixture.meters.counter("chainfs.storage.scrubbed.bytes").count()).isEqualTo(2 << 20);
+  }
+
+  @Test
+  void appendToRemovedFileIsNotAcknowledged() throws Exception {
+    Replica replica = fixture.createReplica(1, 9000, true);
+    fixture.getDataDisk().removeFile(fixture.getFileName(1));
+    appendContent(replica, 9000, true);
+
+    assertThat(simulation.awaitFailure(replica.sync()).getCode())
+        .isEqualTo(ErrorCode.REPLICA_UNKNOWN);
+    assertThat(replica.isDamaged()).isTrue();
+  }
+
+  private void fillJournalDisk() {
+    SimulatedDisk disk = fixture.journalDisk;
+    disk.setCapacityBytes(disk.listFiles().stream().mapToLong(disk::getFileSize).sum());
+  }
+
+  /** Requires that each batch since the start has had one page. */
+  private int getLastBatchPosition() {
+    long batchCount = fixture.meters.timer("chainfs.storage.journal.sync").count();
+    return (int) (batchCount - 1) * Disk.PAGE_BYTES;
+  }
+
+  /** Adds a data disk and open replicas, and returns the IDs of those on the first disk. */
+  private List<Long> populateTwoDisks() throws ChainFsException {
+    fixture.dataDisks.add(new SimulatedDisk("added", 1));
+    fixture.restartAfterPowerLoss();
+    for (long replicaId = 1; replicaId <= 16; replicaId++) {
+      fixture.createReplica(replicaId, 9000, true);
+    }
+    List<String> names = listReplicaFiles(fixture.getDataDisk());
+    assertThat(names).hasSizeBetween(1, 15);
+    return names.stream().map(name -> ReplicaFileName.parse(name).replicaId()).toList();
+  }
+
+  private void assertOnlyDamaged(List<Long> expectedIds) {
+    assertThat(fixture.store.isJournalLost()).isFalse();
+    assertThat(fixture.store.listDamagedReplicas())
+        .map(Replica::getReplicaId)
+        .containsExactlyInAnyOrderElementsOf(expectedIds);
+  }
+}

@@ -1,0 +1,202 @@
+package io.chainfs.storage.replica;
+
+import static io.chainfs.protocol.Checksums.CHUNK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.config.Settings;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Checksums;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.transport.simulation.SimulatedProcess;
+import io.chainfs.transport.simulation.Simulation;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A store on simulated disks. Replica content is a function of block ID and offset. */
+final class StoreFixture implements ReplicaStore.Listener {
+  static final String CLUSTER_ID = "cluster";
+
+  final Simulation simulation;
+  final SimulatedDisk journalDisk;
+  final List<SimulatedDisk> dataDisks = new ArrayList<>();
+  final Map<String, String> settings = new HashMap<>(SimulatedDisk.SMALL_STORE_SETTINGS);
+  final MeterRegistry meters = new SimpleMeterRegistry();
+  final List<Long> damagedReplicaIds = new ArrayList<>();
+  SimulatedProcess process;
+  ReplicaStore store;
+  ChainFsException storeFailure;
+  int saturationEndCount;
+
+  StoreFixture(long seed, int dataDiskCount) {
+    simulation = new Simulation(seed);
+    journalDisk = new SimulatedDisk("journal", simulation.getRandom().nextLong());
+    for (int index = 0; index < dataDiskCount; index++) {
+      dataDisks.add(new SimulatedDisk("data-" + index, simulation.getRandom().nextLong()));
+    }
+  }
+
+  CompletableFuture<ReplicaStore> startOpening() {
+    process = simulation.startProcess("storage");
+    storeFailure = null;
+    return ReplicaStores.open(
+        process.getEventLoop(),
+        process.getAllocator(),
+        journalDisk,
+        dataDisks,
+        Settings.of(settings),
+        meters);
+  }
+
+  void openStore() {
+    store = simulation.await(startOpening());
+    store.setListener(this);
+  }
+
+  void registerStore() {
+    simulation.await(store.completeRegistration(CLUSTER_ID, store.getDurableSequence() + 1000));
+  }
+
+  StoreFixture startStore() {
+    openStore();
+    registerStore();
+    return this;
+  }
+
+  void crashProcess(Consumer<SimulatedDisk> diskFault) {
+    process.crash();
+    diskFault.accept(journalDisk);
+    dataDisks.forEach(diskFault);
+  }
+
+  void losePower() {
+    crashProcess(SimulatedDisk::loseUnsyncedWrites);
+  }
+
+  void restartAfterPowerLoss() {
+    losePower();
+    openStore();
+  }
+
+  void closeStore() {
+    simulation.await(store.close());
+    simulation.runFor(Duration.ofMillis(1));
+    assertThat(process.getAllocator().getLiveBufferCount()).as("unreleased buffers").isZero();
+  }
+
+  /** Creates a replica whose block ID equals its replica ID, and syncs {@code length} bytes. */
+  Replica createReplica(long replicaId, int length, boolean direct) throws ChainFsException {
+    Replica replica = store.createReplica(replicaId, replicaId, 1);
+    appendDurably(replica, length, direct);
+    return replica;
+  }
+
+  /** Creates a sealed replica and waits until its file is complete. */
+  Replica createFinalizedReplica(long replicaId, int length) throws ChainFsException {
+    Replica replica = createReplica(replicaId, length, true);
+    simulation.await(replica.seal(length));
+    runBackgroundWork();
+    return replica;
+  }
+
+  void appendDurably(Replica replica, int length, boolean direct) throws ChainFsException {
+    appendContent(replica, length, direct);
+    simulation.await(replica.sync());
+  }
+
+  void runBackgroundWork() {
+    simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  NodeLoad collectLoad() {
+    NodeLoad.Builder load = NodeLoad.newBuilder();
+    store.collectLoad(load);
+    return load.build();
+  }
+
+  SimulatedDisk getDataDisk() {
+    return dataDisks.get(0);
+  }
+
+  static List<String> listReplicaFiles(SimulatedDisk disk) {
+    return disk.listFiles().stream().filter(name -> ReplicaFileName.parse(name) != null).toList();
+  }
+
+  /** Returns the name of a replica's file on the first data disk. */
+  String getFileName(long replicaId) {
+    return getDataDisk().listFiles().stream()
+        .filter(name -> name.startsWith(replicaId + "_"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  void assertIntact(long replicaId, long expectedLength) {
+    Replica replica = store.getReplica(replicaId);
+    assertThat(replica.isDamaged()).as("replicaId=%d is damaged", replicaId).isFalse();
+    assertThat(replica.getDurableLength()).isEqualTo(expectedLength);
+    for (long offset = 0; offset < expectedLength; offset += Limits.MAX_READ_BYTES) {
+      int length = (int) Math.min(Limits.MAX_READ_BYTES, expectedLength - offset);
+      verifyChunks(
+          replica.getBlockId(), offset, length, simulation.await(replica.read(offset, length)));
+    }
+  }
+
+  static void appendContent(Replica replica, int length, boolean direct) throws ChainFsException {
+    int index = 3;
+    ByteBuf data = createContent(replica.getBlockId(), replica.getLength() - index, index + length);
+    try {
+      replica.append(data, index, length, direct);
+    } finally {
+      data.release();
+    }
+  }
+
+  /** Checks the coverage, content and checksums of a read, and releases it. */
+  static void verifyChunks(long blockId, long offset, int length, Replica.Chunks chunks) {
+    ByteBuf data = chunks.data();
+    int dataBytes = data.readableBytes();
+    assertThat(chunks.offset()).isEqualTo(offset - offset % CHUNK_BYTES);
+    assertThat(chunks.offset() + dataBytes).isGreaterThanOrEqualTo(offset + length);
+    assertThat(data).isEqualTo(createContent(blockId, chunks.offset(), dataBytes));
+    int[] expected = new int[ReplicaFile.countChunks(dataBytes)];
+    for (int index = 0; index < dataBytes; index += CHUNK_BYTES) {
+      expected[index / CHUNK_BYTES] =
+          Checksums.compute(data, index, Math.min(CHUNK_BYTES, dataBytes - index));
+    }
+    assertThat(chunks.checksums()).isEqualTo(expected);
+    data.release();
+  }
+
+  private static ByteBuf createContent(long blockId, long offset, int length) {
+    byte[] content = new byte[length];
+    for (int index = 0; index < length; index++) {
+      content[index] = (byte) ((((blockId << 32) + offset + index) * 0x9E3779B97F4A7C15L) >>> 56);
+    }
+    return Unpooled.wrappedBuffer(content);
+  }
+
+  @Override
+  public void onReplicaDamaged(Replica replica) {
+    damagedReplicaIds.add(replica.getReplicaId());
+  }
+
+  @Override
+  public void onSaturationEnded() {
+    saturationEndCount++;
+  }
+
+  @Override
+  public void onStoreFailed(ChainFsException cause) {
+    storeFailure = cause;
+  }
+}
