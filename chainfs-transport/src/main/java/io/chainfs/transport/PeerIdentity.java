@@ -1,6 +1,8 @@
 package io.chainfs.transport;
 
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Role;
+import io.chainfs.protocol.message.ErrorCode;
 import java.util.List;
 
 /**
@@ -12,5 +14,16 @@ import java.util.List;
 public record PeerIdentity(String name, List<String> groups, Role role, boolean authenticated) {
   public static PeerIdentity createUnauthenticated(String name) {
     return new PeerIdentity(name, List.of(), Role.NODE, false);
+  }
+
+  /** Returns {@code delegated} if this peer has all of its privileges. */
+  public PeerIdentity assumeIdentity(PeerIdentity delegated) throws ChainFsException {
+    if (!role.includes(Role.ADMIN) || !role.includes(delegated.role)) {
+      throw new ChainFsException(
+          ErrorCode.PERMISSION_DENIED,
+          "user=%s with role=%s cannot act as user=%s with role=%s"
+              .formatted(name, role, delegated.name, delegated.role));
+    }
+    return delegated;
   }
 }

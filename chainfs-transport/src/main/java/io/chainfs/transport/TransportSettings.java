@@ -28,6 +28,12 @@ public final class TransportSettings {
           "tls.directory",
           "",
           "The directory with ca.pem, certificate.pem and key.pem. Empty disables TLS.");
+  public static final Setting<String> DELEGATED_SUBJECT =
+      Setting.ofString(
+          "security.delegated.subject",
+          "",
+          "With an admin or node certificate, the subject to act as, such as CN=alice,OU=user,O=logs.");
+
   public static final Setting<String> USER_NAME =
       Setting.ofString(
           "security.user",
@@ -71,6 +77,12 @@ public final class TransportSettings {
           IO_BACKEND);
 
   private TransportSettings() {}
+
+  /** Returns the user name that connections without TLS claim. */
+  public static String getUserName(Settings settings) {
+    String configuredName = settings.get(USER_NAME);
+    return configuredName.isEmpty() ? System.getProperty("user.name") : configuredName;
+  }
 
   public static String getAdvertisedAddress(Settings settings) {
     String advertisedAddress = settings.get(ADVERTISED_ADDRESS);

@@ -37,8 +37,10 @@ final class NettyNetwork implements Network {
     this.eventLoop = eventLoop;
     this.settings = settings;
     this.tls = transport.getTlsContext(settings);
-    String configuredName = settings.get(TransportSettings.USER_NAME);
-    this.userName = configuredName.isEmpty() ? System.getProperty("user.name") : configuredName;
+    this.userName =
+        tls == null
+            ? TransportSettings.getUserName(settings)
+            : settings.get(TransportSettings.DELEGATED_SUBJECT);
   }
 
   @Override
@@ -134,18 +136,25 @@ final class NettyNetwork implements Network {
       Hello hello;
       try {
         hello = Hello.decode(frame);
+        connection.setPeer(identifyPeer(hello.userName()));
       } catch (ChainFsException e) {
         Hello.sendRefusal(connection, e);
         throw e;
       }
       timer.cancel();
-      if (tls == null) {
-        connection.setPeer(PeerIdentity.createUnauthenticated(hello.userName()));
-      }
       if (hello.trafficClass() == TrafficClass.BULK) {
         connection.moveSocket(transport.getNextBulkLoop());
       }
       connection.setHandler(acceptor.apply(connection));
+    }
+
+    /** Under TLS, {@code claim} is empty or the subject on whose behalf the peer acts. */
+    private PeerIdentity identifyPeer(String claim) throws ChainFsException {
+      if (tls == null) {
+        return PeerIdentity.createUnauthenticated(claim);
+      }
+      PeerIdentity peer = connection.getPeer();
+      return claim.isEmpty() ? peer : peer.assumeIdentity(TlsContext.parseSubject(claim));
     }
 
     @Override
