@@ -13,6 +13,8 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
+import io.chainfs.transport.rpc.ClusterLocator;
+import io.chainfs.transport.rpc.PinnedNetwork;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
@@ -41,12 +43,12 @@ public final class ChainFsClient implements Closeable {
   private final AsyncClient client;
   private final Duration metadataTimeout;
 
-  private ChainFsClient(Settings settings) {
+  private ChainFsClient(ClusterLocator cluster, Settings settings) {
     ClientRuntime runtime = ClientRuntime.getInstance();
     Network network = runtime.createNetwork(settings);
     loop = network.getEventLoop();
     wakeups = runtime.getWakeupQueue(loop);
-    client = runtime.createClient(network, settings);
+    client = runtime.createClient(new PinnedNetwork(network, cluster), settings);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
   }
 
@@ -63,14 +65,16 @@ public final class ChainFsClient implements Closeable {
   }
 
   /**
-   * Creates a client. Connections open on first use.
+   * Creates a client without blocking. It discovers the metadata members in the background.
    *
-   * @param uri {@code chainfs://host:port} of any metadata member; a path is ignored
+   * @param uri {@code chainfs://host:port} of any metadata member, or {@code chainfs://name} with a
+   *     logical name; a path is ignored
    * @param settings values for the keys of {@link ClientSettings}
    */
   public static ChainFsClient connect(String uri, Map<String, String> settings) throws IOException {
     try {
-      return new ChainFsClient(ClientSettings.parseSettings(uri, settings));
+      Settings parsedSettings = ClientSettings.parseSettings(settings);
+      return new ChainFsClient(ClientSettings.locateCluster(uri, parsedSettings), parsedSettings);
     } catch (ConfigurationException e) {
       throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, requireNonNull(e.getMessage()), e);
     }

@@ -25,6 +25,9 @@ public final class ChainFsOutputStream extends OutputStream {
   /** Whether the holder of the lock waits for the window, and hence for the event loop. */
   private volatile boolean lockHolderWaiting;
 
+  /** Set by {@link #closeAsync}. Whoever next finds the lock free closes the writer. */
+  private volatile boolean closeRequested;
+
   ChainFsOutputStream(FileWriter writer, WakeupQueue wakeups) {
     this.wakeups = wakeups;
     this.writer = writer;
@@ -61,6 +64,7 @@ public final class ChainFsOutputStream extends OutputStream {
         writer.abort();
       }
       writeLock.unlock();
+      closeIfRequested();
     }
   }
 
@@ -73,6 +77,7 @@ public final class ChainFsOutputStream extends OutputStream {
       return copyToWindow(source);
     } finally {
       writeLock.unlock();
+      closeIfRequested();
     }
   }
 
@@ -113,15 +118,28 @@ public final class ChainFsOutputStream extends OutputStream {
   }
 
   /**
-   * Like {@link #close}, without waiting for concurrent writes. Completes with the final length.
+   * Like {@link #close}, without blocking. A write in progress finishes first. Completes with the
+   * final length.
    */
   public CompletableFuture<Long> closeAsync() {
-    return LoopCalls.translateFailure(writer.close());
+    closeRequested = true;
+    closeIfRequested();
+    return LoopCalls.translateFailure(writer.whenClosed());
   }
 
   /** Stops as a crashed writer would. The file stays open until its lease is recovered. */
   public void abort() {
     writer.abort();
+  }
+
+  private void closeIfRequested() {
+    if (closeRequested && writeLock.tryLock()) {
+      try {
+        writer.close();
+      } finally {
+        writeLock.unlock();
+      }
+    }
   }
 
   /** An event loop waits for a holder that is copying, but not for one that needs the loop. */

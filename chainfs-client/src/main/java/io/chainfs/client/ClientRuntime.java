@@ -9,6 +9,7 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.netty.NettyTransport;
+import io.chainfs.transport.rpc.PinnedNetwork;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,7 @@ final class ClientRuntime {
             settings.get(EVENT_LOOP_THREADS),
             bulkThreadCount,
             settings,
-            error -> logger.error("Uncaught error on a client event loop", error));
+            ClientRuntime::handleUncaughtError);
     // The maximum heap size is also the default limit of direct memory.
     long budgetBytes = Math.min(MAX_READ_AHEAD_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8);
     readResources =
@@ -98,13 +99,20 @@ final class ClientRuntime {
     return wakeupQueues.computeIfAbsent(loop, WakeupQueue::new);
   }
 
-  AsyncClient createClient(Network network, Settings settings) {
+  AsyncClient createClient(PinnedNetwork network, Settings settings) {
     return new AsyncClient(network, settings, writeBudget, readResources);
   }
 
   /** Returns the threads for checksums and copies. */
   Executor getWorkerExecutor() {
     return readResources.checksumExecutor();
+  }
+
+  private static void handleUncaughtError(Throwable throwable) {
+    if (throwable instanceof Error error) {
+      LoopCalls.failPendingCalls(error);
+    }
+    logger.error("Uncaught error on a client event loop", throwable);
   }
 
   private static String computeDefaultThreadCount(int coresPerThread) {

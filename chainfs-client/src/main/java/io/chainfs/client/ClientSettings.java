@@ -8,12 +8,12 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.netty.Addresses;
+import io.chainfs.transport.rpc.ClusterLocator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -46,36 +46,66 @@ public final class ClientSettings {
   private static final Pattern URI_PATTERN =
       Pattern.compile("chainfs://([^/]*)(/.*)?", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
+  private static final Pattern LOGICAL_NAME = Pattern.compile("[^:,\\s]+");
+  private static final Pattern CLUSTER_KEY =
+      Pattern.compile("clusters\\." + LOGICAL_NAME + "\\.addresses");
+
   private ClientSettings() {}
 
-  /**
-   * Validates {@code values}, and adds the members in {@code uri} to {@code metadata.addresses}.
-   */
-  public static Settings parseSettings(String uri, Map<String, String> values)
-      throws ChainFsException {
+  /** Removes the optional {@link #KEY_PREFIX} from the keys, and validates {@code values}. */
+  public static Settings parseSettings(Map<String, String> values) {
     Map<String, String> unprefixedValues = new HashMap<>();
     values.forEach(
         (key, value) ->
             unprefixedValues.put(
                 key.startsWith(KEY_PREFIX) ? key.substring(KEY_PREFIX.length()) : key, value));
     Settings settings = Settings.of(unprefixedValues);
-    settings.validate(ALL);
+    List<Setting<?>> declaredSettings = new ArrayList<>(ALL);
+    settings.asMap().keySet().stream()
+        .filter(CLUSTER_KEY.asMatchPredicate())
+        .forEach(key -> declaredSettings.add(createClusterSetting(key)));
+    settings.validate(declaredSettings);
+    return settings;
+  }
 
-    Setting<List<String>> addressSetting = TransportSettings.METADATA_ADDRESSES;
-    Set<String> addresses = new LinkedHashSet<>();
+  /** Returns the cluster that {@code uri} names, without contacting it. */
+  public static ClusterLocator locateCluster(String uri, Settings settings)
+      throws ChainFsException {
     Matcher matcher = URI_PATTERN.matcher(uri.strip());
-    if (matcher.matches()) {
-      addresses.addAll(addressSetting.parse(matcher.group(1)));
-      addresses.addAll(settings.get(addressSetting));
-    }
-    if (addresses.isEmpty()) {
+    ClusterLocator locator =
+        matcher.matches()
+            ? resolveAuthority(matcher.group(1), settings)
+            : ClusterLocator.of(List.of());
+    if (locator.addresses().isEmpty()) {
       throw new ChainFsException(
           ErrorCode.INVALID_ARGUMENT,
-          "invalid URI '%s': expected chainfs://host:port".formatted(uri));
+          "invalid URI '%s': expected chainfs://host:port, or a name that chainfs.clusters.<name>.addresses declares"
+              .formatted(uri));
     }
-    for (String address : addresses) {
+    for (String address : locator.listSeedAddresses()) {
       Addresses.parse(address);
     }
-    return settings.withOverrides(Map.of(addressSetting.key(), String.join(",", addresses)));
+    return locator;
+  }
+
+  private static ClusterLocator resolveAuthority(String authority, Settings settings) {
+    List<String> defaultAddresses = settings.get(TransportSettings.METADATA_ADDRESSES);
+    if (authority.isEmpty()) {
+      return ClusterLocator.of(defaultAddresses);
+    }
+    if (!LOGICAL_NAME.matcher(authority).matches()) {
+      return new ClusterLocator(
+          TransportSettings.METADATA_ADDRESSES.parse(authority), defaultAddresses, "");
+    }
+    Setting<List<String>> declaration =
+        createClusterSetting("clusters." + authority + ".addresses");
+    return settings.contains(declaration)
+        ? ClusterLocator.of(settings.get(declaration))
+        : new ClusterLocator(defaultAddresses, List.of(), authority);
+  }
+
+  private static Setting<List<String>> createClusterSetting(String key) {
+    return Setting.ofList(
+        key, "", "The host:port of each metadata member of the cluster with this logical name.");
   }
 }

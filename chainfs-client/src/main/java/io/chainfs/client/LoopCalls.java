@@ -3,21 +3,35 @@ package io.chainfs.client;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.client.error.Errors;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs operations on an event loop for application threads, and waits for their results. */
 final class LoopCalls {
   /** Keeps deadlines within the range of nanosecond arithmetic. */
   private static final Duration MAX_TIMEOUT = Duration.ofDays(36_500);
+
+  private static final long LOOP_CHECK_INTERVAL_SECONDS = 1;
+  private static final Set<CompletableFuture<?>> pendingCalls = ConcurrentHashMap.newKeySet();
+
+  /** Stays set if the heap was too full to fail the pending calls. */
+  private static volatile @Nullable Error unreportedError;
 
   private LoopCalls() {}
 
@@ -31,15 +45,43 @@ final class LoopCalls {
     checkMayBlock();
     CompletableFuture<T> result = submit(loop, operation);
     try {
-      return await(result);
+      return await(loop, result);
     } catch (InterruptedIOException e) {
       result.thenAccept(disposer);
       throw e;
     }
   }
 
+  @SuppressWarnings("CollectionUndefinedEquality")
   static <T> CompletableFuture<T> submit(EventLoop loop, Supplier<CompletableFuture<T>> operation) {
-    return CompletableFuture.supplyAsync(operation, loop).thenCompose(result -> result);
+    CompletableFuture<T> call =
+        CompletableFuture.supplyAsync(operation, loop).thenCompose(result -> result);
+    pendingCalls.add(call);
+    call.whenComplete((result, error) -> pendingCalls.remove(call));
+    return call;
+  }
+
+  /** An {@link Error} on an event loop may have interrupted the completion of any call. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  static void failPendingCalls(Error error) {
+    unreportedError = error;
+    pendingCalls.forEach(call -> call.completeExceptionally(error));
+    unreportedError = null;
+  }
+
+  /** Waits for {@code future}, but not beyond the end of the {@code loop} that completes it. */
+  static <T> T await(EventLoop loop, CompletableFuture<T> future) throws IOException {
+    while (true) {
+      try {
+        return future.get(LOOP_CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
+      } catch (TimeoutException e) {
+        checkLoop(loop);
+      } catch (ExecutionException e) {
+        throw Errors.createTypedException(e);
+      } catch (InterruptedException e) {
+        throw translateInterrupt(e);
+      }
+    }
   }
 
   static <T> T await(CompletableFuture<T> future) throws IOException {
@@ -48,11 +90,28 @@ final class LoopCalls {
     } catch (ExecutionException e) {
       throw Errors.createTypedException(e);
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      InterruptedIOException interruption =
-          new InterruptedIOException("interrupted; the operation may still take effect");
-      interruption.initCause(e);
-      throw interruption;
+      throw translateInterrupt(e);
+    }
+  }
+
+  private static InterruptedIOException translateInterrupt(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    InterruptedIOException interruption =
+        new InterruptedIOException("interrupted; the operation may still take effect");
+    interruption.initCause(cause);
+    return interruption;
+  }
+
+  private static void checkLoop(EventLoop loop) throws ChainFsException {
+    Error error = unreportedError;
+    if (error != null) {
+      failPendingCalls(error);
+    }
+    try {
+      loop.execute(() -> {});
+    } catch (RejectedExecutionException e) {
+      throw new ChainFsException(
+          ErrorCode.INTERNAL, "the client's event loop has terminated, probably out of memory", e);
     }
   }
 

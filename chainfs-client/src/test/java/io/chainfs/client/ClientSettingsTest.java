@@ -3,10 +3,10 @@ package io.chainfs.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.rpc.ClusterLocator;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,28 +14,41 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientSettingsTest {
   @Test
-  void mergesTheUriWithTheConfiguredMembers() throws IOException {
-    Settings settings =
-        ClientSettings.parseSettings(
-            "chainfs://b:2/some path", Map.of("chainfs.metadata.addresses", "a:1, b:2"));
+  void configuredMembersAreOnlyFallbacksForAnAddress() throws IOException {
+    assertThat(
+            locateCluster(
+                "chainfs://b:2/some path", Map.of("chainfs.metadata.addresses", "a:1, b:2")))
+        .isEqualTo(new ClusterLocator(List.of("b:2"), List.of("a:1", "b:2"), ""));
+  }
 
-    assertThat(settings.get(TransportSettings.METADATA_ADDRESSES)).containsExactly("b:2", "a:1");
+  @Test
+  void logicalNameIsDeclaredOrMustBeTheClusterId() throws IOException {
+    Map<String, String> values =
+        Map.of("metadata.addresses", "a:1", "chainfs.clusters.backup.addresses", "b:1,b:2");
+
+    assertThat(locateCluster("chainfs://backup/data", values))
+        .isEqualTo(ClusterLocator.of(List.of("b:1", "b:2")));
+    assertThat(locateCluster("chainfs://other/data", values))
+        .isEqualTo(new ClusterLocator(List.of("a:1"), List.of(), "other"));
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {"", "a:1", "hdfs://a:1", "chainfs:///path", "chainfs://a", "chainfs://a:70000"})
   void refusesAnInvalidUri(String uri) {
-    assertThatThrownBy(() -> ClientSettings.parseSettings(uri, Map.of()))
+    assertThatThrownBy(() -> locateCluster(uri, Map.of()))
         .isInstanceOf(ChainFsException.class)
         .hasMessageContaining("host:port");
   }
 
   @Test
   void refusesAnUnknownKey() {
-    assertThatThrownBy(
-            () ->
-                ClientSettings.parseSettings("chainfs://a:1", Map.of("client.read.timeuot", "1s")))
+    assertThatThrownBy(() -> ClientSettings.parseSettings(Map.of("client.read.timeuot", "1s")))
         .hasMessageContainingAll("client.read.timeuot", "client.read.timeout");
+  }
+
+  private static ClusterLocator locateCluster(String uri, Map<String, String> values)
+      throws IOException {
+    return ClientSettings.locateCluster(uri, ClientSettings.parseSettings(values));
   }
 }

@@ -5,6 +5,7 @@ public final class FrameType {
   public static final byte HELLO = 1;
   public static final byte REQUEST = 2;
   public static final byte RESPONSE = 3;
+  public static final byte EXPECT_CLUSTER = 4;
 
   public static final byte OPEN_STREAM = 16;
   public static final byte PACKET = 17;

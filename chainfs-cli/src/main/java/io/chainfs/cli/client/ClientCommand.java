@@ -7,7 +7,10 @@ import io.chainfs.client.ClientSettings;
 import io.chainfs.config.ConfigurationException;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.message.Empty;
 import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.rpc.ClusterLocator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -70,10 +73,17 @@ public abstract class ClientCommand implements Callable<Integer> {
     return connect(getDefaultUri());
   }
 
-  /** Returns the members that the URI and the settings name, without contacting any. */
+  /** Returns the configured members of the cluster that the URI names. Needs no quorum. */
   protected final List<String> getMemberAddresses() throws IOException {
-    return ClientSettings.parseSettings(getDefaultUri(), loadSettings().asMap())
-        .get(TransportSettings.METADATA_ADDRESSES);
+    ClusterLocator cluster = ClientSettings.locateCluster(getDefaultUri(), loadSettings());
+    if (cluster.equals(ClusterLocator.of(cluster.addresses()))) {
+      return cluster.addresses();
+    }
+    // metadata.addresses may belong to another cluster.
+    return getClient()
+        .getAdmin()
+        .callLeader(GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance())
+        .getMemberAddressesList();
   }
 
   private String getDefaultUri() throws IOException {
@@ -92,8 +102,7 @@ public abstract class ClientCommand implements Callable<Integer> {
         configurationFile == null
             ? Settings.of(overrides)
             : Settings.load(configurationFile, overrides);
-    settings.validate(ClientSettings.ALL);
-    return settings;
+    return ClientSettings.parseSettings(settings.asMap());
   }
 
   /** Parses an absolute path or a full URI. Neither has percent escapes. */
@@ -149,7 +158,7 @@ public abstract class ClientCommand implements Callable<Integer> {
       try {
         client = ChainFsClient.connect(uri, loadSettings().asMap());
       } catch (ChainFsException e) {
-        // Connections open on first use, so the URI or a setting is invalid.
+        // connect does not wait for the cluster, so the URI or a setting is invalid.
         throw new ConfigurationException(ErrorReporter.describeError(e), e);
       }
       clientsByUri.put(uri, client);

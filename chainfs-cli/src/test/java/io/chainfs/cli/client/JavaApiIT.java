@@ -72,6 +72,25 @@ class JavaApiIT {
   }
 
   @Test
+  void closeAsyncNeverCutsAConcurrentWrite() throws Exception {
+    byte[] record = new byte[64 * WINDOW_BYTES];
+    ChainFsOutputStream output = client.create("/close-during-write");
+    Future<?> write =
+        threads.submit(
+            () -> {
+              output.write(record);
+              return null;
+            });
+    while (output.getLength() == 0) {
+      Thread.onSpinWait();
+    }
+
+    assertThat(output.closeAsync().get()).isEqualTo(record.length);
+    write.get();
+    assertThat(client.getStatus("/close-during-write").length()).isEqualTo(record.length);
+  }
+
+  @Test
   void everyKindOfReadReturnsTheWrittenBytes() throws IOException {
     byte[] content = writeRandomFile("/reads", 9_000_001);
     Random random = new Random(1);

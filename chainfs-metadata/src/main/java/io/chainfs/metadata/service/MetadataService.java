@@ -82,6 +82,7 @@ public final class MetadataService {
             network, log, settings, clusterId, registry, new ServiceMetrics(registry), keyRandom);
     this.store = store;
     this.leaderFactory = leaderFactory;
+    rpcServer.setClusterUuid(this::getClusterUuid);
     NamespaceHandlers.getMethods().forEach(method -> registerMethod(rpcServer, method));
     leaderFactory.getMethods().forEach(method -> registerMethod(rpcServer, method));
   }

@@ -11,6 +11,10 @@ import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.rpc.ClusterLocator;
+import io.chainfs.transport.rpc.PinnedNetwork;
+import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,11 +90,19 @@ public final class ClientHost extends SimulatedHost {
     return open(path).thenCompose(SequentialReader::readToEnd);
   }
 
+  public static AsyncClient createClient(
+      SimulatedProcess process, List<String> memberAddresses, Settings settings) {
+    return new AsyncClient(
+        new PinnedNetwork(process, ClusterLocator.of(memberAddresses)),
+        settings,
+        new WriteBudget(BUFFER_BYTES),
+        new ReadResources(new Semaphore(BUFFER_BYTES), process.getEventLoop()));
+  }
+
   @Override
   void onStarted() {
-    ReadResources readResources =
-        new ReadResources(new Semaphore(BUFFER_BYTES), getProcess().getEventLoop());
-    client = new AsyncClient(getProcess(), settings, new WriteBudget(BUFFER_BYTES), readResources);
+    client =
+        createClient(getProcess(), settings.get(TransportSettings.METADATA_ADDRESSES), settings);
     application.run();
   }
 

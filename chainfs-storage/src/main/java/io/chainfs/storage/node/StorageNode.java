@@ -62,6 +62,7 @@ public final class StorageNode {
     replicas = new ReplicaTable(store);
     backpressure = new Backpressure(loop, store, settings.get(NodeSettings.TRANSFER_BUFFER_SIZE));
     AccessControl access = new AccessControl(loop, store);
+    rpcServer.setClusterUuid(() -> access.getCluster().uuid());
     ReplicaCopier copier = new ReplicaCopier(loop, rpcClient, store, settings, meters);
     TrafficStatistics statistics = new TrafficStatistics(meters);
     PauseMeter pauses = new PauseMeter(loop);

@@ -8,6 +8,7 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ErrorResponse;
 import io.chainfs.transport.Connection;
+import io.chainfs.transport.RefusalFrames;
 import io.chainfs.transport.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -40,8 +41,7 @@ record Hello(TrafficClass trafficClass, String userName) {
   }
 
   static void sendRefusal(Connection connection, ChainFsException reason) {
-    byte[] message = reason.toResponse().toByteArray();
-    connection.appendFrame(1 + message.length).writeByte(FrameType.HELLO).writeBytes(message);
+    RefusalFrames.sendRefusal(connection, reason);
   }
 
   static ChainFsException decodeRefusal(ByteBuf frame) throws IOException {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class MetadataChannel {
   private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(200);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(5).toNanos();
   private static final long ELECTION_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
@@ -41,12 +43,14 @@ public final class MetadataChannel {
   private final EventLoop eventLoop;
   private final RpcClient rpcClient;
   private final MemberDirectory members;
+  private final @Nullable PinnedNetwork pinnedNetwork;
   private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
 
   /** In ascending order. */
   private final Set<Long> pendingSequences = new LinkedHashSet<>();
 
   private @Nullable String clientId;
+  private EventLoop.@Nullable Timer refreshTimer;
   private long nextSequence = 1;
   private boolean membersRequested;
   private boolean contacted;
@@ -55,8 +59,28 @@ public final class MetadataChannel {
   private boolean statusNamedLeader;
   private boolean closed;
 
-  /** Any one member in {@code addresses} suffices to discover the others. */
+  /**
+   * Creates the channel of a server, whose requests carry its cluster's identity. Any one member in
+   * {@code addresses} suffices to discover the others.
+   */
   public MetadataChannel(EventLoop eventLoop, RpcClient rpcClient, List<String> addresses) {
+    this(eventLoop, rpcClient, addresses, null);
+  }
+
+  /**
+   * Creates the channel of a client, which sends no request before it has identified the cluster.
+   * {@code rpcClient} must use {@code network}.
+   */
+  public MetadataChannel(PinnedNetwork network, RpcClient rpcClient) {
+    this(network.getEventLoop(), rpcClient, network.getLocator().listSeedAddresses(), network);
+  }
+
+  private MetadataChannel(
+      EventLoop eventLoop,
+      RpcClient rpcClient,
+      List<String> addresses,
+      @Nullable PinnedNetwork pinnedNetwork) {
+    this.pinnedNetwork = pinnedNetwork;
     this.eventLoop = eventLoop;
     this.rpcClient = rpcClient;
     this.members = new MemberDirectory(addresses);
@@ -106,6 +130,23 @@ public final class MetadataChannel {
     return future;
   }
 
+  /** Learns the members now and periodically, so that an idle client outlives those it knows. */
+  public void refreshMembers() {
+    call(GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), REFRESH_INTERVAL)
+        .whenComplete(
+            (status, error) -> {
+              if (error == null) {
+                members.update(status.getMemberAddressesList(), "");
+              }
+              if (!closed) {
+                refreshTimer =
+                    eventLoop.schedule(
+                        error == null ? REFRESH_INTERVAL : FIRST_CONTACT_TIMEOUT,
+                        this::refreshMembers);
+              }
+            });
+  }
+
   /** Sets how much longer than usual the current connection to the leader may stay idle. */
   public void setIdleExtension(Duration extension) {
     rpcClient.setIdleExtension(members.getPresumedLeader(), extension);
@@ -114,11 +155,14 @@ public final class MetadataChannel {
   /** Fails all pending and later calls. The {@link RpcClient} stays open. */
   public void close() {
     closed = true;
+    if (refreshTimer != null) {
+      refreshTimer.cancel();
+    }
     List.copyOf(calls).forEach(Call::abort);
   }
 
   private void discoverMembers(String address) {
-    if (!membersRequested) {
+    if (!membersRequested && pinnedNetwork == null) {
       membersRequested = true;
       requestStatus(address, MAX_ATTEMPT_TIMEOUT)
           .whenComplete((status, error) -> membersRequested = error == null);
@@ -128,12 +172,20 @@ public final class MetadataChannel {
   private CompletableFuture<MemberStatus> requestStatus(String address, Duration timeout) {
     return rpcClient
         .call(address, GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), timeout)
-        .thenApply(
-            status -> {
-              contacted = true;
-              members.update(status.getMemberAddressesList(), "");
-              return status;
-            });
+        .thenApply(status -> acceptStatus(address, status));
+  }
+
+  private MemberStatus acceptStatus(String address, MemberStatus status) {
+    if (pinnedNetwork != null) {
+      try {
+        pinnedNetwork.verifyMember(address, status);
+      } catch (ChainFsException e) {
+        throw new CompletionException(e);
+      }
+    }
+    contacted = true;
+    members.update(status.getMemberAddressesList(), "");
+    return status;
   }
 
   private void scheduleLeaderCheck() {
@@ -216,8 +268,12 @@ public final class MetadataChannel {
       long remainingNanos = totalTimeout.toNanos() - (attemptStartNanos - startNanos);
       Duration timeout =
           Duration.ofNanos(Math.max(0, Math.min(remainingNanos, MAX_ATTEMPT_TIMEOUT.toNanos())));
-      discoverMembers(attemptAddress);
       scheduleLeaderCheck();
+      if (pinnedNetwork != null && !pinnedNetwork.isPinned()) {
+        identifyCluster(pinnedNetwork, attempt, timeout);
+        return;
+      }
+      discoverMembers(attemptAddress);
       rpcClient
           .call(attemptAddress, method, request, timeout)
           .whenComplete(
@@ -236,6 +292,27 @@ public final class MetadataChannel {
       fail(
           new ChainFsException(
               ErrorCode.UNAVAILABLE, method.name() + " failed: the client is closed"));
+    }
+
+    private void identifyCluster(PinnedNetwork network, int attempt, Duration timeout) {
+      requestStatus(attemptAddress, timeout)
+          .whenComplete(
+              (status, error) -> {
+                if (attempt != attemptCount) {
+                  return;
+                }
+                if (error != null) {
+                  handleFailure(ChainFsException.from(error));
+                } else if (network.isPinned()) {
+                  retryOrTimeOut(
+                      new ChainFsException(
+                          ErrorCode.TIMEOUT, attemptAddress + " answered too late"));
+                } else {
+                  handleFailure(
+                      new ChainFsException(
+                          ErrorCode.UNAVAILABLE, attemptAddress + " has no metadata yet"));
+                }
+              });
     }
 
     private void handleFailure(ChainFsException error) {

@@ -13,6 +13,7 @@ import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
 /** Dispatches requests to registered handlers. Confined to one event loop. */
@@ -60,6 +61,7 @@ public final class RpcServer {
   private final EventLoop eventLoop;
   private final AttachmentBudget attachmentBudget;
   private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
+  private Supplier<String> clusterUuid = () -> "";
 
   public RpcServer(EventLoop eventLoop) {
     this(eventLoop, Long.MAX_VALUE);
@@ -93,9 +95,18 @@ public final class RpcServer {
             method, handler, request -> Math.max(1, attachmentSizer.applyAsInt(request))));
   }
 
+  /** Sets the source of the cluster's UUID, which is empty while the server does not know it. */
+  public void setClusterUuid(Supplier<String> clusterUuid) {
+    this.clusterUuid = clusterUuid;
+  }
+
   /** Returns the handler of the REQUEST frames of an accepted connection. */
   public ConnectionHandler accept(Connection connection) {
     return new ServerConnection(this, eventLoop, connection, attachmentBudget);
+  }
+
+  String getClusterUuid() {
+    return clusterUuid.get();
   }
 
   Registration<?, ?> getRegistration(int methodId) throws ChainFsException {

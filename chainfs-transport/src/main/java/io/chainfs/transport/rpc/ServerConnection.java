@@ -1,5 +1,6 @@
 package io.chainfs.transport.rpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -10,6 +11,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.RefusalFrames;
 import io.chainfs.transport.rpc.RpcServer.Call;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -57,6 +59,10 @@ final class ServerConnection implements ConnectionHandler {
 
   @Override
   public void onFrame(ByteBuf frame) throws IOException {
+    if (frame.getByte(frame.readerIndex()) == FrameType.EXPECT_CLUSTER) {
+      checkCluster(frame.skipBytes(1).toString(UTF_8));
+      return;
+    }
     RpcFrame request = RpcFrame.decode(frame, FrameType.REQUEST);
     try {
       Call call = parseCall(request);
@@ -83,6 +89,16 @@ final class ServerConnection implements ConnectionHandler {
   /** Returns the memory of the running calls' attachments and of the unsent responses. */
   long getHeldBytes() {
     return runningAttachmentBytes + connection.getQueuedBytes();
+  }
+
+  /** Refuses the connection of another cluster's client, in the same way as an invalid HELLO. */
+  private void checkCluster(String expectedUuid) throws ChainFsException {
+    try {
+      PinnedNetwork.checkClusterUuid(expectedUuid, server.getClusterUuid());
+    } catch (ChainFsException e) {
+      RefusalFrames.sendRefusal(connection, e);
+      throw e;
+    }
   }
 
   private Call parseCall(RpcFrame request) throws ChainFsException {

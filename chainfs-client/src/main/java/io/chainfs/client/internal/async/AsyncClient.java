@@ -17,6 +17,7 @@ import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.client.internal.write.WriteBudget;
 import io.chainfs.client.internal.write.WriteSession;
 import io.chainfs.config.Settings;
+import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
@@ -28,15 +29,15 @@ import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.RecoverLeaseRequest;
 import io.chainfs.protocol.message.RecoverLeaseResponse;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.Network;
-import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.PinnedNetwork;
 import io.chainfs.transport.rpc.RpcClient;
 import java.time.Duration;
 import java.util.List;
@@ -52,22 +53,27 @@ import java.util.function.Function;
 public final class AsyncClient {
   private final EventLoop loop;
   private final RpcClient rpc;
+  private final RpcClient unpinnedRpc;
   private final MetadataChannel metadata;
   private final Duration metadataTimeout;
   private final WriteSession writeSession;
   private final ReadSession readSession;
   private final StatusReader statusReader;
 
-  /** {@code settings} must contain {@code metadata.addresses}. */
   public AsyncClient(
-      Network network, Settings settings, WriteBudget writeBudget, ReadResources readResources) {
+      PinnedNetwork network,
+      Settings settings,
+      WriteBudget writeBudget,
+      ReadResources readResources) {
     loop = network.getEventLoop();
     rpc = new RpcClient(network);
-    metadata = new MetadataChannel(loop, rpc, settings.get(TransportSettings.METADATA_ADDRESSES));
+    unpinnedRpc = new RpcClient(network.getUnpinnedNetwork());
+    metadata = new MetadataChannel(network, rpc);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
     writeSession = new WriteSession(network, rpc, metadata, settings, writeBudget);
     readSession = new ReadSession(loop, rpc, metadata, settings, readResources);
     statusReader = new StatusReader(metadata, metadataTimeout, readSession);
+    loop.execute(metadata::refreshMembers);
   }
 
   public CompletableFuture<FileWriter> create(String path, CreateOptions options) {
@@ -106,8 +112,8 @@ public final class AsyncClient {
       String path, long offset, long length) {
     long endOffset = offset + Math.min(length, Long.MAX_VALUE - offset);
     return open(path)
-        .thenCompose(reader -> reader.listBlocks(offset, endOffset))
-        .thenApply(blocks -> blocks.stream().map(AsyncClient::createBlockLocation).toList());
+        .thenCompose(
+            reader -> reader.listBlocks(offset, endOffset, AsyncClient::createBlockLocation));
   }
 
   public CompletableFuture<Empty> createDirectories(String path, int mode) {
@@ -173,6 +179,12 @@ public final class AsyncClient {
     return metadata.mutate(method, requestFactory, metadataTimeout);
   }
 
+  /** Asks the member at {@code address}, even one that has no metadata yet. */
+  public CompletableFuture<MemberStatus> getMemberStatus(String address, Duration timeout) {
+    return unpinnedRpc.call(
+        address, GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), timeout);
+  }
+
   public RpcClient getRpcClient() {
     return rpc;
   }
@@ -186,6 +198,7 @@ public final class AsyncClient {
     writeSession.close();
     metadata.close();
     rpc.close();
+    unpinnedRpc.close();
   }
 
   /** Repeating {@code RecoverLease} instead could preempt the next writer. */
@@ -211,6 +224,7 @@ public final class AsyncClient {
     return (int) Math.max(0, Math.min(remainingMillis, Limits.MAX_WAIT_MILLIS));
   }
 
+  /** Interns the names, which would otherwise be most of the memory of a long list. */
   private static BlockLocation createBlockLocation(LocatedBlock block) {
     return new BlockLocation(
         block.getBlockId(),
@@ -218,7 +232,13 @@ public final class AsyncClient {
         block.getFileOffset(),
         block.getLength(),
         block.getSealed(),
-        block.getReplicasList().stream().map(ReplicaLocation::getAddress).toList(),
-        block.getReplicasList().stream().map(ReplicaLocation::getRack).toList());
+        block.getReplicasList().stream()
+            .map(ReplicaLocation::getAddress)
+            .map(String::intern)
+            .toList(),
+        block.getReplicasList().stream()
+            .map(ReplicaLocation::getRack)
+            .map(String::intern)
+            .toList());
   }
 }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * An open file, identified by its file ID, so it survives a rename. Confined to the event loop,
@@ -58,10 +59,11 @@ public final class FileReader {
   }
 
   /**
-   * Returns the blocks that overlap a range. An open block has the length that this reader knows.
+   * Converts the blocks that overlap a range. An open block has the length that this reader knows.
    */
-  public CompletableFuture<List<LocatedBlock>> listBlocks(long startOffset, long endOffset) {
-    return collectBlocks(startOffset, endOffset, new ArrayList<>());
+  public <T> CompletableFuture<List<T>> listBlocks(
+      long startOffset, long endOffset, Function<LocatedBlock, T> converter) {
+    return collectBlocks(startOffset, endOffset, converter, new ArrayList<>());
   }
 
   /** Ends retries and following. The owner of each cursor resets it. */
@@ -72,8 +74,8 @@ public final class FileReader {
     follower.failWaiters(cause);
   }
 
-  private CompletableFuture<List<LocatedBlock>> collectBlocks(
-      long startOffset, long endOffset, List<LocatedBlock> collected) {
+  private <T> CompletableFuture<List<T>> collectBlocks(
+      long startOffset, long endOffset, Function<LocatedBlock, T> converter, List<T> collected) {
     long offset = startOffset;
     while (offset < Math.min(endOffset, getLength())) {
       LocatedBlock block = blocks.findBlock(offset);
@@ -81,10 +83,11 @@ public final class FileReader {
         long missingOffset = offset;
         return blocks
             .locateBlock(missingOffset, null)
-            .thenCompose(located -> collectBlocks(missingOffset, endOffset, collected));
+            .thenCompose(located -> collectBlocks(missingOffset, endOffset, converter, collected));
       }
       offset = blocks.getEndOffset(block);
-      collected.add(block.toBuilder().setLength(offset - block.getFileOffset()).build());
+      collected.add(
+          converter.apply(block.toBuilder().setLength(offset - block.getFileOffset()).build()));
     }
     return completedFuture(collected);
   }

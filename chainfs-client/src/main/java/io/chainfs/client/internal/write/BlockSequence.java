@@ -27,9 +27,6 @@ final class BlockSequence {
   private static final long LOG_LOOKAHEAD_BYTES = 512 << 10;
   private static final long BULK_LOOKAHEAD_BYTES = 16 << 20;
 
-  /** Deletions free space asynchronously, so a full cluster gets this long to recover. */
-  private static final Duration NO_SPACE_TIMEOUT = Duration.ofSeconds(10);
-
   private final WriteContext context;
   private final WriterHandle handle;
   private final long blockSize;
@@ -129,8 +126,7 @@ final class BlockSequence {
             .orElseGet(
                 () -> new ChainFsException(ErrorCode.TIMEOUT, "the cluster does not respond"));
     Duration stall = Duration.ofNanos(nowNanos - stallStartNanos);
-    if (stall.compareTo(context.writeTimeout()) >= 0
-        || (cause.getCode() == ErrorCode.NO_SPACE && stall.compareTo(NO_SPACE_TIMEOUT) >= 0)) {
+    if (stall.compareTo(context.writeTimeout()) >= 0) {
       fail(
           new ChainFsException(
               cause.getCode(),

@@ -130,6 +130,11 @@ public final class FileWriter {
       requestSync();
     }
     scheduleSubmit();
+    return whenClosed();
+  }
+
+  /** Returns the result of {@link #close} without requesting it. */
+  public CompletableFuture<Long> whenClosed() {
     return closeResult.copy();
   }
 

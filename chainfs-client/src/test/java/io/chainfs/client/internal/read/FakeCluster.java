@@ -7,6 +7,7 @@ import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.write.WriteBudget;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
@@ -14,7 +15,10 @@ import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
+import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.ReadReplicaRequest;
+import io.chainfs.transport.rpc.ClusterLocator;
+import io.chainfs.transport.rpc.PinnedNetwork;
 import io.chainfs.transport.rpc.RpcServer;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
@@ -25,11 +29,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 
 /** One file on scripted servers, and a production client, in a simulation. */
 final class FakeCluster {
+  static final String CLUSTER_UUID = "fake";
   static final String PATH = "/file";
   static final int BUDGET_BYTES = 12 << 20;
 
@@ -97,11 +101,16 @@ final class FakeCluster {
           reportedReplicaIds.add(request.getReplicaId());
           return completedFuture(Empty.getDefaultInstance());
         });
+    server.setClusterUuid(() -> CLUSTER_UUID);
+    server.register(
+        GroupMethods.GET_MEMBER_STATUS,
+        (peer, request) ->
+            completedFuture(MemberStatus.newBuilder().setClusterUuid(CLUSTER_UUID).build()));
     metadata.listen("metadata:1", server::accept);
     client =
         new AsyncClient(
-            process,
-            Settings.of(Map.of("metadata.addresses", "metadata:1")),
+            new PinnedNetwork(process, ClusterLocator.of(List.of("metadata:1"))),
+            Settings.empty(),
             new WriteBudget(0),
             new ReadResources(budget, process.getEventLoop()));
   }

@@ -46,6 +46,7 @@ final class FakeNode {
     this.storageId = storageId;
     process = simulation.startProcess("storage-" + storageId);
     RpcServer server = new RpcServer(process.getEventLoop());
+    server.setClusterUuid(() -> FakeCluster.CLUSTER_UUID);
     server.registerWithAttachment(
         StorageMethods.READ_REPLICA,
         ReadReplicaRequest::getLength,
