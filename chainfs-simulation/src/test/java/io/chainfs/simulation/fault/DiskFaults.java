@@ -106,7 +106,10 @@ final class DiskFaults {
   private void wipeDisks(Injection injection) {
     StorageHost host = chooseDamagedHost(injection);
     stopHost(injection, host);
-    sampler.chooseSubset(host.getDisks(), 0.7).forEach(SimulatedDisk::wipe);
+    for (SimulatedDisk disk : sampler.chooseSubset(host.getDisks(), 0.7)) {
+      disk.wipe();
+      disk.declareReplaced();
+    }
     supervisor.allowWipe(host);
   }
 
@@ -193,6 +196,7 @@ final class DiskFaults {
         damageFile(host.getJournalDisk(), name);
       }
     }
+    host.getJournalDisk().declareReplaced();
   }
 
   private void damageFile(SimulatedDisk disk, String name) {

@@ -15,9 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
@@ -33,6 +37,11 @@ final class LocalDirectory implements Directory, Closeable {
   /** ENOSPC, EDQUOT, EMFILE and ENFILE. The JDK exposes errno only as text. */
   private static final Pattern EXHAUSTION_MESSAGE =
       Pattern.compile("No space left on device|[Qq]uota exceeded|Too many open files");
+
+  private static final FileAttribute<?> PRIVATE_FILE_MODE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+  private static final Set<PosixFilePermission> PRIVATE_DIRECTORY_MODE =
+      PosixFilePermissions.fromString("rwx------");
 
   private final Path path;
   private final RetainedChannels retainedChannels;
@@ -50,6 +59,7 @@ final class LocalDirectory implements Directory, Closeable {
   @Override
   public boolean tryLock(String name) throws IOException {
     createDurably(path);
+    restrictAccess();
     fileStore = Files.getFileStore(path);
     directoryChannel = openOwnedChannel(path, READ);
     try {
@@ -61,8 +71,24 @@ final class LocalDirectory implements Directory, Closeable {
     }
   }
 
+  /** Also protects the files that earlier releases created with the default mode. */
+  private void restrictAccess() {
+    try {
+      // A directory that everybody may write to, such as /tmp, has other users.
+      if (!Files.getPosixFilePermissions(path).contains(PosixFilePermission.OTHERS_WRITE)) {
+        Files.setPosixFilePermissions(path, PRIVATE_DIRECTORY_MODE);
+      }
+    } catch (IOException notOwner) {
+      LOG.warn("Cannot set mode 0700 on {}: {}", path, notOwner.toString());
+    }
+  }
+
+  private static FileChannel openChannel(Path file, OpenOption... options) throws IOException {
+    return FileChannel.open(file, Set.of(options), PRIVATE_FILE_MODE);
+  }
+
   private FileChannel openOwnedChannel(Path file, OpenOption... options) throws IOException {
-    FileChannel channel = FileChannel.open(file, options);
+    FileChannel channel = openChannel(file, options);
     ownedChannels.add(channel);
     return channel;
   }
@@ -73,7 +99,8 @@ final class LocalDirectory implements Directory, Closeable {
       return;
     }
     createDurably(parent);
-    Files.createDirectories(directory);
+    Files.createDirectories(
+        directory, PosixFilePermissions.asFileAttribute(PRIVATE_DIRECTORY_MODE));
     try (FileChannel channel = FileChannel.open(parent, READ)) {
       channel.force(true);
     }
@@ -84,10 +111,10 @@ final class LocalDirectory implements Directory, Closeable {
     Path file = path.resolve(name);
     try {
       return switch (mode) {
-        case READ -> wrapChannel(file, FileChannel.open(file, READ));
-        case WRITE -> wrapChannel(file, FileChannel.open(file, CREATE, WRITE));
+        case READ -> wrapChannel(file, openChannel(file, READ));
+        case WRITE -> wrapChannel(file, openChannel(file, CREATE, WRITE));
         case SYNCHRONOUS -> wrapChannel(file, openUncached(file, DSYNC));
-        case APPEND -> wrapRetainedChannel(name, FileChannel.open(file, CREATE, WRITE));
+        case APPEND -> wrapRetainedChannel(name, openChannel(file, CREATE, WRITE));
         case APPEND_UNCACHED ->
             new UncachedFile(wrapRetainedChannel(name, openUncached(file, CREATE)), alignedBuffers);
       };
@@ -113,8 +140,8 @@ final class LocalDirectory implements Directory, Closeable {
   private FileChannel openUncached(Path file, OpenOption option) throws IOException {
     OpenOption direct = directOption;
     return direct == null
-        ? FileChannel.open(file, WRITE, option)
-        : FileChannel.open(file, WRITE, option, direct);
+        ? openChannel(file, WRITE, option)
+        : openChannel(file, WRITE, option, direct);
   }
 
   /** The trial channel stays open, because closing any channel of a file releases its lock. */

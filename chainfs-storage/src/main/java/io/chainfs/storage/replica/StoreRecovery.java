@@ -11,6 +11,7 @@ import io.chainfs.storage.journal.CorruptDataException;
 import io.chainfs.storage.journal.JournalFile;
 import io.chainfs.storage.journal.ReserveFile;
 import io.chainfs.storage.replica.ReplayedState.ReplayedReplica;
+import io.chainfs.storage.volume.KnownDirectories;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -37,6 +38,8 @@ final class StoreRecovery {
   private long sequence;
   private long existingJournalBytes;
   private @Nullable String journalLossReason;
+  private boolean journalAbsent;
+  private boolean journalDeclaredReplaced;
 
   StoreRecovery(StoreEnvironment environment) {
     this.environment = environment;
@@ -66,6 +69,9 @@ final class StoreRecovery {
 
   private ReplayedState replayJournal(Directory directory) throws IOException {
     VolumeScan.acquireDirectory(journalDisk, directory, "journal.lock");
+    List<String> names = directory.listFiles();
+    journalAbsent = !names.contains(CheckpointFile.NAME) && !names.contains(JournalFile.NAME);
+    journalDeclaredReplaced = names.contains(KnownDirectories.REPLACEMENT_FILE_NAME);
     try {
       CheckpointHeader checkpoint = CheckpointFile.read(directory, state);
       storageId = checkpoint.storageId();
@@ -85,6 +91,13 @@ final class StoreRecovery {
     try {
       requireHealthyVolume();
       storageId = reconciler.resolveStorageId(storageId, journalDisk.getName());
+      if (storageId != 0 && journalAbsent && !journalDeclaredReplaced) {
+        throw KnownDirectories.createMissingJournalError(journalDisk.getName(), storageId);
+      }
+      KnownDirectories.checkVolumes(
+          state.volumeSequences.keySet(),
+          scans.stream().map(VolumeScan::describeDirectory).toList(),
+          environment.settings().get(StoreSettings.REMOVED_VOLUMES));
     } catch (ChainFsException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
@@ -154,6 +167,10 @@ final class StoreRecovery {
 
   private DiskFile openJournal(Directory directory) throws IOException {
     requireHealthyVolume();
+    if (journalDeclaredReplaced) {
+      directory.delete(KnownDirectories.REPLACEMENT_FILE_NAME);
+      directory.sync();
+    }
     return directory.open(JournalFile.NAME, Directory.Mode.SYNCHRONOUS);
   }
 

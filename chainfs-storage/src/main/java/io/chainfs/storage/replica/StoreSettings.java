@@ -10,6 +10,12 @@ public final class StoreSettings {
       Setting.ofList(
           "storage.data.directories", "", "Directories for replica files, one per disk.");
 
+  public static final Setting<List<String>> REMOVED_VOLUMES =
+      Setting.ofList(
+          "storage.removed.volumes",
+          "",
+          "Volume IDs of data directories that are permanently gone. A refused start prints them.");
+
   public static final Setting<String> JOURNAL_DIRECTORY =
       Setting.ofString(
           "storage.journal.directory",
@@ -74,6 +80,7 @@ public final class StoreSettings {
   public static final List<Setting<?>> ALL =
       List.of(
           DATA_DIRECTORIES,
+          REMOVED_VOLUMES,
           JOURNAL_DIRECTORY,
           JOURNAL_SIZE,
           BUFFER_SIZE,

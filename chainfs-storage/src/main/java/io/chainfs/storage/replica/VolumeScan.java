@@ -5,6 +5,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.DiskFile;
+import io.chainfs.storage.volume.KnownDirectories;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,6 +28,7 @@ final class VolumeScan {
   private VolumeMarker marker = NO_MARKER;
   private Directory.Space space = new Directory.Space(0, 0);
   private @Nullable ChainFsException failure;
+  private boolean declaredReplaced;
 
   VolumeScan(Disk disk) {
     this.disk = disk;
@@ -50,6 +52,7 @@ final class VolumeScan {
       VolumeMarker storedMarker = VolumeMarker.read(directory);
       marker = storedMarker == null ? NO_MARKER : storedMarker;
       for (String fileName : directory.listFiles()) {
+        declaredReplaced |= fileName.equals(KnownDirectories.REPLACEMENT_FILE_NAME);
         ReplicaFileName name = ReplicaFileName.parse(fileName);
         if (name != null && name.isSealed()) {
           sealedFiles.add(name);
@@ -73,6 +76,10 @@ final class VolumeScan {
     try {
       if (!isFailed()) {
         marker = hasMarker() ? marker : newMarker.write(directory);
+        if (declaredReplaced) {
+          directory.delete(KnownDirectories.REPLACEMENT_FILE_NAME);
+          directory.sync();
+        }
         space = directory.getSpace();
       }
     } catch (IOException error) {
@@ -88,6 +95,11 @@ final class VolumeScan {
 
   Disk getDisk() {
     return disk;
+  }
+
+  KnownDirectories.DataDirectory describeDirectory() {
+    return new KnownDirectories.DataDirectory(
+        disk.getName(), isFailed() ? 0 : marker.volumeId(), declaredReplaced);
   }
 
   boolean hasMarker() {

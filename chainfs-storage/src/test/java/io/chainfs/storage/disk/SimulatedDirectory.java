@@ -119,6 +119,12 @@ final class SimulatedDirectory implements Directory {
     durableFiles.putAll(files);
   }
 
+  void createDurably(String name) {
+    applyChanges();
+    files.put(name, new SimulatedFile());
+    durableFiles.put(name, files.get(name));
+  }
+
   void removeDurably(String name) {
     applyChanges();
     files.remove(name);

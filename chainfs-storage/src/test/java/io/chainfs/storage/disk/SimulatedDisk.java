@@ -1,5 +1,6 @@
 package io.chainfs.storage.disk;
 
+import io.chainfs.storage.volume.KnownDirectories;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -250,5 +251,10 @@ public final class SimulatedDisk implements Disk {
 
   public void removeFile(String fileName) {
     directory.removeDurably(fileName);
+  }
+
+  /** Performs the operator's step that lets a node start although this disk has lost its files. */
+  public void declareReplaced() {
+    directory.createDurably(KnownDirectories.REPLACEMENT_FILE_NAME);
   }
 }

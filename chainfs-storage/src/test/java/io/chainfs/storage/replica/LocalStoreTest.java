@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -89,6 +90,26 @@ class LocalStoreTest {
     callOnLoop(() -> store.deleteReplica(1));
     await().until(() -> countOpenReplicaFiles() == 0);
     callOnLoop(store::close);
+  }
+
+  @Test
+  void directoryAndFilesArePrivate() throws Exception {
+    Path data = Files.createDirectory(directory.resolve("data"));
+    Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxr-xr-x"));
+    ReplicaStore store = openStore();
+    writeReplica(store, 1);
+    callOnLoop(store::close);
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(data)))
+        .isEqualTo("rwx------");
+    try (Stream<Path> files = Files.list(data)) {
+      assertThat(files.toList())
+          .hasSizeGreaterThan(3)
+          .allSatisfy(
+              file ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                      .isEqualTo("rw-------"));
+    }
   }
 
   @Test

@@ -78,6 +78,9 @@ class StoreCrashTest {
                     .ints(1 + size / 20_000, 0, size)
                     .forEach(position -> disk.flipBit(name, position));
           }
+          if (name.equals(VolumeMarker.NAME)) {
+            disk.declareReplaced();
+          }
           crashRepeatedly(fixture);
           fixture.openStore();
           model.verifyRecovery(true);

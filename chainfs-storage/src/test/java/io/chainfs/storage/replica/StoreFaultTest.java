@@ -126,16 +126,17 @@ class StoreFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"wiped", "rolled back", "unreadable"})
+  @ValueSource(strings = {"wiped", "rolled back"})
   void lostDataDirectoryDamagesOnlyItsOpenReplicas(String fault) throws Exception {
     List<Long> expectedIds = populateTwoDisks();
     SimulatedDisk.Snapshot snapshot = fixture.getDataDisk().takeSnapshot();
     fixture.registerStore();
     fixture.losePower();
-    switch (fault) {
-      case "wiped" -> fixture.getDataDisk().wipe();
-      case "rolled back" -> fixture.getDataDisk().rollBack(snapshot);
-      default -> fixture.getDataDisk().setFailed(true);
+    if (fault.equals("wiped")) {
+      fixture.getDataDisk().wipe();
+      fixture.getDataDisk().declareReplaced();
+    } else {
+      fixture.getDataDisk().rollBack(snapshot);
     }
     fixture.openStore();
 
@@ -165,7 +166,10 @@ class StoreFaultTest {
     fixture.registerStore();
     fixture.losePower();
     switch (fault) {
-      case "wiped" -> fixture.journalDisk.wipe();
+      case "wiped" -> {
+        fixture.journalDisk.wipe();
+        fixture.journalDisk.declareReplaced();
+      }
       case "rolled back" -> fixture.journalDisk.rollBack(snapshot);
       default -> fixture.journalDisk.flipBit(JournalFile.NAME, batchPosition + 100);
     }

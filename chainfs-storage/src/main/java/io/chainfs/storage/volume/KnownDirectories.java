@@ -1,0 +1,76 @@
+package io.chainfs.storage.volume;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Refuses a start without one of the node's directories. An unmounted disk looks like an empty one,
+ * and starting without it would invalidate replicas that are intact.
+ */
+public final class KnownDirectories {
+  /**
+   * The operator creates this file to declare that its directory replaces a lost one. The node
+   * removes it, so a declaration cannot cover a later mistake.
+   */
+  public static final String REPLACEMENT_FILE_NAME = "replaced";
+
+  /**
+   * A configured data directory.
+   *
+   * @param volumeId 0 if it has no readable marker
+   */
+  public record DataDirectory(String name, long volumeId, boolean declaredReplaced) {}
+
+  private KnownDirectories() {}
+
+  /** Returns the refusal for an empty journal directory beside a formatted data directory. */
+  public static ChainFsException createMissingJournalError(String name, long storageId) {
+    return new ChainFsException(
+        ErrorCode.DISK_FAILED,
+        ("the journal of storageId=%d is not in %s. Mount its disk or correct"
+                + " storage.journal.directory. If the disk is permanently lost, run 'touch %s/%s'")
+            .formatted(storageId, name, name, REPLACEMENT_FILE_NAME));
+  }
+
+  /**
+   * Throws unless every volume that the journal records is present, replaced or removed.
+   *
+   * @param removedVolumeIds the value of {@code storage.removed.volumes}
+   */
+  public static void checkVolumes(
+      Collection<Long> knownVolumeIds,
+      List<DataDirectory> directories,
+      List<String> removedVolumeIds)
+      throws ChainFsException {
+    Set<Long> missingIds = new TreeSet<>(knownVolumeIds);
+    directories.forEach(directory -> missingIds.remove(directory.volumeId));
+    missingIds.removeIf(volumeId -> removedVolumeIds.contains(volumeId.toString()));
+    List<DataDirectory> unmarked =
+        directories.stream().filter(directory -> directory.volumeId == 0).toList();
+    if (missingIds.size() <= unmarked.stream().filter(DataDirectory::declaredReplaced).count()) {
+      return;
+    }
+    String idList = missingIds.stream().map(Object::toString).collect(Collectors.joining(","));
+    String replacementFiles =
+        unmarked.stream()
+            .filter(directory -> !directory.declaredReplaced)
+            .map(directory -> directory.name + "/" + REPLACEMENT_FILE_NAME)
+            .collect(Collectors.joining(" "));
+    throw new ChainFsException(
+        ErrorCode.DISK_FAILED,
+        ("no data directory has a readable marker with volumeId=%s. Mount its disk or correct"
+                + " storage.data.directories.%s To continue without it permanently, set"
+                + " storage.removed.volumes=%s")
+            .formatted(
+                idList,
+                replacementFiles.isEmpty()
+                    ? ""
+                    : " If the disk was replaced, run 'touch %s'.".formatted(replacementFiles),
+                idList));
+  }
+}
