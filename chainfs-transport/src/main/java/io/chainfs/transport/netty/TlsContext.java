@@ -23,9 +23,12 @@ import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import javax.naming.InvalidNameException;
+import javax.naming.NamingException;
+import javax.naming.directory.Attribute;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLSession;
@@ -98,7 +101,7 @@ public final class TlsContext {
       Role role = Role.valueOf(getOnlyValue(attributes, "OU").toUpperCase(Locale.ROOT));
       return new PeerIdentity(
           getOnlyValue(attributes, "CN"), getValues(attributes, "O"), role, true);
-    } catch (InvalidNameException | IllegalArgumentException e) {
+    } catch (NamingException | IllegalArgumentException e) {
       throw new ChainFsException(
           ErrorCode.PERMISSION_DENIED,
           "certificate subject '%s' needs one CN, and one OU of user, admin or node"
@@ -135,8 +138,7 @@ public final class TlsContext {
     return file.toFile();
   }
 
-  private static String getOnlyValue(List<Rdn> attributes, String type)
-      throws InvalidNameException {
+  private static String getOnlyValue(List<Rdn> attributes, String type) throws NamingException {
     List<String> values = getValues(attributes, type);
     if (values.size() != 1) {
       throw new InvalidNameException(values.size() + " values of " + type);
@@ -144,10 +146,18 @@ public final class TlsContext {
     return values.get(0);
   }
 
-  private static List<String> getValues(List<Rdn> attributes, String type) {
-    return attributes.stream()
-        .filter(attribute -> attribute.getType().equals(type))
-        .map(attribute -> attribute.getValue().toString())
-        .toList();
+  /** One RDN can hold several attributes, as in {@code O=a+O=b}. */
+  private static List<String> getValues(List<Rdn> rdns, String type) throws NamingException {
+    List<String> values = new ArrayList<>();
+    for (Rdn rdn : rdns) {
+      Attribute attribute = rdn.toAttributes().get(type);
+      for (int index = 0; attribute != null && index < attribute.size(); index++) {
+        if (!(attribute.get(index) instanceof String value) || value.isEmpty()) {
+          throw new InvalidNameException("a value of " + type + " is empty or not a string");
+        }
+        values.add(value);
+      }
+    }
+    return List.copyOf(values);
   }
 }
