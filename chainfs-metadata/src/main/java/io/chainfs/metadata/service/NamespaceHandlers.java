@@ -159,6 +159,7 @@ final class NamespaceHandlers {
     long blockSize = request.getBlockSize() == 0 ? defaultBlockSize : request.getBlockSize();
     CreateCommand.Builder create =
         CreateCommand.newBuilder()
+            .setInheritParentMode(true)
             .setRequest(request.toBuilder().clearCall().setBlockSize(blockSize));
     if (blockSize >= Limits.MIN_BLOCK_BYTES && blockSize <= Limits.MAX_BLOCK_BYTES) {
       create.addAllStorageIds(chooseFirstPipeline(blockSize));

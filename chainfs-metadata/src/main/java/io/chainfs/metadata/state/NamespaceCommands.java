@@ -57,8 +57,11 @@ final class NamespaceCommands {
     if (resolved.exists()) {
       deleteEntry(ancestor, resolved.getLastEntry(), timeMillis);
     }
-    DirectoryEntry parent =
-        createAncestors(caller, resolved, ancestor, Namespace.DEFAULT_DIRECTORY_MODE, timeMillis);
+    int parentMode =
+        command.getCreate().getInheritParentMode()
+            ? Permissions.deriveParentMode(ancestor.inode().getMode(), mode)
+            : Namespace.DEFAULT_DIRECTORY_MODE;
+    DirectoryEntry parent = createAncestors(caller, resolved, ancestor, parentMode, timeMillis);
     Inode file =
         createInode(caller, parent, mode, timeMillis).setBlockSize(request.getBlockSize()).build();
     tables.counters.addInodeCount(file, 1);

@@ -33,6 +33,18 @@ public final class Permissions {
     return !caller.getRestricted() || caller.getUser().equals(file.getUser());
   }
 
+  /**
+   * Returns the mode of a new file's missing parents: that of the deepest existing ancestor,
+   * without the classes that {@code fileMode} excludes. A shared ancestor such as /tmp does not
+   * pass on its write access.
+   */
+  static int deriveParentMode(int ancestorMode, int fileMode) {
+    int classMask = ((fileMode & 0070) == 0 ? 0 : 0070) | ((fileMode & 0007) == 0 ? 0 : 0007);
+    boolean shared = (ancestorMode & (STICKY_BIT | WRITE)) != 0;
+    int deniedWriteBits = shared ? 0022 & ~fileMode : 0;
+    return 0700 | (ancestorMode & classMask & ~deniedWriteBits);
+  }
+
   /** Checks access to {@code inode}, which is {@code path} or one of its ancestors. */
   static void checkAccess(Caller caller, Inode inode, int access, Object path)
       throws ChainFsException {

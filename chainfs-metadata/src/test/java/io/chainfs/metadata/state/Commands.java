@@ -44,6 +44,7 @@ final class Commands {
     return Command.newBuilder()
         .setCreate(
             CreateCommand.newBuilder()
+                .setInheritParentMode(true)
                 .addAllStorageIds(FIRST_CHAIN)
                 .setRequest(
                     CreateRequest.newBuilder()
