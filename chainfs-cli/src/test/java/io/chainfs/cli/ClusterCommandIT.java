@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,6 +72,23 @@ class ClusterCommandIT {
     }
 
     assertThat(listRunningNodes()).isEmpty();
+  }
+
+  @Test
+  void clusterFilesAreAccessibleOnlyToTheirOwner() throws IOException {
+    runner.expectSuccess(
+        "cluster", "start", "-d", directory, "--tls", "--storage-nodes=3", "--metadata-nodes=1");
+    LocalCluster.open(directory).kill();
+
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.skip(1).toList()) {
+        if (!path.endsWith("ca.pem") && !path.endsWith("certificate.pem")) {
+          assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+              .as(path.toString())
+              .endsWith("------");
+        }
+      }
+    }
   }
 
   @Test

@@ -9,12 +9,14 @@ import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.CommandRunner.Execution;
 import io.chainfs.cli.testing.CommandRunner.Result;
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileCommandsIT {
   @RegisterExtension
@@ -101,6 +106,89 @@ class FileCommandsIT {
 
     runner.expectSuccess("put", "-f", localFile, "/");
     assertThat(readFile("/existing")).isEqualTo("local");
+  }
+
+  @Test
+  void forcedGetKeepsModeAndLinks() throws IOException {
+    writeFile("/forced", "new");
+    Path target = Files.writeString(directory.resolve("target"), "old content");
+    Files.setPosixFilePermissions(target, PosixFilePermissions.fromString("rw-r-----"));
+    Path symbolicLink = Files.createSymbolicLink(directory.resolve("symbolic"), target);
+    Path linkedFile = Files.writeString(directory.resolve("linked"), "old content");
+    Path hardLink = Files.createLink(directory.resolve("hard"), linkedFile);
+    Path dangling = Files.createSymbolicLink(directory.resolve("dangling"), Path.of("absent"));
+
+    runner.expectSuccess("get", "-f", "/forced", symbolicLink);
+    runner.expectSuccess("get", "-f", "/forced", hardLink);
+
+    assertThat(symbolicLink).isSymbolicLink();
+    assertThat(target).hasContent("new");
+    assertThat(readPermissions(target)).isEqualTo("rw-r-----");
+    assertThat(linkedFile).hasContent("new");
+    assertThat(runner.expectError(1, "get", "-f", "/forced", dangling))
+        .contains("dangling symbolic link");
+  }
+
+  @Test
+  void privateFileStaysPrivateThroughPutAndGet() throws IOException {
+    writeFile("/private/key", "old");
+    client.setMode("/private", 0700);
+    client.setMode("/private/key", 0640);
+    client.setOwner("/private/key", "alice", "staff");
+
+    runner.expectSuccess(
+        "put", "-f", Files.writeString(directory.resolve("key"), "new"), "/private");
+    runner.expectSuccess("get", "/private", directory);
+
+    assertThat(client.getStatus("/private/key"))
+        .extracting(FileStatus::mode, FileStatus::owner, FileStatus::group)
+        .containsExactly(0640, "alice", "staff");
+    assertThat(readPermissions(directory.resolve("private"))).isEqualTo("rwx------");
+    assertThat(readPermissions(directory.resolve("private/key"))).isEqualTo("rw-r-----");
+  }
+
+  @Test
+  void createdEntriesFollowTheUmask() throws IOException {
+    CommandRunner restrictive =
+        new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()), "077");
+    Path source = Files.writeString(directory.resolve("source"), "content");
+
+    restrictive.expectSuccess("put", source, "/umask-put/file");
+    restrictive.expectSuccess("append", source, "/umask-append/file");
+    restrictive.expectSuccess("mkdir", "-p", "/umask-mkdir/child");
+
+    for (String path : List.of("/umask-put", "/umask-append", "/umask-mkdir")) {
+      assertThat(client.getStatus(path).mode()).as(path).isEqualTo(0700);
+      assertThat(client.listDirectory(path).get(0).mode() & 0077).as(path).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"770,644,770", "755,600,700", "755,640,750", "1777,644,755", "777,666,777"})
+  void missingParentsInheritTheAncestorsMode(
+      String ancestorMode, String fileMode, String expectedMode) throws IOException {
+    String ancestor = "/inherited-" + ancestorMode + "-" + fileMode;
+    client.createDirectories(ancestor, Integer.parseInt(ancestorMode, 8));
+
+    client
+        .create(
+            ancestor + "/a/b/file", CreateOptions.DEFAULT.withMode(Integer.parseInt(fileMode, 8)))
+        .close();
+
+    for (String parent : List.of("/a", "/a/b")) {
+      assertThat(Integer.toOctalString(client.getStatus(ancestor + parent).mode()))
+          .isEqualTo(expectedMode);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ls", "du", "stat", "fsck"})
+  void jsonReportNamesTheError(String command) throws IOException {
+    Result result = runner.runCommand(command, "--json", "/absent");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(CommandRunner.parseJson(result.output()).path("error").asText())
+        .isEqualTo("no such file or directory: /absent");
   }
 
   @Test
@@ -202,6 +290,10 @@ class FileCommandsIT {
     runner.expectError(1, "rm", "/parent");
     runner.expectSuccess("rm", "-rf", "/parent", "/absent");
     assertThat(client.listDirectory("/")).extracting(FileStatus::getName).doesNotContain("parent");
+  }
+
+  private static String readPermissions(Path path) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
   }
 
   private void writeFile(String path, String content) throws IOException {

@@ -1,5 +1,6 @@
 package io.chainfs.cli.certs;
 
+import io.chainfs.cli.support.PrivateDirectories;
 import io.chainfs.protocol.Role;
 import io.chainfs.transport.netty.TlsContext;
 import java.io.IOException;
@@ -71,7 +72,7 @@ public final class CertificateAuthority {
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
               .build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(keys.getPrivate()));
-      Files.createDirectories(directory);
+      PrivateDirectories.createDirectories(directory);
       // Exclusive creation lets only one of several concurrent commands continue.
       Files.createFile(keyFile);
       PemFiles.writeKey(keyFile, keys.getPrivate());
@@ -113,7 +114,7 @@ public final class CertificateAuthority {
       KeyPair keys = generateKeys("EC", EC_KEY_BITS);
       X509CertificateHolder issued = signRequest(request, keys.getPublic(), expiry);
       Path tlsDirectory = getTlsDirectory(directory, request.role(), request.name());
-      Files.createDirectories(tlsDirectory);
+      PrivateDirectories.createDirectories(tlsDirectory);
       PemFiles.writeCertificate(tlsDirectory.resolve(TlsContext.CA_FILE), certificate);
       PemFiles.writeKey(tlsDirectory.resolve(TlsContext.KEY_FILE), keys.getPrivate());
       PemFiles.writeCertificate(tlsDirectory.resolve(TlsContext.CERTIFICATE_FILE), issued);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.chainfs.cli.Main;
 import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.support.Polling;
+import io.chainfs.cli.support.PrivateDirectories;
 import io.chainfs.config.Settings;
 import io.chainfs.transport.TransportSettings;
 import java.io.IOException;
@@ -134,7 +135,7 @@ public final class LocalNode {
     if (isRunning()) {
       return;
     }
-    Files.createDirectories(directory);
+    PrivateDirectories.createDirectories(directory);
     settings.store(configurationFile);
     ProcessBuilder builder =
         new ProcessBuilder(createCommand(temporary, lowPriority))

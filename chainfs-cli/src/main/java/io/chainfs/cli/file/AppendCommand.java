@@ -4,6 +4,7 @@ import io.chainfs.bench.support.Cleanup;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.client.CreateOptions;
 import io.chainfs.client.error.PathNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,7 +55,8 @@ public final class AppendCommand extends ClientCommand {
     try {
       return file.client().append(file.path());
     } catch (PathNotFoundException e) {
-      return file.client().create(file.path());
+      return file.client()
+          .create(file.path(), CreateOptions.DEFAULT.withMode(FileModes.DEFAULT_FILE_MODE));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.chainfs.cli.file;
 
-import io.chainfs.bench.support.Cleanup;
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.client.LengthMode;
@@ -10,7 +9,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -90,32 +88,16 @@ public final class GetCommand extends TransferCommand {
             RemotePath source = new RemotePath(root.client(), status.path());
             queue.submit(
                 status.open() ? Long.MAX_VALUE : status.length(),
-                listener -> downloadFile(source, localPath, listener));
+                listener ->
+                    LocalFiles.writeFile(
+                        localPath,
+                        status.mode(),
+                        overwrite,
+                        file -> copyContent(source, file, listener)));
           } else if (!Files.isDirectory(localPath)) {
-            Files.createDirectory(localPath);
+            LocalFiles.createDirectory(localPath, status.mode());
           }
         });
-  }
-
-  private void downloadFile(RemotePath source, Path destination, IoConsumer<Integer> listener)
-      throws IOException {
-    if (Files.exists(destination) && !Files.isRegularFile(destination)) {
-      // A rename would replace a device or a pipe instead of writing to it.
-      copyContent(source, destination, listener);
-      return;
-    }
-    if (!overwrite && Files.exists(destination)) {
-      throw createExistsError(destination);
-    }
-    Path temporaryFile = destination.resolveSibling(createTemporaryName());
-    try (Cleanup unused = Cleanup.register(() -> Files.deleteIfExists(temporaryFile))) {
-      copyContent(source, temporaryFile, listener);
-      if (overwrite) {
-        Files.move(temporaryFile, destination, StandardCopyOption.ATOMIC_MOVE);
-      } else {
-        Files.move(temporaryFile, destination);
-      }
-    }
   }
 
   private static void copyContent(RemotePath source, Path file, IoConsumer<Integer> listener)

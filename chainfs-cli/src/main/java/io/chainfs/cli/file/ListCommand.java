@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
 public final class ListCommand extends ClientCommand {
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm").withZone(ZoneId.systemDefault());
-  private static final String PERMISSION_LETTERS = "rwxrwxrwx";
+
   private static final int STICKY_BIT = 01000;
 
   @Parameters(arity = "0..*", paramLabel = "PATH", defaultValue = "/", description = "Default: /.")
@@ -81,9 +81,7 @@ public final class ListCommand extends ClientCommand {
 
   private static String formatMode(FileStatus entry) {
     StringBuilder text = new StringBuilder(entry.directory() ? "d" : "-");
-    for (int index = 0; index < PERMISSION_LETTERS.length(); index++) {
-      text.append((entry.mode() & (0400 >> index)) == 0 ? '-' : PERMISSION_LETTERS.charAt(index));
-    }
+    text.append(FileModes.formatPermissions(entry.mode()));
     if ((entry.mode() & STICKY_BIT) != 0) {
       text.setCharAt(text.length() - 1, (entry.mode() & 1) == 0 ? 'T' : 't');
     }

@@ -35,6 +35,6 @@ public final class MakeDirectoryCommand extends ClientCommand {
     if (!createParents && directory.getParent().findStatus().isEmpty()) {
       throw new IOException(directory.getParent() + " does not exist; use -p to create it");
     }
-    directory.client().createDirectories(directory.path());
+    directory.client().createDirectories(directory.path(), FileModes.DEFAULT_DIRECTORY_MODE);
   }
 }

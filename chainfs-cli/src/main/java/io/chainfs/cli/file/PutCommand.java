@@ -1,14 +1,11 @@
 package io.chainfs.cli.file;
 
-import io.chainfs.bench.support.Cleanup;
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.support.IoConsumer;
-import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.config.Setting;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -68,7 +65,11 @@ public final class PutCommand extends TransferCommand {
 
   @Override
   void submitTransfers(TransferQueue queue) throws IOException {
-    createOptions = createOptions.withBlockSize(BLOCK_SIZE.parse(blockSize));
+    createOptions =
+        createOptions
+            .withBlockSize(BLOCK_SIZE.parse(blockSize))
+            .withOverwrite(overwrite)
+            .withMode(FileModes.DEFAULT_FILE_MODE);
     String destinationArgument = arguments.get(arguments.size() - 1);
     RemotePath destination = parsePath(destinationArgument);
     List<String> sources = getSources();
@@ -117,7 +118,9 @@ public final class PutCommand extends TransferCommand {
           @Override
           public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
               throws IOException {
-            destination.client().createDirectories(mapPath(directory).path());
+            destination
+                .client()
+                .createDirectories(mapPath(directory).path(), FileModes.DEFAULT_DIRECTORY_MODE);
             return FileVisitResult.CONTINUE;
           }
 
@@ -148,25 +151,9 @@ public final class PutCommand extends TransferCommand {
 
   private void uploadFile(String source, RemotePath destination, IoConsumer<Integer> listener)
       throws IOException {
-    // The rename checks this too, but only after the whole upload.
-    if (!overwrite && destination.findStatus().isPresent()) {
-      throw createExistsError(destination);
-    }
-    ChainFsClient client = destination.client();
-    RemotePath temporaryFile = destination.getParent().resolve(createTemporaryName());
-    try (InputStream input = Streams.openLocalInput(source);
-        Cleanup cleanup = Cleanup.register(() -> deleteIfExists(temporaryFile))) {
-      try (OutputStream output = client.create(temporaryFile.path(), createOptions)) {
-        Streams.copy(input, output, listener);
-      }
-      client.rename(temporaryFile.path(), destination.path(), overwrite);
-      cleanup.cancel();
-    }
-  }
-
-  private static void deleteIfExists(RemotePath file) throws IOException {
-    if (file.findStatus().isPresent()) {
-      file.client().delete(file.path());
+    try (InputStream input = Streams.openLocalInput(source)) {
+      RemoteFiles.writeFile(
+          destination, createOptions, output -> Streams.copy(input, output, listener));
     }
   }
 }

@@ -12,10 +12,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IExecutionExceptionHandler;
 import picocli.CommandLine.IParameterExceptionHandler;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -33,7 +35,7 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
           FileSystemLoopException.class, "symbolic link cycle");
 
   @Override
-  public int handleParseException(ParameterException error, String[] arguments) {
+  public int handleParseException(ParameterException error, String[] arguments) throws IOException {
     CommandLine command = error.getCommandLine();
     String hint = "see '" + command.getCommandSpec().qualifiedName() + " --help'";
     if (error instanceof UnmatchedArgumentException unmatched
@@ -41,6 +43,7 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
       hint = "did you mean '" + unmatched.getSuggestions().get(0) + "'?";
     }
     printError(command, error.getMessage() + "; " + hint);
+    printJsonError(command, error);
     return ExitCode.USAGE;
   }
 
@@ -52,6 +55,7 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
       throw error;
     }
     printError(command, cause);
+    printJsonError(command, cause);
     return cause instanceof ConfigurationException ? ExitCode.USAGE : ExitCode.SOFTWARE;
   }
 
@@ -63,8 +67,26 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
   }
 
   private static void printError(CommandLine command, String message) {
+    findOutputOptions(command).ifPresent(output -> output.recordError(message));
     command.getOut().flush();
     command.getErr().println("chainfs: " + TerminalText.escape(message));
+  }
+
+  /** With {@code --json}, a command that fails before its report prints the error as its object. */
+  private static void printJsonError(CommandLine command, Throwable error) throws IOException {
+    OptionSpec option = command.getCommandSpec().findOption("--json");
+    if (option != null
+        && Boolean.TRUE.equals(option.getValue())
+        && findOutputOptions(command).filter(OutputOptions::hasPrintedObject).isEmpty()) {
+      command.getOut().println(Json.format(Map.of("error", describeError(error))));
+    }
+  }
+
+  private static Optional<OutputOptions> findOutputOptions(CommandLine command) {
+    return command.getMixins().values().stream()
+        .filter(OutputOptions.class::isInstance)
+        .map(OutputOptions.class::cast)
+        .findFirst();
   }
 
   public static String describeError(Throwable error) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -24,15 +25,24 @@ public final class OutputOptions {
   @Option(names = "--json", description = "Print one JSON object.")
   boolean json;
 
+  private @Nullable String firstError;
+  private long errorCount;
+  private boolean printed;
+
   public void printReport(Object report, Consumer<PrintWriter> textPrinter) throws IOException {
     if (json) {
       getWriter().println(Json.format(report));
+      printed = true;
     } else {
       textPrinter.accept(getWriter());
     }
   }
 
-  /** Prints one line per entry, or one JSON object with the entries under {@code arrayName}. */
+  /**
+   * Prints one line per entry, or one JSON object with the entries under {@code arrayName}. If
+   * errors have made the entries incomplete, the object also has {@code error} and {@code
+   * error_count}.
+   */
   public <T> void printEntries(
       String arrayName, Function<T, String> lineFormatter, EntrySource<T> source)
       throws IOException {
@@ -40,18 +50,18 @@ public final class OutputOptions {
       source.produceEntries(entry -> printTextLine(lineFormatter.apply(entry)));
       return;
     }
-    // Not closed on failure, so that an error before the first entry prints nothing.
     JsonGenerator generator = Json.createGenerator(getWriter());
     generator.writeStartObject();
     generator.writeArrayFieldStart(arrayName);
-    Map<String, Object> properties = new TreeMap<>(source.produceEntries(generator::writeObject));
-    generator.writeEndArray();
-    for (Map.Entry<String, Object> property : properties.entrySet()) {
-      generator.writeObjectField(property.getKey(), property.getValue());
+    Map<String, Object> properties;
+    try {
+      properties = source.produceEntries(generator::writeObject);
+    } catch (IOException | RuntimeException e) {
+      recordError(ErrorReporter.describeError(e));
+      finishObject(generator, Map.of());
+      throw e;
     }
-    generator.writeEndObject();
-    generator.close();
-    getWriter().println();
+    finishObject(generator, properties);
   }
 
   /** Prints {@code line} unless the format is JSON. */
@@ -59,6 +69,32 @@ public final class OutputOptions {
     if (!json) {
       getWriter().println(TerminalText.escape(line));
     }
+  }
+
+  synchronized void recordError(String message) {
+    if (errorCount++ == 0) {
+      firstError = message;
+    }
+  }
+
+  boolean hasPrintedObject() {
+    return printed;
+  }
+
+  private synchronized void finishObject(JsonGenerator generator, Map<String, Object> properties)
+      throws IOException {
+    generator.writeEndArray();
+    for (Map.Entry<String, Object> property : new TreeMap<>(properties).entrySet()) {
+      generator.writeObjectField(property.getKey(), property.getValue());
+    }
+    if (firstError != null) {
+      generator.writeStringField("error", firstError);
+      generator.writeNumberField("error_count", errorCount);
+    }
+    generator.writeEndObject();
+    generator.close();
+    getWriter().println();
+    printed = true;
   }
 
   private PrintWriter getWriter() {

@@ -23,6 +23,7 @@ public final class CommandRunner {
   private static boolean installed;
 
   private final Map<String, String> environment;
+  private final String umask;
 
   /** The outcome of a command. */
   public record Result(int exitCode, String output, String errorOutput) {}
@@ -55,12 +56,17 @@ public final class CommandRunner {
   }
 
   public CommandRunner(Map<String, String> environment) {
+    this(environment, "022");
+  }
+
+  public CommandRunner(Map<String, String> environment, String umask) {
     this.environment = environment;
+    this.umask = umask;
   }
 
   public Execution startCommand(Object... arguments) throws IOException {
     installDistribution();
-    List<String> command = new ArrayList<>();
+    List<String> command = new ArrayList<>(List.of("sh", "-c", "umask $0; exec \"$@\"", umask));
     command.add(INSTALLATION_DIRECTORY.resolve("bin/chainfs").toString());
     Stream.of(arguments).map(Object::toString).forEach(command::add);
     Path outputFile = Files.createTempFile(INSTALLATION_DIRECTORY, "stdout", null);

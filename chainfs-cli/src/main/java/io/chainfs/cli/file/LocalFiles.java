@@ -1,0 +1,87 @@
+package io.chainfs.cli.file;
+
+import io.chainfs.bench.support.Cleanup;
+import io.chainfs.cli.support.IoConsumer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+
+/** Writes downloaded files, with the modes and the handling of links that {@code cp} has. */
+final class LocalFiles {
+  private LocalFiles() {}
+
+  /** Creates a directory with {@code mode} less the umask. Its owner has full access. */
+  static void createDirectory(Path directory, int mode) throws IOException {
+    Files.createDirectory(directory, createModeAttribute(mode | 0700));
+  }
+
+  /**
+   * Has {@code writer} fill a temporary file, which then becomes the content of {@code
+   * destination}. A new file gets {@code mode} less the umask. An existing one keeps its mode,
+   * owner, group and links.
+   */
+  static void writeFile(Path destination, int mode, boolean overwrite, IoConsumer<Path> writer)
+      throws IOException {
+    if (Files.exists(destination) && !Files.isRegularFile(destination)) {
+      // A rename would replace a device or a pipe instead of writing to it.
+      writer.accept(destination);
+      return;
+    }
+    boolean exists = Files.exists(destination, LinkOption.NOFOLLOW_LINKS);
+    if (exists && !overwrite) {
+      throw TransferCommand.createExistsError(destination);
+    }
+    if (exists && !Files.exists(destination)) {
+      throw new IOException(destination + " is a dangling symbolic link");
+    }
+    Path target = exists ? destination.toRealPath() : destination;
+    Path temporaryFile = target.resolveSibling(TransferCommand.createTemporaryName());
+    try (Cleanup unused = Cleanup.register(() -> Files.deleteIfExists(temporaryFile))) {
+      Files.createFile(temporaryFile, createModeAttribute(exists ? 0600 : mode | 0600));
+      writer.accept(temporaryFile);
+      if (exists && !copyAttributes(target, temporaryFile)) {
+        try (OutputStream output = Files.newOutputStream(target)) {
+          Files.copy(temporaryFile, output);
+        }
+      } else if (overwrite) {
+        Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        Files.move(temporaryFile, target);
+      }
+    } catch (AccessDeniedException e) {
+      throw new IOException(destination + ": permission denied", e);
+    }
+  }
+
+  /**
+   * Returns false if {@code replacement} cannot get the hard links or ownership of {@code file}.
+   */
+  private static boolean copyAttributes(Path file, Path replacement) throws IOException {
+    if ((int) Files.getAttribute(file, "unix:nlink") > 1) {
+      return false;
+    }
+    try {
+      for (String name : List.of("unix:uid", "unix:gid", "posix:permissions")) {
+        Files.setAttribute(replacement, name, Files.getAttribute(file, name));
+      }
+      return true;
+    } catch (FileSystemException e) {
+      return false;
+    }
+  }
+
+  private static FileAttribute<Set<PosixFilePermission>> createModeAttribute(int mode) {
+    return PosixFilePermissions.asFileAttribute(
+        PosixFilePermissions.fromString(FileModes.formatPermissions(mode)));
+  }
+}
