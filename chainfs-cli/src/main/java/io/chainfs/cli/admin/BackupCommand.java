@@ -4,8 +4,8 @@ import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.config.Units;
 import io.chainfs.metadata.server.MetadataBackup;
-import io.chainfs.protocol.message.BackupFile;
 import io.chainfs.protocol.message.BackupManifest;
+import io.chainfs.protocol.message.CheckpointFile;
 import io.chainfs.transport.netty.NettyTransport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,7 +39,7 @@ final class BackupCommand extends ClientCommand {
           MetadataBackup.download(
               transport.createNetwork(loadSettings()), getMemberAddresses(), outputDirectory);
     }
-    long length = manifest.getFilesList().stream().mapToLong(BackupFile::getLength).sum();
+    long length = manifest.getFilesList().stream().mapToLong(CheckpointFile::getLength).sum();
     output.printReport(
         new Report(manifest.getClusterId(), manifest.getLogIndex(), length),
         writer ->

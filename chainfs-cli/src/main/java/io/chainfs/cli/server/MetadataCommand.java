@@ -3,6 +3,7 @@ package io.chainfs.cli.server;
 import io.chainfs.bench.support.Cleanup;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.server.MetadataBackup;
+import io.chainfs.metadata.server.MetadataRestore;
 import io.chainfs.metadata.server.MetadataServer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,7 +31,8 @@ public final class MetadataCommand extends ServerCommand {
   @Option(
       names = "--restore",
       paramLabel = "DIRECTORY",
-      description = "Initialize the directory from the output of 'admin backup', then exit.")
+      description =
+          "Initialize the directory from the output of 'admin backup' or from the directory of a stopped member, then exit.")
   @Nullable Path backupDirectory;
 
   public MetadataCommand() {
@@ -44,7 +46,19 @@ public final class MetadataCommand extends ServerCommand {
         throw new ParameterException(
             spec.commandLine(), "--format and --restore are mutually exclusive");
       }
-      MetadataBackup.restore(settings, backupDirectory);
+      MetadataRestore.Report report = MetadataBackup.restore(settings, backupDirectory);
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "Restored cluster %s (%s) at log index %d: %d files, %d directories, %d blocks, %d storage nodes%n",
+              report.clusterId(),
+              report.clusterUuid(),
+              report.logIndex(),
+              report.fileCount(),
+              report.directoryCount(),
+              report.blockCount(),
+              report.storageNodeCount())
+          .flush();
       return;
     }
     if (format) {

@@ -5,14 +5,20 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** File operations of a metadata member. Completed writes survive a power loss. */
 public final class DurableFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(DurableFiles.class);
+
   private DurableFiles() {}
 
   /** Syncs a file or a directory. */
@@ -31,9 +37,29 @@ public final class DurableFiles {
     }
   }
 
+  /**
+   * Creates the directory if it is absent, and denies other users access: it holds the token key.
+   */
+  public static void createPrivateDirectory(Path directory) throws IOException {
+    createDirectories(directory);
+    try {
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    } catch (FileSystemException e) {
+      // A mount point may belong to another user. What is created below it is private.
+      LOG.warn("Cannot set mode 0700: {}", e.getMessage());
+    }
+  }
+
+  public static void createPrivateFile(Path file) throws IOException {
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
   /** Atomically replaces the content of {@code file}. */
   public static void replaceFile(Path file, byte[] content) throws IOException {
     Path temporaryFile = file.resolveSibling("replacement.tmp");
+    Files.deleteIfExists(temporaryFile);
+    createPrivateFile(temporaryFile);
     Files.write(temporaryFile, content);
     publish(temporaryFile, file);
   }

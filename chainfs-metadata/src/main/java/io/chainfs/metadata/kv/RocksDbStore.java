@@ -1,15 +1,21 @@
 package io.chainfs.metadata.kv;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.chainfs.protocol.message.CheckpointFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -24,14 +30,20 @@ import org.rocksdb.WriteOptions;
  * working directory is rebuilt from one with hard links, and the Raft log replays the rest.
  */
 public final class RocksDbStore implements KeyValueStore, AutoCloseable {
-  /** No table uses the empty key. */
+  /** Holds the applied index and, since format version 2, the digest. No table uses this key. */
   private static final byte[] APPLIED_INDEX_KEY = {};
 
   private final Path workingDirectory;
   private final RocksDbOptions options;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final PrefetchPool prefetchPool = new PrefetchPool();
+  private final DigestHistory digests = new DigestHistory();
+
+  /** The tables of the last checkpoint, by name, so that each is checksummed only once. */
+  private final Map<String, CheckpointFile> knownTables = new HashMap<>();
+
   private RocksDB database;
+  private long digest;
   private volatile long appliedIndex;
   private volatile @Nullable IOException failure;
   private boolean closed;
@@ -46,9 +58,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   public static RocksDbStore createEmpty(Path workingDirectory, long cacheBytes)
       throws IOException {
     clearDirectory(workingDirectory);
-    // By default, every killed process would leave a copy of the library in java.io.tmpdir.
-    NativeLibraryLoader.getInstance().loadLibrary(workingDirectory.toString());
-    RocksDB.loadLibrary();
+    RocksDbLibrary.loadLibrary(workingDirectory);
     RocksDbOptions options = new RocksDbOptions(cacheBytes);
     try {
       RocksDB database = RocksDB.open(options.getOptions(), workingDirectory.toString());
@@ -90,6 +100,10 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public void write(List<Mutation> mutations, long appliedIndex) {
+    // A batch that is no log entry, such as a migration, runs at another index on each member.
+    if (digest != DigestHistory.NO_DIGEST && appliedIndex > this.appliedIndex) {
+      digest = DigestHistory.computeDigest(digest, appliedIndex, mutations);
+    }
     try (WriteBatch batch = new WriteBatch()) {
       for (Mutation mutation : mutations) {
         byte[] value = mutation.value();
@@ -99,12 +113,31 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
           batch.put(mutation.key(), value);
         }
       }
-      batch.put(APPLIED_INDEX_KEY, ByteBuffer.allocate(Long.BYTES).putLong(appliedIndex).array());
+      batch.put(
+          APPLIED_INDEX_KEY,
+          ByteBuffer.allocate(2 * Long.BYTES).putLong(appliedIndex).putLong(digest).array());
       getDatabase().write(writeOptions, batch);
     } catch (RocksDBException e) {
       throw toUncheckedException(e);
     }
+    digests.recordDigest(appliedIndex, digest);
     this.appliedIndex = appliedIndex;
+  }
+
+  public boolean hasDigest() {
+    return digest != DigestHistory.NO_DIGEST;
+  }
+
+  /** Starts the running digest, unless it runs. All members must call this at one log position. */
+  public void startDigest() {
+    if (!hasDigest()) {
+      digest = 1;
+      write(List.of(), appliedIndex);
+    }
+  }
+
+  public DigestHistory getDigests() {
+    return digests;
   }
 
   @Override
@@ -120,30 +153,48 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     return failure;
   }
 
+  /** Marks the state as unusable for a reason found outside RocksDB. Thread-safe. */
+  public void reportFailure(IOException error) {
+    failure = error;
+  }
+
   /**
    * Writes a checkpoint that includes every batch written before this call. Any thread may call it;
-   * writes continue meanwhile.
+   * writes continue meanwhile. Returns the files for its manifest.
    */
-  public synchronized void createCheckpoint(Path checkpointDirectory) throws IOException {
+  public synchronized List<CheckpointFile> createCheckpoint(Path checkpointDirectory)
+      throws IOException {
     FileUtils.deleteFully(checkpointDirectory);
     try (Checkpoint checkpoint = Checkpoint.create(getDatabase())) {
       checkpoint.createCheckpoint(checkpointDirectory.toString());
     } catch (RocksDBException e) {
       throw toIoException(checkpointDirectory, e);
     }
+    List<CheckpointFile> files = new ArrayList<>();
+    for (Path file : DurableFiles.listDirectory(checkpointDirectory)) {
+      CheckpointFile known = knownTables.get(file.getFileName().toString());
+      files.add(known == null ? CheckpointFiles.describeFile(file) : known);
+    }
+    setKnownTables(files);
+    return files;
   }
 
-  /** Replaces the content with that of a checkpoint on the same file system. */
-  public synchronized void loadCheckpoint(Path checkpointDirectory) throws IOException {
-    if (!Files.exists(checkpointDirectory.resolve("CURRENT"))) {
-      throw new CorruptStateException(checkpointDirectory + " is not a RocksDB checkpoint");
-    }
+  /**
+   * Replaces the content with that of a checkpoint on the same file system.
+   *
+   * @throws CorruptStateException if the checkpoint does not match {@code files}
+   */
+  public synchronized void loadCheckpoint(Path checkpointDirectory, List<CheckpointFile> files)
+      throws IOException {
+    CheckpointFiles.verifyFiles(checkpointDirectory, files);
+    setKnownTables(files);
     closed = true;
     database.close();
     clearDirectory(workingDirectory);
-    for (Path file : DurableFiles.listDirectory(checkpointDirectory)) {
-      Path target = workingDirectory.resolve(file.getFileName());
-      if (file.toString().endsWith(".sst")) {
+    for (CheckpointFile entry : files) {
+      Path file = checkpointDirectory.resolve(entry.getName());
+      Path target = workingDirectory.resolve(entry.getName());
+      if (CheckpointFiles.isTable(entry)) {
         Files.createLink(target, file);
       } else {
         Files.copy(file, target);
@@ -154,7 +205,12 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
       closed = false;
       failure = null;
       byte[] value = database.get(APPLIED_INDEX_KEY);
-      appliedIndex = value == null ? 0 : ByteBuffer.wrap(value).getLong();
+      ByteBuffer position =
+          ByteBuffer.wrap(Arrays.copyOf(requireNonNullElse(value, new byte[0]), 2 * Long.BYTES));
+      appliedIndex = position.getLong();
+      digest = position.getLong();
+      digests.clear();
+      digests.recordDigest(appliedIndex, digest);
     } catch (RocksDBException e) {
       throw toIoException(checkpointDirectory, e);
     }
@@ -188,7 +244,14 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   private static void clearDirectory(Path directory) throws IOException {
     FileUtils.deleteFully(directory);
-    Files.createDirectories(directory);
+    DurableFiles.createPrivateDirectory(directory);
+  }
+
+  private void setKnownTables(List<CheckpointFile> files) {
+    knownTables.clear();
+    files.stream()
+        .filter(CheckpointFiles::isTable)
+        .forEach(file -> knownTables.put(file.getName(), file));
   }
 
   private UncheckedIOException toUncheckedException(RocksDBException error) {

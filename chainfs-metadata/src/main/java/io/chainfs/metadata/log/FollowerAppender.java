@@ -1,30 +1,30 @@
 package io.chainfs.metadata.log;
 
+import com.google.protobuf.ByteString;
+import io.chainfs.metadata.kv.CheckpointReader;
+import io.chainfs.metadata.kv.CorruptStateException;
+import io.chainfs.metadata.message.SnapshotChunk;
+import io.chainfs.metadata.message.SnapshotChunkReply;
+import io.chainfs.metadata.snapshot.Snapshot;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.ratis.client.impl.ClientProtoUtils;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.rpc.CallId;
-import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
-import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.slf4j.Logger;
@@ -41,7 +41,7 @@ final class FollowerAppender extends LogAppenderBase {
   private static final long LOG_RETENTION_TIMEOUT_MILLIS = 30_000;
 
   private final RaftTransport transport;
-  private final Consumer<Throwable> fatalErrorHandler;
+  private final Consumer<IOException> corruptionHandler;
   private final long term;
   private final long heartbeatIntervalMillis;
   private final Semaphore wakeUps = new Semaphore(0);
@@ -53,11 +53,11 @@ final class FollowerAppender extends LogAppenderBase {
       LeaderState leaderState,
       FollowerInfo follower,
       RaftTransport transport,
-      Consumer<Throwable> fatalErrorHandler) {
+      Consumer<IOException> corruptionHandler) {
     super(division, leaderState, follower);
     this.transport = transport;
     term = division.getInfo().getCurrentTerm();
-    this.fatalErrorHandler = fatalErrorHandler;
+    this.corruptionHandler = corruptionHandler;
     heartbeatIntervalMillis =
         division.properties().minRpcTimeoutMs() / HEARTBEATS_PER_ELECTION_TIMEOUT;
   }
@@ -97,7 +97,7 @@ final class FollowerAppender extends LogAppenderBase {
         } else {
           sendingSnapshotIndex = snapshot.getIndex();
           try {
-            sendSnapshot(snapshot);
+            sendSnapshot((Snapshot) snapshot);
           } finally {
             sendingSnapshotIndex = 0;
           }
@@ -122,7 +122,11 @@ final class FollowerAppender extends LogAppenderBase {
 
   private void handleFailure(IOException error) throws InterruptedException {
     if (error instanceof RaftLogIOException && error.getCause() instanceof ChecksumException) {
-      fatalErrorHandler.accept(error);
+      corruptionHandler.accept(
+          new CorruptStateException("the Raft log is corrupt: " + error.getMessage()));
+    } else if (error instanceof CorruptStateException && isRunning()) {
+      // The snapshot of a stopped appender may have been deleted.
+      corruptionHandler.accept(error);
     }
     if (!failing) {
       LOGGER.warn(
@@ -167,50 +171,54 @@ final class FollowerAppender extends LogAppenderBase {
     }
   }
 
-  private void sendSnapshot(SnapshotInfo snapshot) throws IOException, InterruptedException {
+  private void sendSnapshot(Snapshot snapshot) throws IOException, InterruptedException {
     // Fails before a file is read if the follower is down.
     Tasks.await(transport.queryTerm(getFollowerId()));
-    RaftConfiguration configuration = getServer().getRaftConf();
-    InstallSnapshotRequestProto.Builder builder =
-        InstallSnapshotRequestProto.newBuilder()
-            .setServerRequest(
-                ClientProtoUtils.toRaftRpcRequestProtoBuilder(
-                    getServer().getMemberId(), getFollowerId()))
-            .setLeaderTerm(term)
-            .setLastRaftConfigurationLogEntryProto(
-                LogProtoUtils.toLogEntryProto(
-                    configuration, null, configuration.getLogEntryIndex()));
-    SnapshotReader reader = new SnapshotReader(snapshot);
-    Queue<CompletableFuture<byte[]>> replies = new ArrayDeque<>();
+    CheckpointReader reader = snapshot.createReader();
+    Queue<CompletableFuture<SnapshotChunkReply>> replies = new ArrayDeque<>();
     boolean installed = false;
-    while (!installed && reader.hasNext()) {
+    for (int chunkIndex = 0; !installed; chunkIndex++) {
       if (!isRunning()) {
         return;
       }
-      SnapshotChunkProto chunk = reader.readChunk();
-      // The first chunk may be refused, and the last one installs, so both are sent alone.
-      boolean alone = chunk.getRequestIndex() == 0 || chunk.getDone();
-      if (alone && awaitChunkReplies(replies, 0)) {
-        break;
-      }
       getFollower().updateLastRpcSendTime(false);
-      replies.add(transport.sendSnapshotChunk(builder.setSnapshotChunk(chunk).build()));
-      installed = awaitChunkReplies(replies, alone ? 0 : MAX_PENDING_CHUNKS);
+      replies.add(
+          transport.sendSnapshotChunk(createChunk(snapshot, chunkIndex, reader.readChunk())));
+      // The first chunk may be refused, and the last one installs.
+      installed =
+          awaitChunkReplies(replies, chunkIndex == 0 || !reader.hasNext() ? 0 : MAX_PENDING_CHUNKS);
     }
     getFollower().setSnapshotIndex(snapshot.getIndex());
     getFollower().setAttemptedToInstallSnapshot();
   }
 
-  /** Returns whether the follower already has the snapshot. */
-  private boolean awaitChunkReplies(Queue<CompletableFuture<byte[]>> replies, int maxPendingCount)
+  private SnapshotChunk createChunk(Snapshot snapshot, int chunkIndex, ByteString data) {
+    AppendEntriesRequestProto heartbeat =
+        getLeaderState()
+            .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement());
+    SnapshotChunk.Builder chunk =
+        SnapshotChunk.newBuilder()
+            .setRecipientId(getFollowerId().toString())
+            .setHeartbeat(ByteString.copyFrom(heartbeat.toByteArray()))
+            .setSnapshotIndex(snapshot.getIndex())
+            .setChunkIndex(chunkIndex)
+            .setData(data);
+    if (chunkIndex == 0) {
+      chunk.setManifest(snapshot.manifest());
+    }
+    return chunk.build();
+  }
+
+  /** Returns whether the follower has the snapshot. */
+  private boolean awaitChunkReplies(
+      Queue<CompletableFuture<SnapshotChunkReply>> replies, int maxPendingCount)
       throws IOException, InterruptedException {
     while (replies.size() > maxPendingCount) {
-      InstallSnapshotReplyProto reply =
-          InstallSnapshotReplyProto.parseFrom(awaitReply(replies.remove()));
-      if (!reply.getServerReply().getSuccess()) {
+      SnapshotChunkReply reply = awaitReply(replies.remove());
+      if (reply.getRejected()) {
         throw reportRejection(reply.getTerm());
       }
-      if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+      if (reply.getInstalled()) {
         return true;
       }
     }
@@ -231,8 +239,7 @@ final class FollowerAppender extends LogAppenderBase {
   /**
    * While the follower's disk delays the reply, its answers to probes show that it is reachable.
    */
-  private byte[] awaitReply(CompletableFuture<byte[]> reply)
-      throws IOException, InterruptedException {
+  private <R> R awaitReply(CompletableFuture<R> reply) throws IOException, InterruptedException {
     CountDownLatch completed = new CountDownLatch(1);
     reply.whenComplete((result, error) -> completed.countDown());
     while (!completed.await(heartbeatIntervalMillis, TimeUnit.MILLISECONDS)) {
@@ -245,7 +252,7 @@ final class FollowerAppender extends LogAppenderBase {
                 }
               });
     }
-    byte[] payload = Tasks.await(reply);
+    R payload = Tasks.await(reply);
     getFollower().updateLastRpcResponseTime();
     failing = false;
     return payload;

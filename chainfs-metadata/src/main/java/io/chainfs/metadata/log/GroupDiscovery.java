@@ -1,9 +1,8 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.metadata.message.GroupPeer;
+import io.chainfs.metadata.message.PeerState;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.protocol.message.GroupPeer;
-import io.chainfs.protocol.message.PeerState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,17 +82,10 @@ final class GroupDiscovery {
     return founder;
   }
 
-  private static void checkCluster(PeerState peer, String clusterId) throws ChainFsException {
-    if (!clusterId.isEmpty()
-        && !peer.getClusterId().isEmpty()
-        && !peer.getClusterId().equals(clusterId)) {
-      throw new ChainFsException(
-          ErrorCode.WRONG_CLUSTER,
-          peer.getAddress()
-              + " has cluster.id="
-              + peer.getClusterId()
-              + ", but this member has cluster.id="
-              + clusterId);
+  private void checkCluster(PeerState peer, String clusterId) throws ChainFsException {
+    String clusterUuid = context.directory().getClusterUuid();
+    if (GroupPeers.isForeign(peer, clusterId, clusterUuid)) {
+      throw GroupPeers.createWrongClusterError(peer, clusterId, clusterUuid);
     }
   }
 }

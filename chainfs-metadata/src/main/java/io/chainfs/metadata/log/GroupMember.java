@@ -11,7 +11,6 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** One member of the metadata group: its directory, store, Raft port and log. Thread-safe. */
 public final class GroupMember implements AutoCloseable {
   /** The consumer of the log and the store. Its methods run on the service's event loop. */
-  public interface Service {
+  public interface Service extends ClusterView {
     /** Called once, when the cluster ID is known. Must call {@link ReplicatedLog#start}. */
     void start(GroupMember member, String clusterId) throws IOException;
-
-    List<String> getStorageAddresses();
   }
 
   private final EventLoop serviceLoop;
@@ -68,10 +65,16 @@ public final class GroupMember implements AutoCloseable {
     log = new RatisLog(serviceNetwork, directory.getStore(), this::fail);
     context =
         new MemberContext(
-            settings, directory, new PeerClient(raftNetwork), log, syncFunction, this::fail);
-    membershipChanges = new MembershipChanges(log, context.peerClient());
-    lifecycle =
-        new MemberLifecycle(context, () -> Tasks.submit(serviceLoop, service::getStorageAddresses));
+            settings,
+            directory,
+            new PeerClient(raftNetwork),
+            log,
+            serviceLoop,
+            service,
+            syncFunction,
+            this::fail);
+    membershipChanges = new MembershipChanges(context);
+    lifecycle = new MemberLifecycle(context);
     endpoint =
         new RaftEndpoint(
             raftNetwork.getEventLoop(),

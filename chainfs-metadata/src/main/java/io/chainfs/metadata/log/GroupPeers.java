@@ -1,8 +1,9 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.metadata.message.GroupPeer;
+import io.chainfs.metadata.message.PeerState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.protocol.message.GroupPeer;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -59,5 +60,26 @@ final class GroupPeers {
           "member address '" + address + "' is not host:port with a port from 1 to " + MAX_PORT);
     }
     return matcher.group(1) + ":" + (port + 1);
+  }
+
+  /** An empty ID or UUID is not known yet, and matches any other. */
+  static boolean isForeign(PeerState peer, String clusterId, String clusterUuid) {
+    return isMismatch(peer.getClusterId(), clusterId)
+        || isMismatch(peer.getClusterUuid(), clusterUuid);
+  }
+
+  static ChainFsException createWrongClusterError(
+      PeerState peer, String clusterId, String clusterUuid) {
+    return new ChainFsException(
+        ErrorCode.WRONG_CLUSTER,
+        isMismatch(peer.getClusterId(), clusterId)
+            ? "%s has cluster.id=%s, but this member has cluster.id=%s"
+                .formatted(peer.getAddress(), peer.getClusterId(), clusterId)
+            : "%s has clusterUuid=%s, but this member has clusterUuid=%s; their directories come from different formats of cluster.id=%s"
+                .formatted(peer.getAddress(), peer.getClusterUuid(), clusterUuid, clusterId));
+  }
+
+  private static boolean isMismatch(String first, String second) {
+    return !first.isEmpty() && !second.isEmpty() && !first.equals(second);
   }
 }

@@ -1,8 +1,10 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.metadata.kv.RocksDbStore;
+import io.chainfs.metadata.message.GroupPeer;
+import io.chainfs.metadata.message.RaftTerm;
+import io.chainfs.metadata.message.TermQuery;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.message.GroupPeer;
-import io.chainfs.protocol.message.RaftTerm;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.RpcClient;
 import java.time.Duration;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms leadership by asking the voters for their terms. If a majority reports no higher term,
- * no later leader had been elected when the round started. Confined to the service's event loop.
+ * no later leader had been elected when the round started. A voter whose state digest differs does
+ * not count, so a diverged leader serves no reads. Confined to the service's event loop.
  */
 final class LeadershipConfirmer {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -44,6 +47,7 @@ final class LeadershipConfirmer {
   private final EventLoop loop;
   private final RpcClient rpcClient;
   private final RaftNode node;
+  private final RocksDbStore store;
   private final long term;
   private final Supplier<ChainFsException> errorFactory;
 
@@ -57,11 +61,13 @@ final class LeadershipConfirmer {
       EventLoop loop,
       RpcClient rpcClient,
       RaftNode node,
+      RocksDbStore store,
       long term,
       Supplier<ChainFsException> errorFactory) {
     this.loop = loop;
     this.rpcClient = rpcClient;
     this.node = node;
+    this.store = store;
     this.term = term;
     this.errorFactory = errorFactory;
   }
@@ -138,7 +144,9 @@ final class LeadershipConfirmer {
     queryTerm(peer)
         .whenComplete(
             (answer, error) -> {
-              if (error == null && answer.getTerm() <= term) {
+              if (error == null
+                  && answer.getTerm() <= term
+                  && !store.getDigests().conflictsWith(answer.getDigest())) {
                 askingRound.confirmedIds().add(memberId);
                 releasePeer(memberId);
               } else {
@@ -155,9 +163,14 @@ final class LeadershipConfirmer {
   }
 
   private CompletableFuture<RaftTerm> queryTerm(GroupPeer peer) {
+    TermQuery query =
+        TermQuery.newBuilder()
+            .setRecipientId(peer.getMemberId())
+            .setDigestIndex(store.getAppliedIndex())
+            .build();
     try {
       return rpcClient.call(
-          GroupPeers.toRaftAddress(peer.getAddress()), RaftMethods.GET_TERM, peer, CALL_TIMEOUT);
+          GroupPeers.toRaftAddress(peer.getAddress()), RaftMethods.GET_TERM, query, CALL_TIMEOUT);
     } catch (ChainFsException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -62,9 +62,7 @@ final class LogDirectorySyncer {
       sync();
       syncedOpenSegment =
           DurableFiles.listDirectory(logDirectory).stream()
-              .filter(
-                  file ->
-                      file.getFileName().toString().startsWith(RaftLogRecovery.OPEN_SEGMENT_PREFIX))
+              .filter(file -> file.getFileName().toString().startsWith(SegmentFile.OPEN_PREFIX))
               .findFirst()
               .orElse(null);
     }

@@ -1,12 +1,15 @@
 package io.chainfs.metadata.log;
 
 import io.chainfs.config.Settings;
-import io.chainfs.protocol.message.GroupPeer;
+import io.chainfs.metadata.message.GroupPeer;
+import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.TransportSettings;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The dependencies that all incarnations of a member share. */
 record MemberContext(
@@ -14,8 +17,15 @@ record MemberContext(
     MemberDirectory directory,
     PeerClient peerClient,
     RatisLog log,
+    EventLoop serviceLoop,
+    ClusterView clusterView,
     LogDirectorySyncer.SyncFunction syncFunction,
     Consumer<Throwable> fatalErrorHandler) {
+  /** Blocks until the service's event loop has run {@code query}. */
+  <T> T queryState(Function<ClusterView, T> query) throws IOException {
+    return Tasks.await(Tasks.submit(serviceLoop, () -> query.apply(clusterView)));
+  }
+
   String getOwnAddress() {
     return TransportSettings.getAdvertisedAddress(settings);
   }

@@ -1,13 +1,18 @@
 package io.chainfs.metadata.log;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.DurableFiles;
 import io.chainfs.metadata.kv.RocksDbStore;
+import io.chainfs.metadata.snapshot.SnapshotStore;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class MemberDirectory implements AutoCloseable {
   static final String IDENTITY_FILE_NAME = "member.properties";
 
+  static final String LOCK_FILE_NAME = "lock";
   private static final String INCARNATION_PREFIX = "member-";
 
   /** Ratis ignores the votes of members with empty logs, so every member starts at a snapshot. */
@@ -24,6 +30,7 @@ final class MemberDirectory implements AutoCloseable {
   private final Path root;
   private final FileChannel lockChannel;
   private final RocksDbStore store;
+  private volatile @Nullable MemberIdentity storedIdentity;
 
   private MemberDirectory(Path root, FileChannel lockChannel, RocksDbStore store) {
     this.root = root;
@@ -33,9 +40,10 @@ final class MemberDirectory implements AutoCloseable {
 
   static MemberDirectory open(Settings settings) throws IOException {
     Path root = GroupSettings.getDirectory(settings);
-    DurableFiles.createDirectories(root);
+    DurableFiles.createPrivateDirectory(root);
     FileChannel lockChannel =
-        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel.open(
+            root.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       if (lockChannel.tryLock() == null) {
         throw new IOException("metadata.directory " + root + " is in use by another process");
@@ -57,21 +65,59 @@ final class MemberDirectory implements AutoCloseable {
     return store;
   }
 
-  Path getRaftDirectory(MemberIdentity identity) {
-    return getIncarnationDirectory(identity).resolve("raft");
+  IncarnationFiles getFiles(MemberIdentity identity) {
+    return getFiles(root, identity);
   }
 
+  static IncarnationFiles getFiles(Path root, MemberIdentity identity) {
+    return new IncarnationFiles(root.resolve(INCARNATION_PREFIX + identity.memberId()));
+  }
+
+  /** Migrates a directory of format version 1 first. An interrupted migration is repeated. */
   SnapshotStore openSnapshots(MemberIdentity identity) throws IOException {
-    return SnapshotStore.open(getSnapshotRoot(identity));
+    IncarnationFiles files = getFiles(identity);
+    if (identity.formatVersion() == 1) {
+      files.describeVersion1Snapshot().writeManifest();
+      DurableFiles.createPrivateDirectory(files.root());
+      writeIdentity(identity);
+    }
+    return SnapshotStore.open(files.getSnapshotRoot());
   }
 
   /** Returns null if the directory is not formatted. */
   @Nullable MemberIdentity readIdentity() throws IOException {
-    return Files.exists(getIdentityFile()) ? MemberIdentity.read(getIdentityFile()) : null;
+    storedIdentity =
+        Files.exists(getIdentityFile()) ? MemberIdentity.read(getIdentityFile()) : null;
+    if (storedIdentity == null) {
+      // An interrupted format leaves an incarnation too, but one without a log.
+      for (Path incarnation : listIncarnations()) {
+        if (Files.exists(new IncarnationFiles(incarnation).getRaftDirectory())) {
+          throw new IOException(
+              getIdentityFile()
+                  + " is missing, but "
+                  + incarnation
+                  + " holds a Raft log; move the directory aside and start the member on an empty one");
+        }
+      }
+    }
+    return storedIdentity;
   }
 
   void writeIdentity(MemberIdentity identity) throws IOException {
     identity.write(getIdentityFile());
+    storedIdentity = identity;
+  }
+
+  /** Returns an empty string while it is unknown. Thread-safe. */
+  String getClusterUuid() {
+    MemberIdentity identity = storedIdentity;
+    return identity == null ? "" : identity.clusterUuid();
+  }
+
+  void recordClusterUuid(String clusterUuid) throws IOException {
+    if (!clusterUuid.isEmpty()) {
+      writeIdentity(requireNonNull(storedIdentity).withClusterUuid(clusterUuid));
+    }
   }
 
   /** Atomically switches to a new member ID with an empty state. */
@@ -79,28 +125,28 @@ final class MemberDirectory implements AutoCloseable {
       throws IOException {
     Path temporaryDirectory = root.resolve("empty-store.tmp");
     try (RocksDbStore emptyStore = RocksDbStore.createEmpty(temporaryDirectory, 0)) {
-      return createIncarnation(clusterId, origin, emptyStore);
+      return createIncarnation(
+          MemberIdentity.create(clusterId, getClusterUuid(), origin), emptyStore);
     } finally {
       FileUtils.deleteFully(temporaryDirectory);
     }
   }
 
   /** Atomically switches to a new member ID whose first snapshot is {@code initialState}. */
-  MemberIdentity createIncarnation(
-      String clusterId, MemberIdentity.Origin origin, RocksDbStore initialState)
+  MemberIdentity createIncarnation(MemberIdentity identity, RocksDbStore initialState)
       throws IOException {
-    MemberIdentity identity = MemberIdentity.create(clusterId, origin);
+    DurableFiles.createPrivateDirectory(getFiles(identity).root());
     long index = Math.max(INITIAL_POSITION.getIndex(), initialState.getAppliedIndex());
-    SnapshotStore.create(getSnapshotRoot(identity))
-        .createSnapshot(initialState, TermIndex.valueOf(INITIAL_POSITION.getTerm(), index));
+    SnapshotStore.create(getFiles(identity).getSnapshotRoot())
+        .createSnapshot(
+            initialState, TermIndex.valueOf(INITIAL_POSITION.getTerm(), index), ByteString.EMPTY);
     writeIdentity(identity);
     return identity;
   }
 
   void deleteOtherIncarnations(MemberIdentity identity) throws IOException {
-    for (Path entry : DurableFiles.listDirectory(root)) {
-      if (entry.getFileName().toString().matches(INCARNATION_PREFIX + "[0-9a-f]{16}")
-          && !entry.equals(getIncarnationDirectory(identity))) {
+    for (Path entry : listIncarnations()) {
+      if (!entry.equals(getFiles(identity).root())) {
         FileUtils.deleteFully(entry);
       }
     }
@@ -116,11 +162,10 @@ final class MemberDirectory implements AutoCloseable {
     return root.resolve(IDENTITY_FILE_NAME);
   }
 
-  private Path getSnapshotRoot(MemberIdentity identity) {
-    return getIncarnationDirectory(identity).resolve("snapshots");
-  }
-
-  private Path getIncarnationDirectory(MemberIdentity identity) {
-    return root.resolve(INCARNATION_PREFIX + identity.memberId());
+  private List<Path> listIncarnations() throws IOException {
+    return DurableFiles.listDirectory(root).stream()
+        .filter(
+            entry -> entry.getFileName().toString().matches(INCARNATION_PREFIX + "[0-9a-f]{16}"))
+        .toList();
   }
 }

@@ -2,19 +2,28 @@ package io.chainfs.metadata.log;
 
 import io.chainfs.config.ConfigurationException;
 import io.chainfs.config.Settings;
+import io.chainfs.metadata.kv.CheckpointReader;
+import io.chainfs.metadata.kv.CheckpointWriter;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.kv.RocksDbStore;
 import io.chainfs.transport.TransportSettings;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Consumer;
 import org.apache.ratis.util.FileUtils;
 
 /** Prepares a directory for the founding of a group, either empty or from a checkpoint. */
 public final class MemberFormatter {
+  /** The parts of a restore that depend on the source and on the state machine. */
+  public interface Restorer {
+    /** Called once the native library of RocksDB is loaded. */
+    RestoreSource readSource() throws IOException;
+
+    /** Applies the entries to the verified checkpoint, and returns the cluster's UUID. */
+    String advanceState(KeyValueStore store, RestoreSource source) throws IOException;
+  }
+
   private MemberFormatter() {}
 
   public static void format(Settings settings) throws IOException {
@@ -29,28 +38,41 @@ public final class MemberFormatter {
     }
     try (MemberDirectory directory = MemberDirectory.open(settings)) {
       checkUnformatted(directory);
-      directory.createIncarnation(clusterId, MemberIdentity.Origin.FORMATTED, directory.getStore());
+      directory.createIncarnation(
+          MemberIdentity.create(clusterId, "", MemberIdentity.Origin.FORMATTED),
+          directory.getStore());
     }
   }
 
-  /** Formats with a verified copy of the source's checkpoint, as modified by {@code editor}. */
-  public static void restore(
-      Settings settings, RestoreSource source, Consumer<KeyValueStore> editor) throws IOException {
+  /** Formats with a verified copy of a checkpoint. */
+  public static void restore(Settings settings, Restorer restorer) throws IOException {
     checkFounderAddress(settings);
     try (MemberDirectory directory = MemberDirectory.open(settings)) {
       checkUnformatted(directory);
-      Path copyDirectory = directory.getRoot().resolve("restore.tmp");
-      FileUtils.deleteFully(copyDirectory);
-      Files.createDirectory(copyDirectory);
-      for (Path file : source.checkpointFiles()) {
-        Files.copy(file, copyDirectory.resolve(file.getFileName()));
-      }
+      RestoreSource source = restorer.readSource();
       RocksDbStore store = directory.getStore();
-      store.loadCheckpoint(copyDirectory);
-      FileUtils.deleteFully(copyDirectory);
+      loadCopy(source, directory.getRoot().resolve("restore.tmp"), store);
       store.verifyChecksums();
-      editor.accept(store);
-      directory.createIncarnation(source.clusterId(), MemberIdentity.Origin.FORMATTED, store);
+      String clusterUuid = restorer.advanceState(store, source);
+      directory.createIncarnation(
+          MemberIdentity.create(source.clusterId(), clusterUuid, MemberIdentity.Origin.FORMATTED),
+          store);
+    }
+  }
+
+  private static void loadCopy(RestoreSource source, Path copyDirectory, RocksDbStore store)
+      throws IOException {
+    FileUtils.deleteFully(copyDirectory);
+    try {
+      CheckpointReader reader =
+          new CheckpointReader(source.checkpointDirectory(), source.checkpointFiles());
+      CheckpointWriter writer = new CheckpointWriter(copyDirectory, source.checkpointFiles());
+      while (reader.hasNext()) {
+        writer.writeChunk(reader.readChunk());
+      }
+      store.loadCheckpoint(copyDirectory, source.checkpointFiles());
+    } finally {
+      FileUtils.deleteFully(copyDirectory);
     }
   }
 

@@ -2,16 +2,21 @@ package io.chainfs.metadata.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.chainfs.metadata.kv.ChecksumTrailer;
 import io.chainfs.metadata.kv.DurableFiles;
-import io.chainfs.protocol.message.GroupPeer;
+import io.chainfs.metadata.message.GroupPeer;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 
@@ -19,16 +24,20 @@ import java.util.UUID;
  * One incarnation of a member. The ID is random, so a reformatted directory cannot vote in place of
  * its predecessor.
  *
+ * @param clusterUuid empty until the member has learned it
  * @param founders the initial voters; empty unless {@code origin} is {@code FOUNDER}
  * @param foundingIndex the highest snapshot index among the founders, which every leader must hold
  */
 record MemberIdentity(
+    int formatVersion,
     String clusterId,
+    String clusterUuid,
     String memberId,
     Origin origin,
     List<GroupPeer> founders,
     long foundingIndex) {
-  private static final String FORMAT_VERSION = "1";
+  static final int FORMAT_VERSION = 2;
+  private static final String CHECKSUM_KEY = "checksum";
 
   enum Origin {
     /** Formatted or restored, and not yet part of a group. */
@@ -39,22 +48,36 @@ record MemberIdentity(
     JOINER
   }
 
-  static MemberIdentity create(String clusterId, Origin origin) {
+  static MemberIdentity create(String clusterId, String clusterUuid, Origin origin) {
     String memberId = Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
-    return new MemberIdentity(clusterId, memberId, origin, List.of(), 0);
+    return new MemberIdentity(
+        FORMAT_VERSION, clusterId, clusterUuid, memberId, origin, List.of(), 0);
   }
 
   MemberIdentity toFounder(List<GroupPeer> founders, long foundingIndex) {
-    return new MemberIdentity(clusterId, memberId, Origin.FOUNDER, founders, foundingIndex);
+    return new MemberIdentity(
+        FORMAT_VERSION, clusterId, clusterUuid, memberId, Origin.FOUNDER, founders, foundingIndex);
+  }
+
+  /** The result has the current format version. */
+  MemberIdentity withClusterUuid(String uuid) {
+    return new MemberIdentity(
+        FORMAT_VERSION, clusterId, uuid, memberId, origin, founders, foundingIndex);
   }
 
   static MemberIdentity read(Path file) throws IOException {
     Properties properties = new Properties();
     try (Reader reader = Files.newBufferedReader(file)) {
       properties.load(reader);
-      String version = getRequired(properties, "format.version");
-      if (!version.equals(FORMAT_VERSION)) {
-        throw new IllegalArgumentException("format.version=" + version + " is not supported");
+      Object checksum = properties.remove(CHECKSUM_KEY);
+      int version = Integer.parseInt(getRequired(properties, "format.version"));
+      if ((version != 1 || checksum != null) && !computeChecksum(properties).equals(checksum)) {
+        throw new IllegalArgumentException("checksum mismatch");
+      }
+      if (version > FORMAT_VERSION) {
+        throw new ChainFsException(
+            ErrorCode.UNSUPPORTED_VERSION,
+            file + " has format.version=" + version + ", which is not supported");
       }
       List<GroupPeer> founders = new ArrayList<>();
       for (String key : new TreeSet<>(properties.stringPropertyNames())) {
@@ -64,19 +87,27 @@ record MemberIdentity(
         }
       }
       return new MemberIdentity(
+          version,
           getRequired(properties, "cluster.id"),
+          properties.getProperty("cluster.uuid", ""),
           getRequired(properties, "member.id"),
           Origin.valueOf(getRequired(properties, "origin")),
           founders,
           Long.parseLong(getRequired(properties, "founding.index")));
-    } catch (IllegalArgumentException e) {
-      throw new IOException(file + " is invalid: " + e.getMessage(), e);
+    } catch (IllegalArgumentException | CharacterCodingException e) {
+      throw new IOException(
+          file
+              + " is invalid: "
+              + e.getMessage()
+              + "; move the directory aside and start the member on an empty one",
+          e);
     }
   }
 
   void write(Path file) throws IOException {
     Properties properties = new Properties();
-    properties.setProperty("format.version", FORMAT_VERSION);
+    properties.setProperty("format.version", Integer.toString(FORMAT_VERSION));
+    properties.setProperty("cluster.uuid", clusterUuid);
     properties.setProperty("cluster.id", clusterId);
     properties.setProperty("member.id", memberId);
     properties.setProperty("origin", origin.name());
@@ -84,9 +115,15 @@ record MemberIdentity(
     for (GroupPeer founder : founders) {
       properties.setProperty("founder." + founder.getMemberId(), founder.getAddress());
     }
+    properties.setProperty(CHECKSUM_KEY, computeChecksum(properties));
     StringWriter text = new StringWriter();
     properties.store(text, "ChainFS metadata member. Do not edit.");
     DurableFiles.replaceFile(file, text.toString().getBytes(UTF_8));
+  }
+
+  private static String computeChecksum(Properties properties) {
+    return Integer.toHexString(
+        ChecksumTrailer.computeChecksum(new TreeMap<>(properties).toString().getBytes(UTF_8)));
   }
 
   private static String getRequired(Properties properties, String key) {

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.chainfs.metadata.kv.CorruptStateException;
+import io.chainfs.metadata.message.GroupPeer;
+import io.chainfs.metadata.message.PeerState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.protocol.message.GroupPeer;
-import io.chainfs.protocol.message.PeerState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ final class MemberLifecycle {
   private final MemberContext context;
   private final MemberDirectory directory;
   private final RatisLog log;
-  private final Supplier<CompletableFuture<List<String>>> storageAddressSource;
+
   private final CountDownLatch stopRequested = new CountDownLatch(1);
   private volatile @Nullable Supplier<PeerState> peerStateSource;
   private String waitReason = "";
@@ -48,10 +48,9 @@ final class MemberLifecycle {
   private List<GroupPeer> knownVoters = List.of();
   private CompletableFuture<?> rejoinCall = CompletableFuture.completedFuture(true);
 
-  MemberLifecycle(
-      MemberContext context, Supplier<CompletableFuture<List<String>>> storageAddressSource) {
+  MemberLifecycle(MemberContext context) {
     this.context = context;
-    this.storageAddressSource = storageAddressSource;
+
     directory = context.directory();
     log = context.log();
   }
@@ -139,7 +138,7 @@ final class MemberLifecycle {
       return requireNonNull(e.getMessage());
     }
     try {
-      NodeMaintenance maintenance = new NodeMaintenance(context, node, storageAddressSource);
+      NodeMaintenance maintenance = new NodeMaintenance(context, node);
       log.setNode(node);
       peerStateSource = () -> describeNode(node, maintenance.getWitnessAddresses());
       if (joining) {
@@ -155,7 +154,7 @@ final class MemberLifecycle {
     } catch (IOException e) {
       IOException cause = requireNonNullElse(directory.getStore().getFailure(), e);
       knownVoters = node.getVoters();
-      // A joiner would receive the same corrupt snapshot again and again.
+      // A disk that damages what a joiner has just written would do so again.
       if (cause instanceof CorruptStateException
           && (promoted || !joining)
           && knownVoters.size() >= MIN_REJOIN_VOTER_COUNT) {
@@ -186,9 +185,7 @@ final class MemberLifecycle {
     while (true) {
       WitnessCheck.Result result =
           WitnessCheck.run(
-              context.peerClient(),
-              describeNode(node, witnessAddresses),
-              context.getPeerAddresses(knownVoters));
+              context, describeNode(node, witnessAddresses), context.getPeerAddresses(knownVoters));
       if (result instanceof WitnessCheck.Rejected rejected) {
         return rejected.reason();
       }
@@ -197,6 +194,9 @@ final class MemberLifecycle {
             "Member {} passed the witness check with {}",
             node.getIdentity().memberId(),
             admitted.floor());
+        node.getGate()
+            .preferLog(
+                admitted.latestLogEnd(), context.settings().get(GroupSettings.ELECTION_TIMEOUT));
         node.getGate().open(admitted.floor());
         log.scheduleLeadershipUpdate();
         return null;
@@ -210,23 +210,26 @@ final class MemberLifecycle {
   private @Nullable String serve(RaftNode node, NodeMaintenance maintenance)
       throws IOException, InterruptedException {
     while (waitForNextPoll()) {
-      IOException storeFailure = directory.getStore().getFailure();
-      if (storeFailure != null) {
-        throw storeFailure;
-      }
-      if (!node.getInfo().isAlive()) {
-        if (promoted && !node.isConfiguredAsVoter()) {
-          return "it was removed from the group";
+      synchronized (node) {
+        throwStoreFailure();
+        if (!node.getInfo().isAlive()) {
+          // Ratis stops when a member that its configuration omits misses the leader.
+          if (node.isConfiguredAsVoter()) {
+            throw new IOException("the Raft server stopped after an internal error");
+          }
+          if (promoted) {
+            return "it was removed from the group";
+          }
+          node.restartServer(() -> {});
         }
-        throw new IOException("the Raft server stopped after an internal error");
+        if (!promoted && node.isVoting()) {
+          promoted = true;
+          directory.deleteOtherIncarnations(node.getIdentity());
+        } else if (!promoted && rejoinCall.isDone()) {
+          requestPromotion(node);
+        }
+        maintenance.runOnce();
       }
-      if (!promoted && node.isVoting()) {
-        promoted = true;
-        directory.deleteOtherIncarnations(node.getIdentity());
-      } else if (!promoted && rejoinCall.isDone()) {
-        requestPromotion(node);
-      }
-      maintenance.runOnce();
     }
     // After a fatal error the store may be inconsistent and must not become a snapshot.
     if (log.getNode() != null) {
@@ -237,6 +240,13 @@ final class MemberLifecycle {
       maintenance.createSnapshot();
     }
     return null;
+  }
+
+  private void throwStoreFailure() throws IOException {
+    IOException failure = directory.getStore().getFailure();
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   private void requestPromotion(RaftNode node) {
@@ -258,6 +268,7 @@ final class MemberLifecycle {
   private PeerState.Builder describeIdentity(MemberIdentity identity) {
     return PeerState.newBuilder()
         .setClusterId(identity.clusterId())
+        .setClusterUuid(directory.getClusterUuid())
         .setMemberId(identity.memberId())
         .setAddress(context.getOwnAddress())
         .setFoundingIndex(identity.foundingIndex());
@@ -265,6 +276,7 @@ final class MemberLifecycle {
 
   private PeerState describeNode(RaftNode node, List<String> witnessAddresses) {
     TermIndex committed = log.getAppliedPosition();
+    TermIndex last = node.getLastPosition();
     RaftConfiguration configuration = node.getConfiguration();
     return describeIdentity(node.getIdentity())
         .addAllVoters(GroupPeers.fromRaftPeers(configuration.getAllPeers()))
@@ -272,7 +284,8 @@ final class MemberLifecycle {
         .setTerm(node.getInfo().getCurrentTerm())
         .setCommittedIndex(committed.getIndex())
         .setCommittedTerm(committed.getTerm())
-        .setLastIndex(node.getLastIndex())
+        .setLastIndex(last.getIndex())
+        .setLastTerm(last.getTerm())
         .putAllAcknowledgedIndexes(node.getAcknowledgedIndexes())
         .addAllWitnessAddresses(witnessAddresses)
         .build();

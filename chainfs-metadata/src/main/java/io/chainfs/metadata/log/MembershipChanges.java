@@ -1,10 +1,10 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.metadata.message.GroupPeer;
+import io.chainfs.metadata.message.PeerState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.protocol.message.GroupPeer;
-import io.chainfs.protocol.message.PeerState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,10 +21,12 @@ final class MembershipChanges {
 
   private final RatisLog log;
   private final PeerClient peerClient;
+  private final MemberDirectory directory;
 
-  MembershipChanges(RatisLog log, PeerClient peerClient) {
-    this.log = log;
-    this.peerClient = peerClient;
+  MembershipChanges(MemberContext context) {
+    log = context.log();
+    peerClient = context.peerClient();
+    directory = context.directory();
   }
 
   /** Substitutes a new member ID for the voter at the same address. */
@@ -100,8 +102,12 @@ final class MembershipChanges {
           address + " has not reached the group through its metadata.addresses");
     }
     checkArgument(
-        state.getClusterId().equals(node.getIdentity().clusterId()),
-        address + " belongs to cluster " + state.getClusterId());
+        !GroupPeers.isForeign(state, node.getIdentity().clusterId(), directory.getClusterUuid()),
+        address
+            + " belongs to cluster "
+            + state.getClusterId()
+            + " with clusterUuid="
+            + state.getClusterUuid());
     if (GroupPeers.containsId(voters, state.getMemberId())) {
       return CompletableFuture.completedFuture(Empty.getDefaultInstance());
     }

@@ -2,19 +2,20 @@ package io.chainfs.metadata.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.chainfs.metadata.snapshot.SnapshotScrubber;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The periodic work of a running {@link RaftNode}: snapshots and leadership transfers. */
+/**
+ * The periodic work of a running {@link RaftNode}: snapshots, integrity checks and leadership
+ * transfers.
+ */
 final class NodeMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(NodeMaintenance.class);
   private static final long WITNESS_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -26,7 +27,8 @@ final class NodeMaintenance {
   private final MemberContext context;
   private final RatisLog log;
   private final RaftNode node;
-  private final Supplier<CompletableFuture<List<String>>> storageAddressSource;
+  private final SnapshotScrubber scrubber;
+  private final DivergenceCheck divergenceCheck;
   private final long snapshotThresholdBytes;
   private volatile List<String> witnessAddresses;
   private long witnessRefreshNanos = System.nanoTime();
@@ -35,19 +37,18 @@ final class NodeMaintenance {
   private long syncedIndex;
   private long syncProgressNanos = System.nanoTime();
 
-  NodeMaintenance(
-      MemberContext context,
-      RaftNode node,
-      Supplier<CompletableFuture<List<String>>> storageAddressSource)
-      throws IOException {
+  NodeMaintenance(MemberContext context, RaftNode node) throws IOException {
     this.context = context;
     this.node = node;
-    this.storageAddressSource = storageAddressSource;
+    scrubber = new SnapshotScrubber(node.getSnapshots());
+    divergenceCheck =
+        new DivergenceCheck(context.peerClient(), context.directory().getStore(), node);
     log = context.log();
     snapshotThresholdBytes = context.settings().get(GroupSettings.SNAPSHOT_LOG_SIZE);
     bytesAtSnapshot = log.getAppliedBytes();
     applyNanosAtSnapshot = log.getApplyNanos();
     witnessAddresses = sampleWitnesses();
+    recordClusterUuid();
   }
 
   List<String> getWitnessAddresses() {
@@ -67,16 +68,23 @@ final class NodeMaintenance {
         || log.getAppliedBytes() - bytesAtSnapshot >= snapshotThresholdBytes
         || log.getApplyNanos() - applyNanosAtSnapshot >= SNAPSHOT_APPLY_NANOS) {
       createSnapshot();
-      node.purgeLog();
+      node.purgeLog(scrubber.getSnapshotIndex());
     }
+    recordClusterUuid();
+    scrubber.verifyNextChunk();
+    divergenceCheck.advanceRound();
+    node.getAcknowledgments().syncIfModified();
   }
 
   void createSnapshot() throws IOException {
     bytesAtSnapshot = log.getAppliedBytes();
     applyNanosAtSnapshot = log.getApplyNanos();
-    TermIndex position = log.getAppliedPosition();
-    if (position.getIndex() > node.getSnapshots().getLatest().getIndex()) {
-      node.getSnapshots().createSnapshot(context.directory().getStore(), position);
+    node.createSnapshot();
+  }
+
+  private void recordClusterUuid() throws IOException {
+    if (context.directory().getClusterUuid().isEmpty()) {
+      context.directory().recordClusterUuid(context.queryState(ClusterView::getClusterUuid));
     }
   }
 
@@ -104,7 +112,7 @@ final class NodeMaintenance {
   /** Ordering by a hash gives a stable sample that is spread over hosts and racks. */
   private List<String> sampleWitnesses() throws IOException {
     Map<UUID, String> addressesByHash = new TreeMap<>();
-    for (String address : Tasks.await(storageAddressSource.get())) {
+    for (String address : context.queryState(ClusterView::getStorageAddresses)) {
       addressesByHash.put(UUID.nameUUIDFromBytes(address.getBytes(UTF_8)), address);
     }
     return addressesByHash.values().stream().limit(WitnessCheck.MAX_WITNESS_COUNT).toList();

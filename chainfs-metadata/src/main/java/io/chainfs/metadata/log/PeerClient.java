@@ -1,12 +1,12 @@
 package io.chainfs.metadata.log;
 
 import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.message.PeerState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.Empty;
-import io.chainfs.protocol.message.PeerState;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcClient;

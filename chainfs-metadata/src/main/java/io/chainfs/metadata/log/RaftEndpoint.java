@@ -1,22 +1,22 @@
 package io.chainfs.metadata.log;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.chainfs.metadata.message.PeerState;
+import io.chainfs.metadata.message.RaftMessage;
+import io.chainfs.metadata.message.RaftTerm;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.protocol.message.PeerState;
-import io.chainfs.protocol.message.RaftMessage;
-import io.chainfs.protocol.message.RaftTerm;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.RpcServer;
 import java.io.IOException;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
@@ -26,7 +26,7 @@ final class RaftEndpoint {
   private static final int MAX_QUEUED_REQUESTS = 16;
 
   private interface RatisHandler {
-    byte[] handle(RaftNode node, byte[] payload) throws IOException;
+    byte[] handle(PeerRequestHandler handler, byte[] payload) throws IOException;
   }
 
   private final EventLoop loop;
@@ -49,27 +49,34 @@ final class RaftEndpoint {
     rpcServer = new RpcServer(loop);
     registerRatisMethod(
         RaftMethods.REQUEST_VOTE,
-        (node, payload) ->
-            node.requestVote(RequestVoteRequestProto.parseFrom(payload)).toByteArray());
+        (handler, payload) ->
+            handler.requestVote(RequestVoteRequestProto.parseFrom(payload)).toByteArray());
     registerRatisMethod(
         RaftMethods.APPEND_ENTRIES,
-        (node, payload) ->
-            node.appendEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray());
-    registerRatisMethod(
+        (handler, payload) ->
+            handler.appendEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray());
+    rpcServer.register(
         RaftMethods.INSTALL_SNAPSHOT,
-        (node, payload) ->
-            node.installSnapshot(InstallSnapshotRequestProto.parseFrom(payload)).toByteArray());
+        (peer, chunk) ->
+            submitRequest(
+                () ->
+                    getRecipient(chunk.getRecipientId())
+                        .getRequestHandler()
+                        .receiveSnapshotChunk(chunk)));
     registerRatisMethod(
         RaftMethods.START_ELECTION,
-        (node, payload) ->
-            node.startElection(StartLeaderElectionRequestProto.parseFrom(payload)).toByteArray());
+        (handler, payload) ->
+            handler
+                .startElection(StartLeaderElectionRequestProto.parseFrom(payload))
+                .toByteArray());
     rpcServer.register(RaftMethods.GET_PEER_STATE, peerStateHandler);
     rpcServer.register(
         RaftMethods.GET_TERM,
-        (peer, recipient) ->
+        (peer, query) ->
             CompletableFuture.completedFuture(
                 RaftTerm.newBuilder()
-                    .setTerm(getRecipient(recipient.getMemberId()).getWitnessedTerm())
+                    .setTerm(getRecipient(query.getRecipientId()).getWitnessedTerm())
+                    .setDigest(log.getDigests().findDigest(query.getDigestIndex()))
                     .build()));
     rpcServer.register(
         RaftMethods.REJOIN_GROUP,
@@ -87,19 +94,30 @@ final class RaftEndpoint {
   private void registerRatisMethod(
       RpcMethod<RaftMessage, RaftMessage> method, RatisHandler handler) {
     rpcServer.register(
-        method,
-        (peer, request) ->
-            Tasks.completeOn(loop, Tasks.submit(worker, () -> handleRequest(handler, request))));
+        method, (peer, request) -> submitRequest(() -> handleRequest(handler, request)));
   }
 
   private RaftMessage handleRequest(RatisHandler handler, RaftMessage request) throws IOException {
-    RaftNode node = getRecipient(request.getRecipientId());
-    try {
-      byte[] reply = handler.handle(node, request.getPayload().toByteArray());
-      return RaftMessage.newBuilder().setPayload(UnsafeByteOperations.unsafeWrap(reply)).build();
-    } catch (ServerNotReadyException e) {
-      throw new ChainFsException(ErrorCode.UNAVAILABLE, "the member is stopping", e);
-    }
+    byte[] reply =
+        handler.handle(
+            getRecipient(request.getRecipientId()).getRequestHandler(),
+            request.getPayload().toByteArray());
+    return RaftMessage.newBuilder().setPayload(UnsafeByteOperations.unsafeWrap(reply)).build();
+  }
+
+  private <R> CompletableFuture<R> submitRequest(Callable<R> task) {
+    return Tasks.completeOn(
+        loop,
+        Tasks.submit(
+            worker,
+            () -> {
+              try {
+                return task.call();
+              } catch (ServerNotReadyException e) {
+                throw new ChainFsException(
+                    ErrorCode.UNAVAILABLE, "the Raft server is not running", e);
+              }
+            }));
   }
 
   /** Ratis does not check the recipient, so a new member would answer for its predecessor. */

@@ -1,12 +1,15 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.metadata.message.GroupPeer;
+import io.chainfs.metadata.message.PeerState;
+import io.chainfs.metadata.message.RaftMessage;
+import io.chainfs.metadata.message.RaftTerm;
+import io.chainfs.metadata.message.SnapshotChunk;
+import io.chainfs.metadata.message.SnapshotChunkReply;
+import io.chainfs.metadata.message.TermQuery;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.Empty;
-import io.chainfs.protocol.message.GroupPeer;
-import io.chainfs.protocol.message.PeerState;
-import io.chainfs.protocol.message.RaftMessage;
-import io.chainfs.protocol.message.RaftTerm;
 
 /** Calls between members, on the Raft port. All of them require a node certificate. */
 final class RaftMethods {
@@ -14,12 +17,13 @@ final class RaftMethods {
       createRatisMethod(450, "RequestVote");
   static final RpcMethod<RaftMessage, RaftMessage> APPEND_ENTRIES =
       createRatisMethod(451, "AppendEntries");
-  static final RpcMethod<RaftMessage, RaftMessage> INSTALL_SNAPSHOT =
-      createRatisMethod(452, "InstallSnapshot");
+  static final RpcMethod<SnapshotChunk, SnapshotChunkReply> INSTALL_SNAPSHOT =
+      new RpcMethod<>(
+          452, "InstallSnapshot", Role.NODE, SnapshotChunk.parser(), SnapshotChunkReply.parser());
   static final RpcMethod<RaftMessage, RaftMessage> START_ELECTION =
       createRatisMethod(453, "StartElection");
-  static final RpcMethod<GroupPeer, RaftTerm> GET_TERM =
-      new RpcMethod<>(454, "GetTerm", Role.NODE, GroupPeer.parser(), RaftTerm.parser());
+  static final RpcMethod<TermQuery, RaftTerm> GET_TERM =
+      new RpcMethod<>(454, "GetTerm", Role.NODE, TermQuery.parser(), RaftTerm.parser());
   static final RpcMethod<Empty, PeerState> GET_PEER_STATE =
       new RpcMethod<>(455, "GetPeerState", Role.NODE, Empty.parser(), PeerState.parser());
 

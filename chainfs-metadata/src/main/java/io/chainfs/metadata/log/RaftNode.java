@@ -1,36 +1,27 @@
 package io.chainfs.metadata.log;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.message.GroupPeer;
+import io.chainfs.metadata.snapshot.Snapshot;
+import io.chainfs.metadata.snapshot.SnapshotStore;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.protocol.message.GroupPeer;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
-import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
@@ -46,44 +37,74 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The Ratis server of one member ID. Thread-safe, except for the handlers of peers' requests. */
+/** The Ratis server of one member ID. Thread-safe; holding its monitor excludes a restart. */
 final class RaftNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
 
-  /** Member IDs are random, so they already keep different groups apart. */
-  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  /** A running server. Installing a snapshot replaces it. */
+  private record Instance(
+      RaftServer server,
+      RaftServer.Division division,
+      RaftStateMachine stateMachine,
+      AcknowledgmentFile acknowledgments) {
+    void close() throws IOException {
+      try (acknowledgments) {
+        server.close();
+      }
+    }
+  }
 
+  private final MemberContext context;
   private final MemberIdentity identity;
+  private final IncarnationFiles files;
   private final SnapshotStore snapshots;
-  private final SnapshotReceiver snapshotReceiver;
+  private final PeerRequestHandler requestHandler;
   private final LogDirectorySyncer directorySyncer;
   private final VoteGate gate = new VoteGate();
   private final RaftTransport transport;
-  private final RaftStateMachine stateMachine;
-  private final RaftServer server;
-  private final RaftServer.Division division;
+
   private final ClientId clientId = ClientId.randomId();
+  private volatile Instance instance;
+  private boolean closed;
 
   /** Loads the latest snapshot into the store and starts Ratis behind a closed {@link VoteGate}. */
   RaftNode(MemberContext context, MemberIdentity identity) throws IOException {
     this.identity = identity;
-    Path raftDirectory = context.directory().getRaftDirectory(identity);
-    Path logDirectory = getLogDirectory(raftDirectory);
-    Path groupDirectory = requireNonNull(logDirectory.getParent());
+    this.context = context;
+    files = context.directory().getFiles(identity);
     snapshots = context.directory().openSnapshots(identity);
-    TermIndex position = snapshots.getLatest().getTermIndex();
-    RaftLogRecovery.recover(logDirectory, position.getIndex());
-    context.log().loadSnapshot(snapshots.getDirectory(position), position);
-    DurableFiles.createDirectories(groupDirectory);
-
-    snapshotReceiver = new SnapshotReceiver(snapshots.getIncomingDirectory());
     directorySyncer =
-        new LogDirectorySyncer(logDirectory, context.syncFunction(), context.fatalErrorHandler());
+        new LogDirectorySyncer(
+            files.getLogDirectory(), context.syncFunction(), context.fatalErrorHandler());
     transport =
-        new RaftTransport(context.peerClient(), gate, directorySyncer, context.fatalErrorHandler());
-    stateMachine =
+        new RaftTransport(
+            context.peerClient(),
+            gate,
+            directorySyncer,
+            context.directory().getStore()::reportFailure);
+    instance = startInstance();
+    requestHandler = new PeerRequestHandler(this, directorySyncer);
+  }
+
+  private Instance startInstance() throws IOException {
+    AcknowledgmentFile acknowledgments = files.prepareLog(snapshots.getLatest());
+    try {
+      context.log().loadSnapshot(snapshots.getLatest());
+      return startServer(acknowledgments);
+    } catch (IOException | RuntimeException e) {
+      acknowledgments.close();
+      throw e;
+    }
+  }
+
+  private Instance startServer(AcknowledgmentFile acknowledgments) throws IOException {
+    RaftStateMachine stateMachine =
         new RaftStateMachine(
-            context.log(), snapshots, directorySyncer, context.fatalErrorHandler());
+            context.log(),
+            snapshots,
+            directorySyncer,
+            acknowledgments,
+            context.fatalErrorHandler());
     // A member whose initial group omits it stays in STARTING and can never vote.
     List<RaftPeer> initialPeers =
         identity.origin() == MemberIdentity.Origin.FOUNDER
@@ -93,34 +114,87 @@ final class RaftNode implements AutoCloseable {
                 RaftPeerRole.LISTENER);
     Parameters parameters = new Parameters();
     parameters.put(RaftRpcType.TRANSPORT_PARAMETER, transport, RaftTransport.class);
-    server =
+    RaftServer server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(identity.memberId()))
-            .setGroup(RaftGroup.valueOf(GROUP_ID, initialPeers))
+            .setGroup(RaftGroup.valueOf(IncarnationFiles.GROUP_ID, initialPeers))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(stateMachine)
             .setProperties(
                 RatisProperties.create(
-                    raftDirectory, context.settings().get(GroupSettings.ELECTION_TIMEOUT)))
+                    files.getRaftDirectory(),
+                    context.settings().get(GroupSettings.ELECTION_TIMEOUT)))
             .setParameters(parameters)
             .build();
     try {
       server.start();
-      division = server.getDivision(GROUP_ID);
-      DurableFiles.sync(groupDirectory);
+      return new Instance(
+          server, server.getDivision(IncarnationFiles.GROUP_ID), stateMachine, acknowledgments);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw new IOException(
-          "cannot open the Raft log in " + logDirectory + ": " + e.getMessage(), e);
+          "cannot open the Raft log in " + files.getLogDirectory() + ": " + e.getMessage(), e);
     }
   }
 
-  static Path getLogDirectory(Path raftDirectory) {
-    return raftDirectory.resolve(GROUP_ID.getUuid().toString()).resolve("current");
+  /**
+   * Restarts Ratis on a snapshot from the leader. Its own installation would adopt the
+   * configuration of a rejected request, and keep divergent entries that the snapshot covers.
+   */
+  synchronized void installSnapshot(Snapshot snapshot) throws IOException {
+    restartServer(() -> snapshots.publish(snapshot));
+  }
+
+  /** Stops Ratis, runs {@code action}, and starts Ratis on the latest snapshot. */
+  synchronized void restartServer(Tasks.Action action) throws IOException {
+    if (closed || context.log().getNode() == null) {
+      throw new ChainFsException(ErrorCode.UNAVAILABLE, "the member is stopping");
+    }
+    try {
+      instance.close();
+      action.run();
+      instance = startInstance();
+    } catch (IOException e) {
+      context.directory().getStore().reportFailure(e);
+      throw e;
+    }
+  }
+
+  AcknowledgmentFile getAcknowledgments() {
+    return instance.acknowledgments();
+  }
+
+  RaftServer getServer() {
+    return instance.server();
+  }
+
+  long getCommittedIndex() {
+    return instance.division().getRaftLog().getLastCommittedIndex();
+  }
+
+  TermIndex getLastPosition() {
+    return requireNonNullElse(
+        instance.division().getRaftLog().getLastEntryTermIndex(),
+        snapshots.getLatest().getTermIndex());
+  }
+
+  /** Writes a snapshot of the applied state, unless the latest one is current. */
+  synchronized void createSnapshot() throws IOException {
+    TermIndex position = context.log().getAppliedPosition();
+    if (position.getIndex() > snapshots.getLatest().getIndex()) {
+      snapshots.createSnapshot(
+          context.directory().getStore(),
+          position,
+          instance.stateMachine().takeConfiguration(position.getIndex()));
+    }
   }
 
   MemberIdentity getIdentity() {
     return identity;
+  }
+
+  PeerRequestHandler getRequestHandler() {
+    return requestHandler;
   }
 
   VoteGate getGate() {
@@ -132,11 +206,11 @@ final class RaftNode implements AutoCloseable {
   }
 
   DivisionInfo getInfo() {
-    return division.getInfo();
+    return instance.division().getInfo();
   }
 
   RaftConfiguration getConfiguration() {
-    return division.getRaftConf();
+    return instance.division().getRaftConf();
   }
 
   /** During a membership change, returns the voters of both configurations. */
@@ -145,7 +219,7 @@ final class RaftNode implements AutoCloseable {
   }
 
   boolean isConfiguredAsVoter() {
-    return getConfiguration().getPeer(server.getId()) != null;
+    return getConfiguration().getPeer(getServer().getId()) != null;
   }
 
   boolean isVoting() {
@@ -161,11 +235,12 @@ final class RaftNode implements AutoCloseable {
   }
 
   long getLastIndex() {
-    return Math.max(division.getRaftLog().getNextIndex() - 1, snapshots.getLatest().getIndex());
+    return Math.max(
+        instance.division().getRaftLog().getNextIndex() - 1, snapshots.getLatest().getIndex());
   }
 
   long getSyncedIndex() {
-    return division.getRaftLog().getFlushIndex();
+    return instance.division().getRaftLog().getFlushIndex();
   }
 
   /** Returns a term above which this member has helped no leader to commit. */
@@ -176,10 +251,10 @@ final class RaftNode implements AutoCloseable {
   /** Returns, by member ID, the highest committed index that the member is known to have synced. */
   Map<String, Long> getAcknowledgedIndexes() {
     Map<String, Long> indexes = new HashMap<>();
-    for (CommitInfoProto info : division.getCommitInfos()) {
+    for (CommitInfoProto info : instance.division().getCommitInfos()) {
       indexes.put(info.getServer().getId().toStringUtf8(), info.getCommitIndex());
     }
-    long committedIndex = division.getRaftLog().getLastCommittedIndex();
+    long committedIndex = instance.division().getRaftLog().getLastCommittedIndex();
     for (FollowerAppender appender : transport.getRunningAppenders()) {
       long index = Math.min(committedIndex, appender.getFollower().getMatchIndex());
       indexes.merge(appender.getFollowerId().toString(), index, Math::max);
@@ -187,55 +262,20 @@ final class RaftNode implements AutoCloseable {
     return indexes;
   }
 
-  RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    gate.checkCandidate(request);
-    RequestVoteReplyProto reply = server.requestVote(request);
-    if (!request.getPreVote()) {
-      directorySyncer.sync();
-    }
-    return reply;
-  }
-
-  AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-    gate.checkLeader(request.getLeaderTerm());
-    AppendEntriesReplyProto reply = server.appendEntries(request);
-    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-      directorySyncer.syncIfTermChanged(request.getLeaderTerm());
-    }
-    return reply;
-  }
-
-  InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
-      throws IOException {
-    gate.checkLeader(request.getLeaderTerm());
-    if (stateMachine.getLifeCycleState() == LifeCycle.State.PAUSED) {
-      throw new ChainFsException(
-          ErrorCode.UNAVAILABLE, "the previous snapshot is still being loaded");
-    }
-    stateMachine.setIncomingPosition(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
-    return server.installSnapshot(snapshotReceiver.receive(request));
-  }
-
-  StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)
-      throws IOException {
-    gate.checkLeader(request.getLeaderLastEntry().getTerm());
-    return server.startLeaderElection(request);
-  }
-
   /** Appends on the calling thread, without waiting for I/O. Returns false if Ratis refuses. */
   boolean tryAppend(Proposal proposal) {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
-            .setServerId(server.getId())
-            .setGroupId(GROUP_ID)
+            .setServerId(getServer().getId())
+            .setGroupId(IncarnationFiles.GROUP_ID)
             .setCallId(CallId.getAndIncrement())
             .setMessage(proposal)
             .setType(RaftClientRequest.writeRequestType())
             .build();
     try {
       // The same method of RaftServer blocks on a hand-off to a thread pool.
-      return ((RaftClientAsynchronousProtocol) division)
+      return ((RaftClientAsynchronousProtocol) instance.division())
           .submitClientRequestAsync(request)
           .handle((reply, error) -> error == null && reply.isSuccess())
           .getNow(true);
@@ -255,9 +295,14 @@ final class RaftNode implements AutoCloseable {
             .setServersInNewConf(GroupPeers.toRaftPeers(newVoters, RaftPeerRole.FOLLOWER))
             .build();
     try {
-      return server.setConfigurationAsync(
-          new SetConfigurationRequest(
-              clientId, server.getId(), GROUP_ID, CallId.getAndIncrement(), arguments));
+      return getServer()
+          .setConfigurationAsync(
+              new SetConfigurationRequest(
+                  clientId,
+                  getServer().getId(),
+                  IncarnationFiles.GROUP_ID,
+                  CallId.getAndIncrement(),
+                  arguments));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -278,17 +323,18 @@ final class RaftNode implements AutoCloseable {
   }
 
   private void requestTransfer(@Nullable RaftPeerId successorId) {
-    long timeoutMillis = 2L * division.properties().maxRpcTimeoutMs();
+    long timeoutMillis = 2L * instance.division().properties().maxRpcTimeoutMs();
     try {
       RaftClientReply reply =
-          server.transferLeadership(
-              new TransferLeadershipRequest(
-                  clientId,
-                  server.getId(),
-                  GROUP_ID,
-                  CallId.getAndIncrement(),
-                  successorId,
-                  timeoutMillis));
+          getServer()
+              .transferLeadership(
+                  new TransferLeadershipRequest(
+                      clientId,
+                      getServer().getId(),
+                      IncarnationFiles.GROUP_ID,
+                      CallId.getAndIncrement(),
+                      successorId,
+                      timeoutMillis));
       if (!reply.isSuccess()) {
         throw reply.getException();
       }
@@ -298,18 +344,18 @@ final class RaftNode implements AutoCloseable {
   }
 
   /** Deletes old snapshots and log segments, except those that a reachable follower still needs. */
-  void purgeLog() throws IOException {
-    long oldestSnapshotIndex =
-        snapshots.deleteOldSnapshots(
-            transport.getRunningAppenders().stream()
-                .map(FollowerAppender::getSendingSnapshotIndex)
-                .toList());
+  void purgeLog(long scrubbedSnapshotIndex) throws IOException {
+    List<Long> retainedIndexes = new ArrayList<>(List.of(scrubbedSnapshotIndex));
+    transport
+        .getRunningAppenders()
+        .forEach(appender -> retainedIndexes.add(appender.getSendingSnapshotIndex()));
+    long oldestSnapshotIndex = snapshots.deleteOldSnapshots(retainedIndexes);
     long requiredIndex =
         transport.getRunningAppenders().stream()
             .mapToLong(FollowerAppender::getRequiredIndex)
             .min()
             .orElse(Long.MAX_VALUE);
-    if (requiredIndex < division.getRaftLog().getStartIndex()) {
+    if (requiredIndex < instance.division().getRaftLog().getStartIndex()) {
       return; // A snapshot is being transferred.
     }
     // Ratis keeps a follower's divergent entries if they extend past an installed snapshot.
@@ -318,11 +364,12 @@ final class RaftNode implements AutoCloseable {
     long purgeIndex = Math.min(oldestSnapshotIndex, Math.min(retainedIndex, requiredIndex - 1));
     // The file that holds the configuration must be durable before its entry is purged.
     directorySyncer.sync();
-    division.getRaftLog().purge(purgeIndex);
+    instance.division().getRaftLog().purge(purgeIndex);
   }
 
   @Override
-  public void close() throws IOException {
-    server.close();
+  public synchronized void close() throws IOException {
+    closed = true;
+    instance.close();
   }
 }

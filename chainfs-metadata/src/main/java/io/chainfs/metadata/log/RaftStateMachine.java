@@ -1,13 +1,21 @@
 package io.chainfs.metadata.log;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.chainfs.metadata.snapshot.Snapshot;
+import io.chainfs.metadata.snapshot.SnapshotStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.exceptions.StateMachineException;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -22,19 +30,32 @@ final class RaftStateMachine extends BaseStateMachine {
   private final SnapshotStore snapshots;
   private final LogDirectorySyncer directorySyncer;
   private final Consumer<Throwable> fatalErrorHandler;
-  private volatile boolean paused;
-  private TermIndex incomingPosition = TermIndex.INITIAL_VALUE;
+  private final AcknowledgmentFile acknowledgments;
+
+  /** The applied configuration entries since the latest snapshot, by index. */
+  private final NavigableMap<Long, ByteString> configurations = new ConcurrentSkipListMap<>();
 
   RaftStateMachine(
       RatisLog log,
       SnapshotStore snapshots,
       LogDirectorySyncer directorySyncer,
+      AcknowledgmentFile acknowledgments,
       Consumer<Throwable> fatalErrorHandler) {
     this.log = log;
     this.snapshots = snapshots;
     this.directorySyncer = directorySyncer;
     this.fatalErrorHandler = fatalErrorHandler;
-    setLastAppliedTermIndex(snapshots.getLatest().getTermIndex());
+    this.acknowledgments = acknowledgments;
+    Snapshot snapshot = snapshots.getLatest();
+    configurations.put(snapshot.getIndex(), snapshot.manifest().getConfiguration());
+    setLastAppliedTermIndex(snapshot.getTermIndex());
+  }
+
+  /** Returns the configuration entry in effect at an applied index, and discards earlier ones. */
+  ByteString takeConfiguration(long index) {
+    Map.Entry<Long, ByteString> entry = requireNonNull(configurations.floorEntry(index));
+    configurations.headMap(entry.getKey()).clear();
+    return entry.getValue();
   }
 
   static ByteString getEntryData(LogEntryProto entry) {
@@ -58,6 +79,12 @@ final class RaftStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
+    try {
+      // This is where the leader acknowledges its own copy.
+      acknowledgments.advanceTo(entry.getTerm(), entry.getIndex());
+    } catch (IOException e) {
+      fatalErrorHandler.accept(e);
+    }
     log.enqueueEntry(TermIndex.valueOf(entry), getEntryData(entry));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
@@ -67,6 +94,18 @@ final class RaftStateMachine extends BaseStateMachine {
   public void notifyTermIndexUpdated(long term, long index) {
     log.enqueueEntry(TermIndex.valueOf(term, index), null);
     super.notifyTermIndexUpdated(term, index);
+  }
+
+  @Override
+  public void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto configuration) {
+    LogEntryProto entry =
+        LogEntryProto.newBuilder()
+            .setTerm(term)
+            .setIndex(index)
+            .setConfigurationEntry(configuration)
+            .build();
+    configurations.put(index, ByteString.copyFrom(entry.toByteArray()));
   }
 
   @Override
@@ -93,6 +132,12 @@ final class RaftStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Void> truncate(long logIndex) {
     directorySyncer.invalidateSegment();
+    try {
+      acknowledgments.truncateTo(logIndex - 1);
+    } catch (IOException e) {
+      fatalErrorHandler.accept(e);
+      throw new UncheckedIOException(e);
+    }
     return super.truncate(logIndex);
   }
 
@@ -101,33 +146,8 @@ final class RaftStateMachine extends BaseStateMachine {
     return snapshots.getLatest();
   }
 
-  /** Announces the position of the snapshot whose chunk Ratis is about to receive. */
-  void setIncomingPosition(TermIndex position) {
-    incomingPosition = position;
-  }
-
-  /** Ratis calls this after it has accepted the last chunk and before it purges the log. */
-  @Override
-  public void pause() {
-    try {
-      snapshots.publish(snapshots.getIncomingDirectory(), incomingPosition);
-    } catch (IOException e) {
-      fatalErrorHandler.accept(e);
-      throw new UncheckedIOException(e);
-    }
-    paused = true;
-  }
-
-  @Override
-  public void reinitialize() throws IOException {
-    TermIndex position = snapshots.getLatest().getTermIndex();
-    log.loadSnapshot(snapshots.getDirectory(position), position);
-    setLastAppliedTermIndex(position);
-    paused = false;
-  }
-
   @Override
   public LifeCycle.State getLifeCycleState() {
-    return paused ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+    return LifeCycle.State.RUNNING;
   }
 }

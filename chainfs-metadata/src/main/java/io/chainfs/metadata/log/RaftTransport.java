@@ -3,10 +3,12 @@ package io.chainfs.metadata.log;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.chainfs.metadata.message.RaftMessage;
+import io.chainfs.metadata.message.RaftTerm;
+import io.chainfs.metadata.message.SnapshotChunk;
+import io.chainfs.metadata.message.SnapshotChunkReply;
+import io.chainfs.metadata.message.TermQuery;
 import io.chainfs.protocol.RpcMethod;
-import io.chainfs.protocol.message.GroupPeer;
-import io.chainfs.protocol.message.RaftMessage;
-import io.chainfs.protocol.message.RaftTerm;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -44,7 +46,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private final PeerClient peerClient;
   private final VoteGate gate;
   private final LogDirectorySyncer directorySyncer;
-  private final Consumer<Throwable> fatalErrorHandler;
+  private final Consumer<IOException> corruptionHandler;
   private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
 
@@ -52,11 +54,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       PeerClient peerClient,
       VoteGate gate,
       LogDirectorySyncer directorySyncer,
-      Consumer<Throwable> fatalErrorHandler) {
+      Consumer<IOException> corruptionHandler) {
     this.peerClient = peerClient;
     this.gate = gate;
     this.directorySyncer = directorySyncer;
-    this.fatalErrorHandler = fatalErrorHandler;
+    this.corruptionHandler = corruptionHandler;
   }
 
   /** Returns one appender per follower on the leader, and none on other members. */
@@ -68,7 +70,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
     FollowerAppender appender =
-        new FollowerAppender(division, leaderState, follower, this, fatalErrorHandler);
+        new FollowerAppender(division, leaderState, follower, this, corruptionHandler);
     appenders.put(follower.getId(), appender);
     return appender;
   }
@@ -101,12 +103,15 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(Tasks.await(sendSnapshotChunk(request)));
+    throw new IOException("snapshots are transferred by FollowerAppender, not by Ratis");
   }
 
-  /** Returns the serialized reply. */
-  CompletableFuture<byte[]> sendSnapshotChunk(InstallSnapshotRequestProto request) {
-    return send(RaftMethods.INSTALL_SNAPSHOT, request.getServerRequest(), request.toByteArray());
+  CompletableFuture<SnapshotChunkReply> sendSnapshotChunk(SnapshotChunk chunk) {
+    return peerClient.callMember(
+        getAddress(RaftPeerId.valueOf(chunk.getRecipientId())),
+        RaftMethods.INSTALL_SNAPSHOT,
+        chunk,
+        SNAPSHOT_CHUNK_TIMEOUT);
   }
 
   @Override
@@ -118,8 +123,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   CompletableFuture<RaftTerm> queryTerm(RaftPeerId peerId) {
-    GroupPeer peer = GroupPeers.create(peerId.toString(), getAddress(peerId));
-    return peerClient.callMember(peer.getAddress(), RaftMethods.GET_TERM, peer, REQUEST_TIMEOUT);
+    TermQuery query = TermQuery.newBuilder().setRecipientId(peerId.toString()).build();
+    return peerClient.callMember(getAddress(peerId), RaftMethods.GET_TERM, query, REQUEST_TIMEOUT);
   }
 
   private CompletableFuture<byte[]> send(
@@ -130,10 +135,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
             .setRecipientId(recipientId.toString())
             .setPayload(UnsafeByteOperations.unsafeWrap(payload))
             .build();
-    Duration timeout =
-        method.equals(RaftMethods.INSTALL_SNAPSHOT) ? SNAPSHOT_CHUNK_TIMEOUT : REQUEST_TIMEOUT;
+
     return peerClient
-        .callMember(getAddress(recipientId), method, message, timeout)
+        .callMember(getAddress(recipientId), method, message, REQUEST_TIMEOUT)
         .thenApply(reply -> reply.getPayload().toByteArray());
   }
 

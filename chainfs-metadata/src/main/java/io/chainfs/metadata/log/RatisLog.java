@@ -3,7 +3,9 @@ package io.chainfs.metadata.log;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.chainfs.metadata.kv.DigestHistory;
 import io.chainfs.metadata.kv.RocksDbStore;
+import io.chainfs.metadata.snapshot.Snapshot;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ErrorResponse;
@@ -11,7 +13,6 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcClient;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -33,6 +34,11 @@ final class RatisLog implements ReplicatedLog {
 
   /** Counts toward the snapshot threshold, so that many small entries reach it too. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  /**
+   * Makes all members start their digests at one position, also after an upgrade from version 1.
+   */
+  static final ByteString START_DIGEST_ENTRY = ByteString.EMPTY;
 
   private final EventLoop loop;
   private final RpcClient rpcClient;
@@ -152,6 +158,10 @@ final class RatisLog implements ReplicatedLog {
     return appliedPosition;
   }
 
+  DigestHistory getDigests() {
+    return store.getDigests();
+  }
+
   long getAppliedBytes() {
     return appliedBytes.get();
   }
@@ -190,13 +200,13 @@ final class RatisLog implements ReplicatedLog {
   }
 
   /** Blocks until the queued entries are applied and the snapshot has replaced the store. */
-  void loadSnapshot(Path directory, TermIndex position) throws IOException {
+  void loadSnapshot(Snapshot snapshot) throws IOException {
     Tasks.runAndWait(
         loop,
         () -> {
           updateLeadership();
-          store.loadCheckpoint(directory);
-          appliedPosition = position;
+          store.loadCheckpoint(snapshot.directory(), snapshot.manifest().getFilesList());
+          appliedPosition = snapshot.getTermIndex();
           requireNonNull(listener).onSnapshotInstalled();
         });
   }
@@ -227,8 +237,10 @@ final class RatisLog implements ReplicatedLog {
   }
 
   private void applyEntry(TermIndex position, @Nullable ByteString entry) {
-    // A checkpoint may include entries beyond its position.
-    if (entry != null && position.getIndex() > store.getAppliedIndex()) {
+    if (START_DIGEST_ENTRY.equals(entry)) {
+      store.startDigest();
+    } else if (entry != null && position.getIndex() > store.getAppliedIndex()) {
+      // The condition skips the entries that a checkpoint includes beyond its position.
       long startNanos = loop.nanoTime();
       requireNonNull(listener).applyEntry(position.getIndex(), entry);
       applyNanos.addAndGet(loop.nanoTime() - startNanos);
@@ -260,7 +272,15 @@ final class RatisLog implements ReplicatedLog {
       LOG.info("Leading in term {} from index {}", term, appliedPosition.getIndex());
       leadership =
           new LeadershipConfirmer(
-              loop, rpcClient, requireNonNull(currentNode), term, this::createNotLeaderError);
+              loop,
+              rpcClient,
+              requireNonNull(currentNode),
+              store,
+              term,
+              this::createNotLeaderError);
+      if (!store.hasDigest()) {
+        append(START_DIGEST_ENTRY);
+      }
       requireNonNull(listener).onLeadershipAcquired();
     }
   }

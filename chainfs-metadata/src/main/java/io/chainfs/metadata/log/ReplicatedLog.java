@@ -32,8 +32,8 @@ public interface ReplicatedLog {
   void start(Listener listener);
 
   /**
-   * Proposes an entry. Either it is applied or {@link Listener#onLeadershipLost} follows. Entries
-   * commit in the order of these calls, and only at an index of the current leadership.
+   * Proposes a non-empty entry. Either it is applied or {@link Listener#onLeadershipLost} follows.
+   * Entries commit in the order of these calls, and only at an index of the current leadership.
    */
   void append(ByteString entry);
 

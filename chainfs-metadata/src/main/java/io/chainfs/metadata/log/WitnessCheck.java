@@ -1,16 +1,19 @@
 package io.chainfs.metadata.log;
 
+import io.chainfs.metadata.message.PeerState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.protocol.message.PeerState;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import org.apache.ratis.server.protocol.TermIndex;
 
 /** Decides from peers and storage nodes whether a restarted voter may rely on its disk. */
 final class WitnessCheck {
@@ -20,7 +23,7 @@ final class WitnessCheck {
   sealed interface Result {}
 
   /** The member is current or merely lags. */
-  record Admitted(VoteFloor floor) implements Result {}
+  record Admitted(VoteFloor floor, TermIndex latestLogEnd) implements Result {}
 
   /** The member ID must never vote again. */
   record Rejected(String reason) implements Result {}
@@ -34,8 +37,9 @@ final class WitnessCheck {
    *
    * @throws ChainFsException if every voter has answered and none holds a witnessed entry
    */
-  static Result run(PeerClient client, PeerState own, Set<String> peerAddresses)
+  static Result run(MemberContext context, PeerState own, Set<String> peerAddresses)
       throws IOException {
+    PeerClient client = context.peerClient();
     List<PeerState> peers = queryCluster(client, own, peerAddresses);
     for (PeerState peer : peers) {
       long acknowledgedIndex = peer.getAcknowledgedIndexesOrDefault(own.getMemberId(), 0);
@@ -48,6 +52,7 @@ final class WitnessCheck {
                 + own.getLastIndex());
       }
       if (peer.getVotersCount() > 0
+          && (own.getClusterUuid().isEmpty() || !peer.getClusterUuid().isEmpty())
           && peer.getConfigurationIndex() > own.getConfigurationIndex()
           && peer.getConfigurationIndex() <= peer.getCommittedIndex()
           && !GroupPeers.containsId(peer.getVotersList(), own.getMemberId())) {
@@ -66,7 +71,7 @@ final class WitnessCheck {
     long committedIndex =
         Math.max(own.getFoundingIndex(), getMaximum(voters, PeerState::getCommittedIndex));
     for (Authority history : client.queryStorageNodes(storageAddresses)) {
-      if (history.getClusterId().equals(own.getClusterId())) {
+      if (context.queryState(view -> view.isOwnNode(history))) {
         committedIndex = Math.max(committedIndex, history.getLogIndex());
       }
     }
@@ -80,7 +85,12 @@ final class WitnessCheck {
     }
     long lastIndex = getMaximum(voters, PeerState::getLastIndex);
     if (committedIndex <= lastIndex) {
-      return new Admitted(floor);
+      return new Admitted(
+          floor,
+          Collections.max(
+              voters.stream()
+                  .map(voter -> TermIndex.valueOf(voter.getLastTerm(), voter.getLastIndex()))
+                  .toList()));
     }
     if (voters.size() >= own.getVotersCount()) {
       throw createLostHistoryError("a storage node", committedIndex, lastIndex);
@@ -102,9 +112,18 @@ final class WitnessCheck {
 
   private static List<PeerState> queryCluster(
       PeerClient client, PeerState own, Set<String> addresses) throws IOException {
-    return client.queryPeers(addresses).stream()
-        .filter(peer -> peer.getClusterId().equals(own.getClusterId()))
-        .toList();
+    List<PeerState> peers = new ArrayList<>(client.queryPeers(addresses));
+    List<PeerState> foreignPeers =
+        peers.stream()
+            .filter(peer -> GroupPeers.isForeign(peer, own.getClusterId(), own.getClusterUuid()))
+            .toList();
+    // A single member on a wrong directory must not stop the others.
+    if (foreignPeers.size() > (addresses.size() + 1) / 2) {
+      throw GroupPeers.createWrongClusterError(
+          foreignPeers.get(0), own.getClusterId(), own.getClusterUuid());
+    }
+    peers.removeAll(foreignPeers);
+    return peers;
   }
 
   /** Returns this member and the peers that vote in a configuration with it. */

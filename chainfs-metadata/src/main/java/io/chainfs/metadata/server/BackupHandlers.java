@@ -14,7 +14,6 @@ import io.chainfs.protocol.message.ReadBackupResponse;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.RpcServer;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -32,6 +31,7 @@ final class BackupHandlers {
   private final EventLoop loop;
   private final GroupMember member;
   private final Path directory;
+  private final Path checkpointDirectory;
   private final String clusterId;
   private final ExecutorService worker = Tasks.createWorker("backup", MAX_QUEUED_REQUESTS);
   private @Nullable BackupManifest manifest;
@@ -41,6 +41,7 @@ final class BackupHandlers {
     this.loop = loop;
     this.member = member;
     this.directory = directory;
+    checkpointDirectory = directory.resolve("checkpoint");
     this.clusterId = clusterId;
   }
 
@@ -92,10 +93,8 @@ final class BackupHandlers {
             .setBackupId(backupId)
             .setMemberAddress(member.getStatus().getAddress())
             .setLogIndex(member.getStore().getAppliedIndex());
-    member.getStore().createCheckpoint(directory);
-    for (Path file : DurableFiles.listDirectory(directory)) {
-      builder.addFilesBuilder().setName(file.getFileName().toString()).setLength(Files.size(file));
-    }
+    DurableFiles.createPrivateDirectory(directory);
+    builder.addAllFiles(member.getStore().createCheckpoint(checkpointDirectory));
     recentlyUsed = true;
     manifest = builder.build();
     return manifest;
@@ -120,7 +119,9 @@ final class BackupHandlers {
     recentlyUsed = true;
     byte[] data =
         DurableFiles.readRange(
-            directory.resolve(manifest.getFiles(fileIndex).getName()), offset, CHUNK_BYTES);
+            checkpointDirectory.resolve(manifest.getFiles(fileIndex).getName()),
+            offset,
+            CHUNK_BYTES);
     return ReadBackupResponse.newBuilder().setData(UnsafeByteOperations.unsafeWrap(data)).build();
   }
 

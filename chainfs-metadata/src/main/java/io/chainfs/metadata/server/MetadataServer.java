@@ -48,7 +48,11 @@ public final class MetadataServer implements AutoCloseable {
 
   /** Prepares {@code metadata.directory} for a new group. Refuses a formatted directory. */
   public static void format(Settings settings) throws IOException {
-    MemberFormatter.format(settings);
+    try {
+      MemberFormatter.format(settings);
+    } catch (IOException e) {
+      throw FullDiskErrors.describeError(e, settings).orElse(e);
+    }
   }
 
   /** Returns without waiting for a quorum. */
@@ -56,7 +60,10 @@ public final class MetadataServer implements AutoCloseable {
     MetadataServer server = new MetadataServer(settings);
     try {
       server.startComponents();
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException e) {
+      server.close();
+      throw FullDiskErrors.describeError(e, settings).orElse(e);
+    } catch (RuntimeException e) {
       server.close();
       throw e;
     }
@@ -128,7 +135,9 @@ public final class MetadataServer implements AutoCloseable {
     }
   }
 
-  private void fail(Throwable error) {
+  private void fail(Throwable cause) {
+    Throwable error =
+        FullDiskErrors.describeError(cause, settings).map(Throwable.class::cast).orElse(cause);
     GroupMember current = member;
     if (current != null) {
       current.halt();

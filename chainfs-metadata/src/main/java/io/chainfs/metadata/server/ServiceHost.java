@@ -9,6 +9,7 @@ import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.service.MetadataService;
 import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.message.Authority;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
@@ -80,6 +81,16 @@ final class ServiceHost implements GroupMember.Service {
   @Override
   public List<String> getStorageAddresses() {
     return requireNonNull(service).getStorageAddresses();
+  }
+
+  @Override
+  public String getClusterUuid() {
+    return requireNonNull(service).getClusterUuid();
+  }
+
+  @Override
+  public boolean isOwnNode(Authority history) {
+    return requireNonNull(service).isOwnNode(history);
   }
 
   /** Thread-safe. */

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.kv.KeyValueStore.Mutation;
+import io.chainfs.protocol.message.CheckpointFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -50,14 +53,69 @@ class RocksDbStoreTest {
   @Test
   void checkpointIsUnaffectedByLaterWritesAndCanBeLoadedRepeatedly() throws IOException {
     writeBatch(7, store, expected);
-    store.createCheckpoint(directory.resolve("first"));
+    List<CheckpointFile> files = store.createCheckpoint(directory.resolve("first"));
 
     for (int loadCount = 0; loadCount < 2; loadCount++) {
       writeBatch(8, store);
       store.createCheckpoint(directory.resolve("second"));
-      store.loadCheckpoint(directory.resolve("first"));
+      store.loadCheckpoint(directory.resolve("first"), files);
       assertSameContent();
     }
+  }
+
+  @Test
+  void digestsAgreeAcrossCheckpointsAndDifferForGoodAfterADifferentWrite() throws IOException {
+    store.startDigest();
+    writeBatch(1, store);
+    try (RocksDbStore other = RocksDbStore.createEmpty(directory.resolve("other"), 8 << 20)) {
+      other.loadCheckpoint(
+          directory.resolve("first"), store.createCheckpoint(directory.resolve("first")));
+      other.startDigest();
+      writeBatch(2, store, other);
+      assertThat(other.getDigests().findDigest(2)).isEqualTo(store.getDigests().findDigest(2));
+      writeBatch(3, store);
+      writeBatch(3, other);
+      writeBatch(4, store, other);
+      assertThat(store.getDigests().conflictsWith(other.getDigests().findDigest(4))).isTrue();
+    }
+  }
+
+  @Test
+  void damagedManifestWithoutRecordedChecksumsIsRefusedOrHarmless() throws IOException {
+    writeBatch(1, store, expected);
+    Path checkpoint = directory.resolve("checkpoint");
+    store.createCheckpoint(checkpoint);
+    Path manifest = checkpoint.resolve(Files.readString(checkpoint.resolve("CURRENT")).strip());
+    byte[] content = Files.readAllBytes(manifest);
+    int omissionCount = 0;
+    for (int length = content.length; length > 0; length -= 16) {
+      Files.write(manifest, Arrays.copyOf(content, length));
+      try {
+        store.loadCheckpoint(checkpoint, CheckpointFiles.describeCheckpoint(checkpoint));
+        assertSameContent();
+      } catch (CorruptStateException e) {
+        assertThat(length).isLessThan(content.length);
+        omissionCount += e.getMessage().contains("omits the tables") ? 1 : 0;
+      }
+    }
+    assertThat(omissionCount).isPositive();
+  }
+
+  @Test
+  void libraryIsLoadedFromTheTemporaryDirectoryIfTheStoreIsMountedNoexec() throws IOException {
+    List<String> attempts = new ArrayList<>();
+    RocksDbLibrary.Loader loader =
+        path -> {
+          attempts.add(path);
+          if (attempts.size() != 2) {
+            throw new UnsatisfiedLinkError("failed to map segment from shared object");
+          }
+        };
+    RocksDbLibrary.loadLibrary(directory, loader);
+    assertThat(Path.of(attempts.get(1))).isNotEqualTo(directory).doesNotExist();
+    assertThatThrownBy(() -> RocksDbLibrary.loadLibrary(directory, loader))
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll(directory.toString(), "noexec");
   }
 
   @Test

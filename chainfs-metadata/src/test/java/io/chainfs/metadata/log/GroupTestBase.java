@@ -41,4 +41,11 @@ abstract class GroupTestBase {
     member.crash();
     return member.takeFailure();
   }
+
+  void replaceMember(String oldAddress, String newAddress) {
+    TestGroup.awaitCondition()
+        .ignoreException(ChainFsException.class)
+        .untilAsserted(
+            () -> Tasks.await(group.awaitLeader().replaceMember(oldAddress, newAddress)));
+  }
 }

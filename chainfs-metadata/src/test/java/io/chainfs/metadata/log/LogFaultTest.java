@@ -10,6 +10,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -90,22 +91,24 @@ class LogFaultTest extends GroupTestBase {
     assertThat(awaitFailure(member)).isInstanceOf(CorruptStateException.class);
   }
 
-  /** Damages a data block that RocksDB does not read when it opens the snapshot. */
+  /** Damages an uncached data block after the member has verified its snapshot. */
   private void readCorruptTable(TestMember member) throws IOException {
     group.commitValues(2000);
     group.awaitConvergence();
     member.stop();
     Path table =
         member.findFiles("").stream()
-            .filter(file -> file.toString().endsWith(".sst"))
+            .filter(file -> file.toString().matches(".*/snapshots/.*sst"))
             .max(Comparator.comparingLong(file -> file.toFile().length()))
             .orElseThrow();
     byte[] content = Files.readAllBytes(table);
     content[content.length / 2] ^= 1;
-    Files.write(table, content);
     member.start();
     awaitCondition().until(() -> member.getStatus().getVoting());
-    assertThatThrownBy(member::readValues).hasRootCauseInstanceOf(CorruptStateException.class);
+    assertThatThrownBy(
+            () ->
+                member.readValuesAfter(() -> Files.write(table, content, StandardOpenOption.WRITE)))
+        .hasRootCauseInstanceOf(CorruptStateException.class);
   }
 
   private void restartWithCorruptRecord(TestMember member) throws IOException {
@@ -120,7 +123,7 @@ class LogFaultTest extends GroupTestBase {
   }
 
   private static Path getOpenSegment(TestMember member) throws IOException {
-    return member.findFiles(RaftLogRecovery.OPEN_SEGMENT_PREFIX).get(0);
+    return member.findFiles(SegmentFile.OPEN_PREFIX).get(0);
   }
 
   private static int findOffset(byte[] content, String text) {

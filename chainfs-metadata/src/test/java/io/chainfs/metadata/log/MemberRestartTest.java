@@ -129,4 +129,29 @@ class MemberRestartTest extends GroupTestBase {
   private static List<String> getMemberIds(List<TestMember> members) {
     return members.stream().map(member -> member.getStatus().getMemberId()).toList();
   }
+
+  @Test
+  void directoryOfAnEarlierFormatStopsAndKeepsItsFiles() throws IOException {
+    List<TestMember> members = group.start(3);
+    TestMember earlier = members.get(0);
+    String earlierId = earlier.getStatus().getMemberId();
+    earlier.stop();
+    earlier.saveDiskImage();
+    group.crashAll();
+    for (TestMember member : members) {
+      member.wipeDisk();
+      member.setClusterUuid("later-uuid");
+      MemberFormatter.format(member.getSettings());
+      member.start();
+    }
+    group.commitValues(1);
+    earlier.crash();
+    earlier.restoreDiskImage();
+    earlier.setClusterUuid("test-uuid");
+    earlier.start();
+    assertThat(awaitFailure(earlier)).hasMessageContaining("clusterUuid=later-uuid");
+    assertThat(earlier.findFiles("member-"))
+        .containsExactly(earlier.getDirectory().resolve("member-" + earlierId));
+    group.commitValues(1);
+  }
 }

@@ -3,7 +3,6 @@ package io.chainfs.metadata.log;
 import static io.chainfs.metadata.log.TestGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.util.List;
@@ -81,12 +80,5 @@ class MembershipChangeTest extends GroupTestBase {
     assertFailsWith(ErrorCode.INVALID_ARGUMENT, member.replaceMember("", "no port"));
     assertFailsWith(
         ErrorCode.INVALID_ARGUMENT, member.replaceMember(stoppedAddress, stoppedAddress));
-  }
-
-  private void replaceMember(String oldAddress, String newAddress) {
-    awaitCondition()
-        .ignoreException(ChainFsException.class)
-        .untilAsserted(
-            () -> Tasks.await(group.awaitLeader().replaceMember(oldAddress, newAddress)));
   }
 }

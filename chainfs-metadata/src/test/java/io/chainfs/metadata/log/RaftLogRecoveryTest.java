@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,8 +32,7 @@ class RaftLogRecoveryTest {
       byte[] damaged = original.clone();
       damaged[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
       Files.write(segment, damaged, StandardOpenOption.WRITE);
-      assertThatThrownBy(() -> RaftLogRecovery.recover(directory, 1))
-          .isInstanceOf(CorruptStateException.class);
+      assertThatThrownBy(() -> recoverLog(1)).isInstanceOf(CorruptStateException.class);
       assertThat(segment).hasBinaryContent(damaged);
     }
   }
@@ -46,7 +46,7 @@ class RaftLogRecoveryTest {
     for (int length = lastRecordOffset; length < original.length; length++) {
       for (int paddingBytes : new int[] {0, 4096}) {
         Files.write(segment, Arrays.copyOf(Arrays.copyOf(original, length), length + paddingBytes));
-        RaftLogRecovery.recover(directory, 1);
+        recoverLog(1);
         assertThat(segment).hasBinaryContent(Arrays.copyOf(original, lastRecordOffset));
       }
     }
@@ -56,8 +56,7 @@ class RaftLogRecoveryTest {
   void shortClosedSegmentIsCorrupt() throws IOException {
     writeSegment("log_2-5", 2, 4);
 
-    assertThatThrownBy(() -> RaftLogRecovery.recover(directory, 1))
-        .isInstanceOf(CorruptStateException.class);
+    assertThatThrownBy(() -> recoverLog(1)).isInstanceOf(CorruptStateException.class);
   }
 
   @Test
@@ -65,9 +64,8 @@ class RaftLogRecoveryTest {
     writeSegment("log_2-4", 2, 4);
     Path lastSegment = writeSegment("log_inprogress_9", 9, 10);
 
-    assertThatThrownBy(() -> RaftLogRecovery.recover(directory, 7))
-        .isInstanceOf(CorruptStateException.class);
-    RaftLogRecovery.recover(directory, 8);
+    assertThatThrownBy(() -> recoverLog(7)).isInstanceOf(CorruptStateException.class);
+    recoverLog(8);
     assertThat(DurableFiles.listDirectory(directory)).containsExactly(lastSegment);
   }
 
@@ -76,10 +74,53 @@ class RaftLogRecoveryTest {
     writeSegment("log_2-4", 2, 4);
     writeSegment("log_inprogress_5", 5, 6);
 
-    RaftLogRecovery.recover(directory, 6);
+    recoverLog(6);
     assertThat(DurableFiles.listDirectory(directory)).hasSize(2);
-    RaftLogRecovery.recover(directory, 7);
+    recoverLog(7);
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void gapIsAnInterruptedWriteOnlyAboveTheAcknowledgedIndex() throws IOException {
+    Path segment = writeSegment("log_inprogress_2", 2, 4);
+    byte[] content = Files.readAllBytes(segment);
+    int recordBytes = (content.length - HEADER_BYTES) / 3;
+    Arrays.fill(content, HEADER_BYTES + recordBytes, HEADER_BYTES + 2 * recordBytes, (byte) 0);
+    Files.write(segment, content);
+    assertThatThrownBy(() -> recoverLog(TermIndex.valueOf(1, 1), 3))
+        .hasMessageContaining("acknowledgedIndex=3");
+    recoverLog(TermIndex.valueOf(1, 1), 2);
+    assertThat(segment).hasSize(HEADER_BYTES + (long) recordBytes);
+  }
+
+  @Test
+  void interruptedRollAndTruncationAreCompleted() throws IOException {
+    writeSegment("log_inprogress_2", 2, 4);
+    writeSegment("log_5-6", 5, 9);
+    writeSegment("log_7-12", 7, 8);
+    writeSegment("log_inprogress_13", 13, 14);
+    recoverLog(TermIndex.valueOf(1, 1), 8);
+    assertThat(DurableFiles.listDirectory(directory))
+        .extracting(file -> file.getFileName().toString())
+        .containsExactly("log_2-4", "log_5-6", "log_7-8");
+    assertThat(directory.resolve("log_5-6")).hasSize(Files.size(directory.resolve("log_7-8")));
+  }
+
+  @Test
+  void logThatDivergesFromAnInstalledSnapshotIsDeleted() throws IOException {
+    writeSegment("log_inprogress_2", 2, 9);
+    recoverLog(TermIndex.valueOf(2, 5), 9);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private void recoverLog(long snapshotIndex) throws IOException {
+    new RaftLogRecovery(directory, TermIndex.valueOf(1, snapshotIndex), null).repairFiles();
+  }
+
+  private void recoverLog(TermIndex snapshotPosition, long acknowledgedIndex) throws IOException {
+    new RaftLogRecovery(
+            directory, snapshotPosition, new AcknowledgmentFile.Position(1, acknowledgedIndex))
+        .repairFiles();
   }
 
   private Path writeSegment(String name, long firstIndex, long lastIndex) throws IOException {

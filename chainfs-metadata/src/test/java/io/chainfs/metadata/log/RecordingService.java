@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A minimal state machine that stores each entry under its index and checks the log's contract. */
@@ -20,6 +21,7 @@ final class RecordingService implements ReplicatedLog.Listener {
   private final KeyValueStore store;
   private final Map<String, CompletableFuture<Long>> pendingCommits = new LinkedHashMap<>();
   private final AtomicInteger snapshotCount = new AtomicInteger();
+  private final AtomicBoolean corruptNextWrite = new AtomicBoolean();
   private volatile boolean leader;
 
   RecordingService(KeyValueStore store) {
@@ -44,6 +46,10 @@ final class RecordingService implements ReplicatedLog.Listener {
     return values;
   }
 
+  void corruptNextWrite() {
+    corruptNextWrite.set(true);
+  }
+
   boolean isLeader() {
     return leader;
   }
@@ -56,7 +62,11 @@ final class RecordingService implements ReplicatedLog.Listener {
   public void applyEntry(long index, ByteString entry) {
     assertThat(index).isGreaterThan(store.getAppliedIndex());
     byte[] key = ByteBuffer.allocate(9).put((byte) 1).putLong(index).array();
-    store.write(List.of(new KeyValueStore.Mutation(key, entry.toByteArray())), index);
+    store.write(
+        List.of(
+            new KeyValueStore.Mutation(
+                key, corruptNextWrite.getAndSet(false) ? new byte[1] : entry.toByteArray())),
+        index);
     CompletableFuture<Long> result = pendingCommits.remove(entry.toStringUtf8());
     assertThat(result != null).as("a leader applies only its own entries").isEqualTo(leader);
     if (result != null) {

@@ -2,15 +2,25 @@ package io.chainfs.metadata.log;
 
 import static io.chainfs.metadata.log.TestGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.chainfs.metadata.kv.CheckpointFiles;
+import io.chainfs.metadata.kv.CheckpointReader;
 import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.message.SnapshotChunk;
+import io.chainfs.metadata.message.SnapshotManifest;
+import io.chainfs.metadata.snapshot.Snapshot;
+import io.chainfs.metadata.snapshot.SnapshotReceiver;
+import io.chainfs.metadata.snapshot.SnapshotStore;
+import io.chainfs.protocol.message.CheckpointFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
@@ -63,22 +73,32 @@ class SnapshotTest extends GroupTestBase {
     }
     SnapshotStore snapshots = SnapshotStore.create(directory.resolve("snapshots"));
     TermIndex position = TermIndex.valueOf(1, 1);
-    snapshots.publish(source, position);
-
-    SnapshotReader reader = new SnapshotReader(snapshots.getLatest());
-    SnapshotReceiver receiver = new SnapshotReceiver(snapshots.getIncomingDirectory());
-    while (reader.hasNext()) {
-      receiver.receive(
-          InstallSnapshotRequestProto.newBuilder().setSnapshotChunk(reader.readChunk()).build());
+    List<CheckpointFile> files = new ArrayList<>();
+    for (Path file : DurableFiles.listDirectory(source)) {
+      files.add(CheckpointFiles.describeFile(file));
+    }
+    SnapshotManifest manifest = Snapshot.createManifest(position, ByteString.EMPTY, files);
+    snapshots.publish(new Snapshot(source, manifest));
+    CheckpointReader reader = snapshots.getLatest().createReader();
+    SnapshotReceiver receiver = new SnapshotReceiver(snapshots);
+    for (int index = 0; reader.hasNext(); index++) {
+      Snapshot received =
+          receiver.receiveChunk(
+              SnapshotChunk.newBuilder()
+                  .setChunkIndex(index)
+                  .setManifest(manifest)
+                  .setData(reader.readChunk())
+                  .build());
+      assertThat(received == null).isEqualTo(reader.hasNext());
     }
 
-    assertThat(DurableFiles.listDirectory(snapshots.getIncomingDirectory()))
+    assertThat(DurableFiles.listDirectory(directory.resolve("snapshots/incoming")))
         .hasSize(4)
         .allSatisfy(
             file ->
                 assertThat(file)
                     .hasSameBinaryContentAs(
-                        snapshots.getDirectory(position).resolve(file.getFileName())));
+                        snapshots.getLatest().directory().resolve(file.getFileName())));
   }
 
   @Test
@@ -87,13 +107,16 @@ class SnapshotTest extends GroupTestBase {
     SnapshotStore snapshots = SnapshotStore.create(root);
     for (int index = 1; index <= 6; index++) {
       snapshots.publish(
-          Files.createDirectory(directory.resolve("source")), TermIndex.valueOf(1, index));
+          new Snapshot(
+              Files.createDirectory(directory.resolve("source")),
+              Snapshot.createManifest(TermIndex.valueOf(1, index), ByteString.EMPTY, List.of())));
     }
 
-    assertThat(snapshots.deleteOldSnapshots(List.of(2L))).isEqualTo(2);
+    assertThat(snapshots.deleteOldSnapshots(List.of(2L))).isEqualTo(5);
     assertThat(DurableFiles.listDirectory(root))
         .containsExactly(root.resolve("1_2"), root.resolve("1_5"), root.resolve("1_6"));
     assertThat(snapshots.deleteOldSnapshots(List.of())).isEqualTo(5);
+    assertThat(root.resolve("1_2")).doesNotExist();
   }
 
   @Test
@@ -123,5 +146,20 @@ class SnapshotTest extends GroupTestBase {
     member.start();
 
     group.awaitConvergence();
+  }
+
+  @Test
+  void transferThatDiffersFromItsManifestIsRefused() throws IOException {
+    CheckpointFile file =
+        CheckpointFiles.describeFile(Files.writeString(directory.resolve("CURRENT"), "original"));
+    SnapshotChunk chunk =
+        SnapshotChunk.newBuilder()
+            .setManifest(SnapshotManifest.newBuilder().addFiles(file))
+            .setData(ByteString.copyFromUtf8("modified"))
+            .build();
+    SnapshotReceiver receiver =
+        new SnapshotReceiver(SnapshotStore.create(directory.resolve("snapshots")));
+    assertThatThrownBy(() -> receiver.receiveChunk(chunk))
+        .hasMessageContaining("checksum mismatch");
   }
 }

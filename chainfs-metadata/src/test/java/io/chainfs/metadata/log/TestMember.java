@@ -2,6 +2,7 @@ package io.chainfs.metadata.log;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
@@ -30,6 +31,9 @@ final class TestMember {
   private final List<String> storageAddresses;
   private final AtomicBoolean failNextSync = new AtomicBoolean();
   private final AtomicReference<Throwable> failure = new AtomicReference<>();
+  private volatile PartitionedNetwork.Interceptor interceptor =
+      (methodId, delivery) -> delivery.run();
+  private String clusterUuid = "test-uuid";
   private NettyTransport transport;
   private PartitionedNetwork serviceNetwork;
   private PartitionedNetwork raftNetwork;
@@ -60,6 +64,8 @@ final class TestMember {
     transport = NettyTransport.create("member", 2, 0, errorHandler);
     serviceNetwork = new PartitionedNetwork(transport.createNetwork(getSettings()));
     raftNetwork = new PartitionedNetwork(transport.createNetwork(getSettings()));
+    raftNetwork.setInterceptor(
+        (methodId, delivery) -> interceptor.interceptRequest(methodId, delivery));
     GroupMember.Service host =
         new GroupMember.Service() {
           @Override
@@ -70,6 +76,16 @@ final class TestMember {
           @Override
           public List<String> getStorageAddresses() {
             return storageAddresses;
+          }
+
+          @Override
+          public String getClusterUuid() {
+            return member.getStore().getAppliedIndex() == 0 ? "" : clusterUuid;
+          }
+
+          @Override
+          public boolean isOwnNode(Authority history) {
+            return true;
           }
         };
     member =
@@ -121,13 +137,42 @@ final class TestMember {
     return Tasks.submit(serviceNetwork.getEventLoop(), service::readValues).join();
   }
 
+  List<String> readValuesAfter(Tasks.Action action) {
+    return Tasks.submit(
+            serviceNetwork.getEventLoop(),
+            () -> {
+              action.run();
+              return service.readValues();
+            })
+        .join();
+  }
+
   void setBlockedPeers(List<TestMember> peers) throws IOException {
+    if (!isRunning()) {
+      return;
+    }
     Set<String> addresses = new HashSet<>();
     for (TestMember peer : peers) {
       addresses.add(GroupPeers.toRaftAddress(peer.address));
     }
     serviceNetwork.setBlockedAddresses(addresses);
     raftNetwork.setBlockedAddresses(addresses);
+  }
+
+  void setInterceptor(PartitionedNetwork.Interceptor interceptor) {
+    this.interceptor = interceptor;
+  }
+
+  void setClusterUuid(String clusterUuid) {
+    this.clusterUuid = clusterUuid;
+  }
+
+  void corruptNextWrite() {
+    service.corruptNextWrite();
+  }
+
+  Path getDirectory() {
+    return directory;
   }
 
   void failNextSync() {

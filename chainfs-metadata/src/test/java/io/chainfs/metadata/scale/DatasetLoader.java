@@ -3,6 +3,7 @@ package io.chainfs.metadata.scale;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.chainfs.config.Settings;
+import io.chainfs.metadata.kv.CheckpointFiles;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.kv.KeyValueStore.Mutation;
@@ -13,6 +14,7 @@ import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.Int64Record;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.server.MetadataServer;
+import io.chainfs.metadata.snapshot.Snapshot;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import java.io.IOException;
@@ -67,6 +69,14 @@ public final class DatasetLoader {
       tableFiles.ingestFiles(
           findSnapshot(directory), new DatasetLoader(dataset).writeShards(tableFiles));
     }
+    Snapshot empty = Snapshot.read(findSnapshot(directory));
+    new Snapshot(
+            empty.directory(),
+            empty.manifest().toBuilder()
+                .clearFiles()
+                .addAllFiles(CheckpointFiles.describeCheckpoint(empty.directory()))
+                .build())
+        .writeManifest();
   }
 
   static Path findSnapshot(Path directory) throws IOException {

@@ -7,6 +7,7 @@ import io.chainfs.metadata.kv.RocksDbStore;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.snapshot.Snapshot;
 import io.chainfs.metadata.state.MetadataState;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,7 +31,8 @@ class DatasetLoaderTest {
                 memberDirectory.toString())));
 
     try (RocksDbStore store = RocksDbStore.createEmpty(directory.resolve("store"), 16 << 20)) {
-      store.loadCheckpoint(DatasetLoader.findSnapshot(memberDirectory));
+      Snapshot snapshot = Snapshot.read(DatasetLoader.findSnapshot(memberDirectory));
+      store.loadCheckpoint(snapshot.directory(), snapshot.manifest().getFilesList());
       MetadataState state = new MetadataState(store, 100);
       assertThat(state.getOpenFiles()).isEmpty();
       assertThat(state.getSummary().getFileCount()).isEqualTo(fileCount);

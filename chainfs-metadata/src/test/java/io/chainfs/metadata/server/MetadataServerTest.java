@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.kv.FileDamage;
 import io.chainfs.metadata.log.MemberAddresses;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.protocol.MembershipMethods;
@@ -33,11 +34,14 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -138,6 +142,61 @@ class MetadataServerTest {
     assertRestoreFails(backup, "is missing");
     assertRestoreFails(directory.resolve("absent"), "is not a complete backup");
     assertThatThrownBy(this::startServers).hasMessageContaining("is not formatted");
+  }
+
+  @Test
+  void everyDamageToABackupFileIsRefused() throws IOException {
+    startGroup(1);
+    createFile("/file");
+    Path backup = downloadBackup();
+    stopServers();
+    FileUtils.deleteFully(fixture.getDirectory(0));
+    Random random = new Random(Long.getLong("chainfs.fault.seed", 1));
+    for (Path file : DurableFiles.listDirectory(backup)) {
+      byte[] content = Files.readAllBytes(file);
+      for (FileDamage damage : content.length == 0 ? new FileDamage[0] : FileDamage.values()) {
+        damage.damageFile(file, random);
+        assertRestoreFails(backup, file.getFileName().toString());
+        Files.write(file, content);
+      }
+    }
+    MetadataRestore.Report report = MetadataBackup.restore(fixture.getSettings(0), backup);
+    assertThat(report.fileCount()).isEqualTo(1);
+    assertThat(report.storageNodeCount()).isEqualTo(3);
+  }
+
+  @Test
+  void directoryWithoutAnyEntryIsNotRestored() throws IOException {
+    fixture = new ServerFixture(directory, 3);
+    MetadataServer.format(fixture.getSettings(1));
+    assertRestoreFails(fixture.getDirectory(1), "was never complete");
+  }
+
+  @Test
+  void metadataAndBackupsAreInaccessibleToOtherUsers() throws IOException {
+    startGroup(1);
+    fixture.createDirectory("/directory");
+    Path backup = downloadBackup();
+    List<Path> paths = new ArrayList<>(DurableFiles.listDirectory(backup));
+    paths.addAll(List.of(backup, fixture.getDirectory(0)));
+    for (Path path : paths) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+          .as("%s", path)
+          .endsWith("------");
+    }
+  }
+
+  @Test
+  void fullDiskErrorNamesTheDirectory() {
+    fixture = new ServerFixture(directory, 1);
+    Throwable error =
+        new CompletionException("log failed", new IOException("No space left on device"));
+    assertThat(FullDiskErrors.describeError(error, fixture.getSettings(0)).orElseThrow())
+        .hasMessageContaining("metadata.directory " + fixture.getDirectory(0) + " is full");
+    assertThat(
+            FullDiskErrors.describeError(
+                new IOException("Input/output error"), fixture.getSettings(0)))
+        .isEmpty();
   }
 
   @Test

@@ -1,0 +1,15 @@
+package io.chainfs.metadata.log;
+
+import io.chainfs.protocol.message.Authority;
+import java.util.List;
+
+/** What the applied state says about the cluster. The methods run on the service's event loop. */
+public interface ClusterView {
+  /** Returns an empty string until the first entry has been applied. */
+  String getClusterUuid();
+
+  List<String> getStorageAddresses();
+
+  /** Returns whether the storage node that reports {@code history} belongs to this cluster. */
+  boolean isOwnNode(Authority history);
+}
