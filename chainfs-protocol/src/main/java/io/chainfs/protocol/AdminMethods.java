@@ -8,7 +8,11 @@ import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ListNodesResponse;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.ListOpenFilesResponse;
+import io.chainfs.protocol.message.ListQuarantineRequest;
+import io.chainfs.protocol.message.ListQuarantineResponse;
 import io.chainfs.protocol.message.NodeInfo;
+import io.chainfs.protocol.message.PurgeQuarantineRequest;
+import io.chainfs.protocol.message.PurgeQuarantineResponse;
 
 /** Operators' calls to the metadata leader. */
 public final class AdminMethods {
@@ -29,6 +33,22 @@ public final class AdminMethods {
   public static final RpcMethod<CheckFileRequest, CheckFileResponse> CHECK_FILE =
       new RpcMethod<>(
           304, "CheckFile", Role.USER, CheckFileRequest.parser(), CheckFileResponse.parser());
+
+  public static final RpcMethod<ListQuarantineRequest, ListQuarantineResponse> LIST_QUARANTINE =
+      new RpcMethod<>(
+          320,
+          "ListQuarantine",
+          Role.ADMIN,
+          ListQuarantineRequest.parser(),
+          ListQuarantineResponse.parser());
+
+  public static final RpcMethod<PurgeQuarantineRequest, PurgeQuarantineResponse> PURGE_QUARANTINE =
+      new RpcMethod<>(
+          321,
+          "PurgeQuarantine",
+          Role.ADMIN,
+          PurgeQuarantineRequest.parser(),
+          PurgeQuarantineResponse.parser());
 
   private AdminMethods() {}
 }

@@ -18,12 +18,14 @@ import picocli.CommandLine.Parameters;
 /** The {@code fsck} command. */
 @Command(
     name = "fsck",
-    description = "List missing, corrupt and under-replicated blocks, and exit 1 if any exist.",
+    description =
+        "List missing, corrupt, under-replicated and unverified blocks, and exit 1 if any exist.",
     footer = "  chainfs fsck /logs --json")
 public final class FsckCommand extends ClientCommand {
   private static final String MISSING = "missing";
   private static final String CORRUPT = "corrupt";
   private static final String UNDER_REPLICATED = "under-replicated";
+  private static final String UNVERIFIED = "unverified";
 
   record Problem(
       String path,
@@ -31,10 +33,20 @@ public final class FsckCommand extends ClientCommand {
       int blockIndex,
       String kind,
       int liveReplicaCount,
-      int corruptReplicaCount) {
+      int corruptReplicaCount,
+      int absentReplicaCount,
+      int unverifiedReplicaCount) {
     String formatLine() {
-      return "%s: block %d (ID %d) is %s: %d live and %d corrupt replicas"
-          .formatted(path, blockIndex, blockId, kind, liveReplicaCount, corruptReplicaCount);
+      return "%s: block %d (ID %d) is %s: %d live, %d corrupt, %d absent and %d unverified replicas"
+          .formatted(
+              path,
+              blockIndex,
+              blockId,
+              kind,
+              liveReplicaCount,
+              corruptReplicaCount,
+              absentReplicaCount,
+              unverifiedReplicaCount);
     }
   }
 
@@ -64,16 +76,35 @@ public final class FsckCommand extends ClientCommand {
     long missingCount = blockCountsByProblem.getOrDefault(MISSING, 0L);
     long corruptCount = blockCountsByProblem.getOrDefault(CORRUPT, 0L);
     long underReplicatedCount = blockCountsByProblem.getOrDefault(UNDER_REPLICATED, 0L);
+    long unverifiedCount = blockCountsByProblem.getOrDefault(UNVERIFIED, 0L);
     output.printTextLine(
-        "%d files, %d blocks: %d missing, %d corrupt, %d under-replicated"
-            .formatted(fileCount, blockCount, missingCount, corruptCount, underReplicatedCount));
+        "%d files, %d blocks: %d missing, %d corrupt, %d under-replicated, %d unverified"
+            .formatted(
+                fileCount,
+                blockCount,
+                missingCount,
+                corruptCount,
+                underReplicatedCount,
+                unverifiedCount));
+    if (unverifiedCount > 0) {
+      output.printTextLine(
+          "Unverified blocks may be missing. Repeat fsck after the inventory comparison.");
+    }
     return Map.of(
-        "healthy", blockCountsByProblem.isEmpty(),
-        "file_count", fileCount,
-        "block_count", blockCount,
-        "missing_block_count", missingCount,
-        "corrupt_block_count", corruptCount,
-        "under_replicated_block_count", underReplicatedCount);
+        "healthy",
+        blockCountsByProblem.isEmpty(),
+        "file_count",
+        fileCount,
+        "block_count",
+        blockCount,
+        "missing_block_count",
+        missingCount,
+        "corrupt_block_count",
+        corruptCount,
+        "unverified_block_count",
+        unverifiedCount,
+        "under_replicated_block_count",
+        underReplicatedCount);
   }
 
   private void checkFile(ChainFsAdmin admin, String file, IoConsumer<Problem> printer)
@@ -92,11 +123,16 @@ public final class FsckCommand extends ClientCommand {
               problem.getBlockIndex(),
               kind,
               problem.getLiveReplicaCount(),
-              problem.getCorruptReplicaCount()));
+              problem.getCorruptReplicaCount(),
+              problem.getAbsentReplicaCount(),
+              problem.getUnverifiedReplicaCount()));
     }
   }
 
   private static String classifyProblem(BlockProblem problem) {
+    if (problem.getUnverifiedReplicaCount() > 0) {
+      return UNVERIFIED;
+    }
     if (problem.getLiveReplicaCount() == 0) {
       return MISSING;
     }

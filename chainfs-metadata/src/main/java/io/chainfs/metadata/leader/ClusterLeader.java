@@ -4,6 +4,7 @@ import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.admin.AdminService;
 import io.chainfs.metadata.leader.admin.ClusterReporter;
 import io.chainfs.metadata.leader.admin.PipelineRecoveryLog;
+import io.chainfs.metadata.leader.admin.QuarantineService;
 import io.chainfs.metadata.leader.admin.StatusPage;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
 import io.chainfs.metadata.leader.health.MembershipService;
@@ -68,6 +69,7 @@ final class ClusterLeader implements Leader {
 
     new MembershipService(runtime, registry, liveness, settings).registerHandlers();
     new AdminService(runtime, registry, reporter).registerHandlers();
+    new QuarantineService(runtime, reporter, settings).registerHandlers();
     leases.registerHandlers();
     recoveries.registerHandlers();
     updateSender.registerHandlers();

@@ -68,6 +68,13 @@ public final class LeaderSettings {
               "5000",
               "Replicas per second that are compared after registrations. Periodic comparisons use a quarter of it.")
           .withRange("100", "1000000");
+  public static final Setting<Duration> QUARANTINE_RETENTION =
+      Setting.ofDuration(
+              "quarantine.retention",
+              "168h",
+              "How long a replica that the metadata does not know is kept, and so how long a wrong restore can be undone.")
+          .withRange("1s", "8760h");
+
   public static final Setting<Integer> REBALANCE_THRESHOLD_PERCENT =
       Setting.ofInt(
               "rebalance.threshold.percent",
@@ -93,6 +100,7 @@ public final class LeaderSettings {
           REPAIR_COPIES_PER_NODE,
           INVENTORY_INTERVAL,
           INVENTORY_RATE,
+          QUARANTINE_RETENTION,
           REBALANCE_THRESHOLD_PERCENT,
           REBALANCE_RATE);
 

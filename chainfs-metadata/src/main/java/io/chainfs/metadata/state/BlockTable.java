@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.protocol.message.ReplicaReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class BlockTable {
   private final RecordStore records;
   private final Counters counters;
   private final ReplicaIndex replicas;
+  private final Quarantine quarantine;
   private final RepairIndex repairs;
   private final Notifications notifications;
 
@@ -30,12 +32,14 @@ final class BlockTable {
       RecordStore records,
       Counters counters,
       ReplicaIndex replicas,
+      Quarantine quarantine,
       RepairIndex repairs,
       LeaseTable leases,
       Notifications notifications) {
     this.records = records;
     this.counters = counters;
     this.replicas = replicas;
+    this.quarantine = quarantine;
     this.repairs = repairs;
     this.notifications = notifications;
     for (OpenFile file : leases.getFiles().values()) {
@@ -109,7 +113,7 @@ final class BlockTable {
   private void updateIndexes(BlockRecord previous, BlockRecord block) {
     for (ReplicaRecord replica : previous.getReplicasList()) {
       if (Blocks.findReplica(block.getReplicasList(), replica.getReplicaId()) == null) {
-        replicas.removeReplica(replica);
+        releaseReplica(previous, replica);
       }
     }
     for (ReplicaRecord replica : block.getReplicasList()) {
@@ -127,6 +131,25 @@ final class BlockTable {
         notifications.add(
             listener -> listener.onRepairQueued(block.getBlockId(), block.getRepairPriority()));
       }
+    }
+  }
+
+  /**
+   * A block that was open in restored metadata may have received data in the discarded history,
+   * even if its pipeline is only pending here. Its replicas are quarantined, so the restore can be
+   * undone.
+   */
+  private void releaseReplica(BlockRecord block, ReplicaRecord replica) {
+    replicas.removeReplica(replica);
+    if (block.getSealed() || replica.getReplicaId() > counters.getRestoreFloor()) {
+      replicas.queueDeletion(replica.getStorageId(), replica.getReplicaId());
+    } else {
+      quarantine.addReplica(
+          replica.getStorageId(),
+          ReplicaReport.newBuilder()
+              .setReplicaId(replica.getReplicaId())
+              .setBlockId(block.getBlockId())
+              .build());
     }
   }
 

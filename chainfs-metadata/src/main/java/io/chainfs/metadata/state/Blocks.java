@@ -4,26 +4,50 @@ import static io.chainfs.metadata.message.ReplicaState.REPLICA_INVALID;
 import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static io.chainfs.protocol.message.ErrorCode.STALE_REPLICA;
+import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Pure functions on block records. */
-final class Blocks {
+public final class Blocks {
   private Blocks() {}
 
-  static @Nullable ReplicaRecord findReplica(List<ReplicaRecord> replicas, long replicaId) {
+  /** Returns whether the reported replica is undamaged and covers the block's commit. */
+  public static boolean isIntact(BlockRecord block, ReplicaReport report) {
+    return !report.getDamaged()
+        && report.getBlockId() == block.getBlockId()
+        && report.getLength() >= block.getLength()
+        && (report.getSealed()
+            ? !block.getSealed() || report.getLength() == block.getLength()
+            : report.getStamp() >= block.getStamp());
+  }
+
+  public static @Nullable ReplicaRecord findReplica(List<ReplicaRecord> replicas, long replicaId) {
     for (ReplicaRecord replica : replicas) {
       if (replica.getReplicaId() == replicaId) {
         return replica;
       }
     }
     return null;
+  }
+
+  /** Returns a replica that the block references. */
+  public static ReplicaRecord getReplica(BlockRecord block, long replicaId) {
+    return requireNonNull(findReplica(block.getReplicasList(), replicaId));
+  }
+
+  /** Returns the block with a new record for one of its replicas. */
+  static BlockRecord.Builder replaceReplica(BlockRecord block, ReplicaRecord.Builder replica) {
+    return block.toBuilder()
+        .setReplicas(
+            block.getReplicasList().indexOf(getReplica(block, replica.getReplicaId())), replica);
   }
 
   /** Returns the node's replica that is not invalid. A node has at most one. */
@@ -36,7 +60,7 @@ final class Blocks {
     return null;
   }
 
-  static List<ReplicaRecord> getValidReplicas(BlockRecord block) {
+  public static List<ReplicaRecord> getValidReplicas(BlockRecord block) {
     return block.getReplicasList().stream()
         .filter(replica -> replica.getState() == REPLICA_VALID)
         .toList();

@@ -99,6 +99,8 @@ final class CommandDispatcher {
       case FINISH_VERIFICATION -> nodes.finishVerification(command.getFinishVerification());
       case REMOVE_NODE -> nodes.removeNode(command.getRemoveNode().getStorageId());
       case INVALIDATE_REPLICAS -> replicas.invalidateReplicas(command.getInvalidateReplicas());
+      case RECORD_INVENTORY -> replicas.recordInventory(command.getRecordInventory());
+      case RELEASE_QUARANTINE -> replicas.releaseQuarantine(command.getReleaseQuarantine());
       case UPDATE_BLOCKS -> replicas.updateBlocks(command.getUpdateBlocks());
       case ACKNOWLEDGE_DELETIONS ->
           tables.replicas.acknowledgeDeletions(command.getAcknowledgeDeletions());

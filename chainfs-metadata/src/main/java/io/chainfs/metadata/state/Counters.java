@@ -3,6 +3,7 @@ package io.chainfs.metadata.state;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.protocol.message.ReplicaReport;
 
 /** The summary record: identifier counters, object counts, the token key and the state's clock. */
 final class Counters {
@@ -46,6 +47,23 @@ final class Counters {
         .setLastBlockId(Math.max(floor, summary.getLastBlockId()))
         .setLastReplicaId(Math.max(floor, summary.getLastReplicaId()))
         .setLastStamp(Math.max(floor, summary.getLastStamp()));
+  }
+
+  void recordRestore(long floor) {
+    raiseIdentifiers(floor);
+    summary.setRestoreFloor(floor);
+  }
+
+  long getRestoreFloor() {
+    return summary.getRestoreFloor();
+  }
+
+  /** Keeps the identifiers of a replica from another history from being issued again. */
+  void reserveIdentifiers(ReplicaReport replica) {
+    summary
+        .setLastReplicaId(Math.max(replica.getReplicaId(), summary.getLastReplicaId()))
+        .setLastBlockId(Math.max(replica.getBlockId(), summary.getLastBlockId()))
+        .setLastStamp(Math.max(replica.getStamp(), summary.getLastStamp()));
   }
 
   void addInodeCount(Inode inode, int delta) {

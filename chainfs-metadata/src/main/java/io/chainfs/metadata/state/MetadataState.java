@@ -9,6 +9,7 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.protocol.ChainFsException;
@@ -48,7 +49,8 @@ public final class MetadataState implements StateView {
   public static void prepareRestore(KeyValueStore store, long floor) {
     RecordStore records = new RecordStore(store, 0);
     Counters counters = new Counters(records);
-    counters.raiseIdentifiers(floor);
+    counters.recordRestore(floor);
+    new NodeTable(records, new Notifications()).recordRestore(floor);
     counters.storeSummary();
     records.flush(floor);
   }
@@ -208,5 +210,11 @@ public final class MetadataState implements StateView {
   @Override
   public StateView.DeletionBatch listDeletions(long storageId, int limit) {
     return tables.replicas.listDeletions(storageId, limit);
+  }
+
+  @Override
+  public List<QuarantineRecord> listQuarantine(
+      long storageId, long startAfterReplicaId, int limit) {
+    return tables.quarantine.listRecords(storageId, startAfterReplicaId, limit);
   }
 }

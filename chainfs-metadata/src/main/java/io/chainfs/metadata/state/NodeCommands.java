@@ -5,11 +5,11 @@ import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static io.chainfs.protocol.message.ErrorCode.NOT_REGISTERED;
 import static io.chainfs.protocol.message.ErrorCode.STALE_HISTORY;
-import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.FinishVerificationCommand;
 import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.message.SetDecommissioningCommand;
 import io.chainfs.protocol.ChainFsException;
@@ -18,6 +18,7 @@ import io.chainfs.protocol.message.RegisterNodeResponse;
 import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.ReplicaSeal;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Registration with its rollback check, and the other commands on node records. */
@@ -60,14 +61,15 @@ final class NodeCommands {
 
   void finishVerification(FinishVerificationCommand command) throws ChainFsException {
     NodeRecord node = nodes.requireNode(command.getStorageId());
-    if (node.getUnverified() && node.getBootId() == command.getBootId()) {
-      nodes.updateNode(node.toBuilder().setUnverified(false).build());
+    if (node.getBootId() == command.getBootId()) {
+      nodes.updateNode(node.toBuilder().setUnverified(false).clearRestoredReplicaId().build());
     }
   }
 
   void removeNode(long storageId) throws ChainFsException {
-    nodes.requireNode(storageId);
-    long replicaCount = tables.replicas.getReplicaCount(storageId);
+    long replicaCount =
+        tables.replicas.getReplicaCount(storageId)
+            + nodes.requireNode(storageId).getQuarantinedReplicaCount();
     long deletionBacklog = tables.replicas.getDeletionBacklog(storageId);
     if (replicaCount > 0 || deletionBacklog > 0) {
       throw new ChainFsException(
@@ -121,14 +123,51 @@ final class NodeCommands {
       tables
           .blocks
           .listOpenReplicaIds(storageId)
-          .forEach(replicaId -> replicaCommands.invalidateReplica(storageId, replicaId));
+          .forEach(replicaId -> invalidateRolledBackReplica(node, replicaId));
     }
     for (ReplicaReport report : request.getOpenReplicasList()) {
-      if (report.getDamaged() || isBehindCommit(storageId, report)) {
-        replicaCommands.invalidateReplica(storageId, report.getReplicaId());
-      }
+      checkOpenReplica(request, report);
     }
     return node;
+  }
+
+  /** The journal states from {@code minimumSequence} on descend from the old disk. */
+  private void invalidateRolledBackReplica(NodeRecord node, long replicaId) {
+    replicaCommands.invalidateReplica(node.getStorageId(), replicaId);
+    BlockRecord block = tables.blocks.findBlockOfReplica(node.getStorageId(), replicaId);
+    if (block == null) {
+      return;
+    }
+    ReplicaRecord.Builder replica = Blocks.getReplica(block, replicaId).toBuilder();
+    if (replica.getIntactSequences().getEnd() > node.getMinimumSequence()) {
+      replica.getIntactSequencesBuilder().setEnd(node.getMinimumSequence());
+      tables.blocks.updateBlock(Blocks.replaceReplica(block, replica).build());
+    }
+  }
+
+  /** Pending members and copy targets may be partial copies, so only damage invalidates them. */
+  private void checkOpenReplica(RegisterNodeRequest request, ReplicaReport report) {
+    BlockRecord block =
+        tables.blocks.findBlockOfReplica(request.getStorageId(), report.getReplicaId());
+    if (block == null) {
+      return;
+    }
+    ReplicaRecord replica = Blocks.getReplica(block, report.getReplicaId());
+    if (!Blocks.isIntact(block, report)) {
+      if (report.getDamaged() || replica.getState() == REPLICA_VALID) {
+        replicaCommands.invalidateReplica(request.getStorageId(), report.getReplicaId());
+      }
+    } else if (replica.getState() == REPLICA_INVALID
+        && (block.getSealed() || holdsAckedBytes(request, replica))) {
+      replicaCommands.revalidateReplica(block, replica);
+    }
+  }
+
+  /** An open block's committed length is only a lower bound, so the journal must prove the rest. */
+  private static boolean holdsAckedBytes(RegisterNodeRequest request, ReplicaRecord replica) {
+    return !request.getJournalLost()
+        && request.getDurableSequence() >= replica.getIntactSequences().getStart()
+        && request.getDurableSequence() < replica.getIntactSequences().getEnd();
   }
 
   private static NodeRecord createRecord(
@@ -155,25 +194,25 @@ final class NodeCommands {
         .build();
   }
 
-  /** Pending members and copy targets are never behind, because they may be partial copies. */
-  private boolean isBehindCommit(long storageId, ReplicaReport report) {
-    BlockRecord block = tables.blocks.findBlockOfReplica(storageId, report.getReplicaId());
-    return block != null
-        && getState(block, report) == REPLICA_VALID
-        && (report.getLength() < block.getLength()
-            || (!report.getSealed() && report.getStamp() < block.getStamp()));
-  }
-
   private RegisterNodeResponse createResponse(NodeRecord node, RegisterNodeRequest request) {
     RegisterNodeResponse.Builder response =
         RegisterNodeResponse.newBuilder()
             .setMinimumSequence(node.getMinimumSequence())
             .setTokenKey(tables.counters.getSummary().getTokenKey());
+    // Deletions beyond this batch follow once the node serves.
+    Set<Long> deletedReplicaIds =
+        Set.copyOf(
+            tables
+                .replicas
+                .listDeletions(node.getStorageId(), StateView.MAX_BATCH_SIZE)
+                .replicaIds());
     for (ReplicaReport report : request.getOpenReplicasList()) {
       BlockRecord block =
           tables.blocks.findBlockOfReplica(node.getStorageId(), report.getReplicaId());
-      if (block == null) {
+      if (deletedReplicaIds.contains(report.getReplicaId())) {
         response.addObsoleteReplicaIds(report.getReplicaId());
+      } else if (block == null) {
+        response.addUnknownReplicaIds(report.getReplicaId());
       } else if (getState(block, report) == REPLICA_INVALID) {
         response.addInvalidReplicaIds(report.getReplicaId());
       } else if (block.getSealed() && getState(block, report) == REPLICA_VALID) {
@@ -187,7 +226,6 @@ final class NodeCommands {
   }
 
   private static ReplicaState getState(BlockRecord block, ReplicaReport report) {
-    return requireNonNull(Blocks.findReplica(block.getReplicasList(), report.getReplicaId()))
-        .getState();
+    return Blocks.getReplica(block, report.getReplicaId()).getState();
   }
 }

@@ -69,7 +69,8 @@ final class NodeTable {
     return replica.getState() == REPLICA_VALID
         && !node.getDecommissioning()
         && !node.getReplaced()
-        && !node.getUnverified();
+        && !node.getUnverified()
+        && replica.getReplicaId() > node.getRestoredReplicaId();
   }
 
   /** Returns whether the IDs name three registered nodes on three hosts. */
@@ -102,6 +103,21 @@ final class NodeTable {
         && node.getDurableSequence() < sequence.getDurableSequence()) {
       storeNode(node.toBuilder().setDurableSequence(sequence.getDurableSequence()).build());
     }
+  }
+
+  void addQuarantineUsage(long storageId, int replicaCount, long byteCount) {
+    NodeRecord node = requireNonNull(nodes.get(storageId));
+    storeNode(
+        node.toBuilder()
+            .setQuarantinedReplicaCount(node.getQuarantinedReplicaCount() + replicaCount)
+            .setQuarantinedBytes(node.getQuarantinedBytes() + byteCount)
+            .build());
+  }
+
+  /** Marks the replicas up to {@code floor} as unverified on every node. */
+  void recordRestore(long floor) {
+    List.copyOf(nodes.values())
+        .forEach(node -> storeNode(node.toBuilder().setRestoredReplicaId(floor).build()));
   }
 
   private void storeNode(NodeRecord node) {

@@ -8,14 +8,20 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.InvalidateReplicasCommand;
+import io.chainfs.metadata.message.QuarantineRecord;
+import io.chainfs.metadata.message.RecordInventoryCommand;
+import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.SequenceRange;
 import io.chainfs.metadata.message.UpdateBlocksCommand;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ReplicaReport;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Commands that invalidate, add and remove replicas, and keep blocks' repair priorities. */
 final class ReplicaCommands {
@@ -34,18 +40,95 @@ final class ReplicaCommands {
 
   /** An invalid replica stays referenced until its block has three valid ones. */
   void invalidateReplica(long storageId, long replicaId) {
+    invalidateReplica(storageId, replicaId, ReplicaRecord::getAbsent);
+  }
+
+  /** Makes an invalid replica valid again, unless its node has received another one meanwhile. */
+  void revalidateReplica(BlockRecord block, ReplicaRecord replica) {
+    if (Blocks.findUsableReplica(block.getReplicasList(), replica.getStorageId()) == null) {
+      tables.blocks.updateBlock(
+          Blocks.replaceReplica(
+                  block,
+                  replica.toBuilder().setState(REPLICA_VALID).clearAbsent().clearIntactSequences())
+              .build());
+    }
+  }
+
+  void recordInventory(RecordInventoryCommand command) throws ChainFsException {
+    long storageId = command.getStorageId();
+    if (tables.nodes.requireNode(storageId).getBootId() != command.getBootId()) {
+      return;
+    }
+    for (long replicaId : command.getAbsentReplicaIdsList()) {
+      invalidateReplica(storageId, replicaId, replica -> true);
+      tables.quarantine.removeReplica(storageId, replicaId);
+    }
+    for (long replicaId : command.getDamagedReplicaIdsList()) {
+      invalidateReplica(storageId, replicaId, replica -> false);
+    }
+    for (long replicaId : command.getIntactReplicaIdsList()) {
+      BlockRecord block = tables.blocks.findBlockOfReplica(storageId, replicaId);
+      if (block != null && block.getSealed()) {
+        revalidateReplica(block, Blocks.getReplica(block, replicaId));
+      }
+    }
+    for (ReplicaReport report : command.getUnknownReplicasList()) {
+      if (tables.replicas.findBlockId(storageId, report.getReplicaId()) == 0) {
+        tables.quarantine.addReplica(storageId, report);
+      }
+    }
+  }
+
+  void releaseQuarantine(ReleaseQuarantineCommand command) {
+    long storageId = command.getStorageId();
+    for (long replicaId : command.getPurgedReplicaIdsList()) {
+      if (tables.quarantine.removeReplica(storageId, replicaId) != null) {
+        tables.replicas.queueDeletion(storageId, replicaId);
+      }
+    }
+    for (long replicaId : command.getAdoptedReplicaIdsList()) {
+      QuarantineRecord record = tables.quarantine.findRecord(storageId, replicaId);
+      if (record != null) {
+        adoptReplica(storageId, record.getReplica());
+      }
+    }
+  }
+
+  private void adoptReplica(long storageId, ReplicaReport replica) {
+    BlockRecord block = tables.blocks.findBlock(replica.getBlockId());
+    if (block != null
+        && Quarantine.isAdoptable(block, storageId, replica, tables.counters.getRestoreFloor())) {
+      tables.quarantine.removeReplica(storageId, replica.getReplicaId());
+      tables.blocks.updateBlock(
+          block.toBuilder()
+              .addReplicas(
+                  ReplicaRecord.newBuilder()
+                      .setReplicaId(replica.getReplicaId())
+                      .setStorageId(storageId)
+                      .setState(REPLICA_VALID))
+              .build());
+    }
+  }
+
+  private void invalidateReplica(
+      long storageId, long replicaId, Predicate<ReplicaRecord> isAbsent) {
     BlockRecord block = tables.blocks.findBlockOfReplica(storageId, replicaId);
     if (block == null) {
       return;
     }
-    BlockRecord.Builder updated = block.toBuilder().clearReplicas();
-    for (ReplicaRecord replica : block.getReplicasList()) {
-      if (replica.getReplicaId() != replicaId) {
-        updated.addReplicas(replica);
-      } else if (replica.getState() != REPLICA_COPY_TARGET) {
-        updated.addReplicas(replica.toBuilder().setState(REPLICA_INVALID));
-      }
+    ReplicaRecord replica = Blocks.getReplica(block, replicaId);
+    ReplicaRecord.Builder invalid =
+        replica.toBuilder().setState(REPLICA_INVALID).setAbsent(isAbsent.test(replica));
+    if (!block.getSealed() && replica.getState() == REPLICA_VALID) {
+      invalid.setIntactSequences(
+          SequenceRange.newBuilder()
+              .setStart(requireNonNull(tables.nodes.findNode(storageId)).getDurableSequence())
+              .setEnd(Long.MAX_VALUE));
     }
+    BlockRecord.Builder updated =
+        replica.getState() == REPLICA_COPY_TARGET
+            ? block.toBuilder().removeReplicas(block.getReplicasList().indexOf(replica))
+            : Blocks.replaceReplica(block, invalid);
     BlockRecord invalidated = block.getSealed() ? escalateRepair(updated) : updated.build();
     tables.blocks.updateBlock(invalidated);
     tables.notifications.add(listener -> listener.onReplicaInvalidated(invalidated));

@@ -24,12 +24,14 @@ final class ReplicaIndex {
     records.addRowCount(Table.REPLICAS, replica.getStorageId(), 1);
   }
 
-  /** Removes the reference and queues the deletion in the same batch. */
   void removeReplica(ReplicaRecord replica) {
     records.delete(createKey(replica.getStorageId(), replica.getReplicaId()));
     records.addRowCount(Table.REPLICAS, replica.getStorageId(), -1);
-    getDeletionQueue(replica.getStorageId()).add(RecordStore.wrapLong(replica.getReplicaId()));
-    notifications.addDeletionQueued(replica.getStorageId());
+  }
+
+  void queueDeletion(long storageId, long replicaId) {
+    getDeletionQueue(storageId).add(RecordStore.wrapLong(replicaId));
+    notifications.addDeletionQueued(storageId);
   }
 
   /** Returns 0 if no block references the replica. */

@@ -4,6 +4,7 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.protocol.ChainFsException;
@@ -69,4 +70,7 @@ public interface StateView {
   long getDeletionBacklog(long storageId);
 
   DeletionBatch listDeletions(long storageId, int limit);
+
+  /** Lists a node's quarantined replicas in ascending order of replica ID. */
+  List<QuarantineRecord> listQuarantine(long storageId, long startAfterReplicaId, int limit);
 }

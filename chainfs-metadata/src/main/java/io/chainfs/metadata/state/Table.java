@@ -11,6 +11,7 @@ import io.chainfs.metadata.message.InodeLink;
 import io.chainfs.metadata.message.Int64Record;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.QueueBounds;
 import io.chainfs.metadata.message.ReclaimTask;
 import io.chainfs.metadata.message.Revocation;
@@ -43,6 +44,8 @@ record Table<M extends MessageLite>(Key prefix, Class<M> type, Parser<M> parser,
   static final Table<Empty> REPAIRS = new Table<>('P', Empty.class, Empty.parser(), false);
   static final Table<Int64Record> DELETIONS =
       new Table<>('X', Int64Record.class, Int64Record.parser(), false);
+  static final Table<QuarantineRecord> QUARANTINE =
+      new Table<>('Z', QuarantineRecord.class, QuarantineRecord.parser(), false);
   static final Table<ReclaimTask> RECLAIM_TASKS =
       new Table<>('T', ReclaimTask.class, ReclaimTask.parser(), false);
   static final Table<BlockRecord> REVOKED_BLOCKS =

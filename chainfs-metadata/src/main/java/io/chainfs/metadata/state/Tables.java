@@ -15,6 +15,7 @@ final class Tables {
   final NodeTable nodes;
   final ReplicaIndex replicas;
   final RepairIndex repairs;
+  final Quarantine quarantine;
   final BlockTable blocks;
   final FileBlockIndex fileBlocks;
   final RevokedBlocks revokedBlocks;
@@ -27,7 +28,9 @@ final class Tables {
     nodes = new NodeTable(records, notifications);
     replicas = new ReplicaIndex(records, notifications);
     repairs = new RepairIndex(records);
-    blocks = new BlockTable(records, counters, replicas, repairs, leases, notifications);
+    quarantine = new Quarantine(records, counters, nodes);
+    blocks =
+        new BlockTable(records, counters, replicas, quarantine, repairs, leases, notifications);
     fileBlocks = new FileBlockIndex(records, blocks);
     revokedBlocks = new RevokedBlocks(records, counters);
   }

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
@@ -70,6 +71,7 @@ final class FakeStorageNode {
 
   private final LeaderFixture cluster;
   private final Set<Long> unreportedDamage = new TreeSet<>();
+  private final Set<Long> deletedReplicaIds = new TreeSet<>();
   private MetadataChannel channel;
 
   FakeStorageNode(LeaderFixture cluster, long storageId) {
@@ -245,6 +247,10 @@ final class FakeStorageNode {
         .thenApply(
             elapsed -> {
               runningCopyCount--;
+              if (deletedReplicaIds.contains(request.getReplicaId())) {
+                throw new CompletionException(
+                    new ChainFsException(ErrorCode.STALE_STAMP, "deleted"));
+              }
               storeReplica(
                   request.getReplicaId(),
                   request.getBlockId(),
@@ -267,6 +273,7 @@ final class FakeStorageNode {
       throws ChainFsException {
     CompletableFuture<Empty> response = checkReady(request.getAuthority());
     request.getDeletedReplicaIdsList().forEach(replicas::remove);
+    deletedReplicaIds.addAll(request.getDeletedReplicaIdsList());
     for (ReplicaSeal seal : request.getSealsList()) {
       updateReplica(
           seal.getReplicaId(),

@@ -3,6 +3,9 @@ package io.chainfs.metadata.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.message.BlockProblem;
+import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
@@ -10,7 +13,6 @@ import io.chainfs.protocol.message.ReplicaReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,20 +38,48 @@ class InventoryTest {
   }
 
   @Test
-  void deletesPagesOfOrphansButNoReplicaOfLaterHistory() {
-    cluster.writeClosedFiles(301);
-    Map<Long, ReplicaReport> allReplicas = new TreeMap<>(node.replicas);
-    long referencedId = node.replicas.lastKey();
-    IntStream.range(0, 300).forEach(index -> cluster.deleteFile("/" + index));
-    cluster.runForSeconds(1);
-    assertThat(node.replicas).containsOnlyKeys(referencedId);
+  void lastCopiesThatWereAbsentCountAgainUnlessDamaged() {
+    cluster.writeClosedFile("/file");
+    List<ReplicaReport> replicas =
+        cluster.nodes.stream().map(holder -> holder.replicas.pollFirstEntry().getValue()).toList();
+    cluster.nodes.forEach(FakeStorageNode::restart);
+    cluster.runForSeconds(3);
+    assertThat(cluster.getHolders("/file")).isEmpty();
+    BlockProblem problem =
+        cluster
+            .call(AdminMethods.CHECK_FILE, CheckFileRequest.newBuilder().setPath("/file").build())
+            .getProblems(0);
+    assertThat(problem.getAbsentReplicaCount()).isEqualTo(3);
+    assertThat(problem.getCorruptReplicaCount()).isZero();
 
-    node.replicas.putAll(allReplicas);
-    long unissuedId = 1_000_000;
-    node.storeReplica(unissuedId, 1, 1, 1, true);
+    for (int index = 0; index < 3; index++) {
+      FakeStorageNode holder = cluster.nodes.get(index);
+      holder.replicas.put(
+          replicas.get(index).getReplicaId(),
+          replicas.get(index).toBuilder().setDamaged(index == 2).build());
+      holder.failCopies = true;
+      holder.restart();
+    }
     cluster.runForSeconds(30);
-    assertThat(node.replicas).containsOnlyKeys(referencedId, unissuedId);
-    assertThat(cluster.getEventCount(LeaderEvent.INVENTORY_MISSING)).isZero();
+
+    assertThat(cluster.getHolders("/file")).hasSameElementsAs(cluster.nodes.subList(0, 2));
+  }
+
+  @Test
+  void replicasOfNodeWithUnidentifiedLossAreUnverified() {
+    cluster.writeClosedFile("/file");
+    node.replicas.clear();
+    node.listingDuration = Duration.ofSeconds(5);
+    node.restart();
+    cluster.runForSeconds(1);
+
+    assertThat(
+            cluster
+                .call(
+                    AdminMethods.CHECK_FILE, CheckFileRequest.newBuilder().setPath("/file").build())
+                .getProblems(0)
+                .getUnverifiedReplicaCount())
+        .isEqualTo(1);
   }
 
   @Test

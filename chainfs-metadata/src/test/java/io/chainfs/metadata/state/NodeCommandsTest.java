@@ -18,6 +18,7 @@ import io.chainfs.protocol.message.RegisterNodeResponse;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.ReplicaSeal;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class NodeCommandsTest {
@@ -68,6 +69,36 @@ class NodeCommandsTest {
     assertThat(fixture.state.getNode(1).getUnverified()).isTrue();
     finishVerification(2);
     assertThat(fixture.state.getNode(1).getUnverified()).isFalse();
+  }
+
+  @Test
+  void openReplicaCountsAgainOnlyWithTheJournalThatWasRecorded() throws ChainFsException {
+    ReplicaReport report = reportHead(fixture.createCommittedFile("/file", 10).getPipeline(), 10);
+    recordSequence(1, SEQUENCE + 5);
+    long raisedSequence = registerHead(2, SEQUENCE).getMinimumSequence();
+    recordSequence(2, raisedSequence);
+
+    assertThat(registerHead(3, raisedSequence, report).getInvalidReplicaIdsList()).hasSize(1);
+    assertThat(registerHead(4, SEQUENCE + 4, report).getInvalidReplicaIdsList()).hasSize(1);
+    assertThat(registerHead(5, SEQUENCE + 5, report).getInvalidReplicaIdsList()).isEmpty();
+    assertThat(fixture.locateBlocks("/file").getBlocks(0).getReplicasList()).hasSize(3);
+  }
+
+  @Test
+  void openReplicaDoesNotReturnToANewerPipeline() throws ChainFsException {
+    OpenWriterResponse writer = fixture.createCommittedFile("/file", 10);
+    registerHead(2, 0);
+    Pipeline rebuilt =
+        fixture
+            .applyCommand(Commands.allocatePipeline(writer.getHandle(), 0, 10, List.of(2L, 3L, 4L)))
+            .getPipeline();
+    fixture.applyCommand(Commands.commitPipeline(writer.getHandle(), 0, rebuilt, 10));
+
+    registerHead(3, SEQUENCE, reportHead(writer.getPipeline(), 10));
+
+    assertThat(fixture.locateBlocks("/file").getBlocks(0).getReplicasList())
+        .extracting(ReplicaLocation::getStorageId)
+        .containsExactly(2L, 3L, 4L);
   }
 
   @Test

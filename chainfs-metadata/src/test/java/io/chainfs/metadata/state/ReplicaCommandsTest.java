@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.RecordInventoryCommand;
+import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.SetDecommissioningCommand;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.ReplicaReport;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReplicaCommandsTest {
@@ -75,6 +80,36 @@ class ReplicaCommandsTest {
     fixture.applyCommand(Commands.deletePath("/file", false));
     fixture.applyCommand(acknowledgement);
     assertThat(fixture.listDeletions(1)).containsExactly(later.getMembers(0).getReplicaId());
+  }
+
+  @Test
+  void restoredBlockAdoptsTheReplicaThatTheDiscardedHistoryMoved() throws ChainFsException {
+    MetadataState.prepareRestore(fixture.store, 1L << 40);
+    fixture.reloadState();
+    pipeline
+        .getMembersList()
+        .forEach(member -> fixture.applyCommand(Commands.invalidateReplica(member)));
+    ReplicaReport.Builder moved = ReplicaReport.newBuilder().setBlockId(blockId).setSealed(true);
+    fixture.applyCommand(
+        Command.newBuilder()
+            .setRecordInventory(
+                RecordInventoryCommand.newBuilder()
+                    .setStorageId(4)
+                    .setBootId(1)
+                    .addUnknownReplicas(moved.setReplicaId(100).setLength(9))
+                    .addUnknownReplicas(moved.setReplicaId(101).setLength(10))));
+
+    fixture.applyCommand(
+        Command.newBuilder()
+            .setReleaseQuarantine(
+                ReleaseQuarantineCommand.newBuilder()
+                    .setStorageId(4)
+                    .addAllAdoptedReplicaIds(List.of(100L, 101L))));
+
+    assertThat(fixture.locateBlocks("/file").getBlocks(0).getReplicasList())
+        .extracting(ReplicaLocation::getReplicaId)
+        .containsExactly(101L);
+    assertThat(fixture.state.getNode(4).getQuarantinedBytes()).isEqualTo(9);
   }
 
   private BlockUpdate.Builder createUpdate() {

@@ -15,7 +15,15 @@ public final class ClusterOptions {
   Settings settings =
       Settings.of(SimulatedDisk.SMALL_STORE_SETTINGS)
           .withOverrides(
-              Map.of("block.size", "64KiB", "repair.delay", "5s", "inventory.interval", "10s"));
+              Map.of(
+                  "block.size",
+                  "64KiB",
+                  "repair.delay",
+                  "5s",
+                  "inventory.interval",
+                  "10s",
+                  "quarantine.retention",
+                  "20s"));
   UnaryOperator<Disk> journalDiskDecorator = UnaryOperator.identity();
   UnaryOperator<ReplicaStore> storeDecorator = UnaryOperator.identity();
 

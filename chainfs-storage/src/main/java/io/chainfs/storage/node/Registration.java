@@ -94,6 +94,7 @@ final class Registration {
         response.getObsoleteReplicaIdsCount(),
         response.getInvalidReplicaIdsCount(),
         response.getSealsCount());
+    replicas.withholdReplicas(response.getUnknownReplicaIdsList());
     for (long replicaId : response.getInvalidReplicaIdsList()) {
       Replica replica = store.getReplica(replicaId);
       if (replica != null && !replica.isDamaged()) {

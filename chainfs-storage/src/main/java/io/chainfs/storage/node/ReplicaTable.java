@@ -17,9 +17,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** Keeps the store's replicas and their volatile state in step, and collects damage reports. */
 final class ReplicaTable {
+  private static final int MAX_TOMBSTONE_COUNT = 4096;
+
   private final ReplicaStore store;
   private final Map<Long, ActiveReplica> activeReplicas = new HashMap<>();
   private final Set<Long> unreportedDamage = new LinkedHashSet<>();
+
+  /** Recently deleted unsealed replicas, which a delayed request must not create again. */
+  private final Set<Long> tombstones = new LinkedHashSet<>();
+
+  private Set<Long> withheldReplicaIds = Set.of();
   private Runnable damageListener = () -> {};
 
   ReplicaTable(ReplicaStore store) {
@@ -31,6 +38,11 @@ final class ReplicaTable {
     damageListener = listener;
   }
 
+  /** Serves these replicas to nobody until the next registration, but keeps them. */
+  void withholdReplicas(List<Long> replicaIds) {
+    withheldReplicaIds = Set.copyOf(replicaIds);
+  }
+
   /** Returns the state of a replica that is not sealed. */
   ActiveReplica activate(Replica replica) {
     return activeReplicas.computeIfAbsent(replica.getReplicaId(), id -> new ActiveReplica(replica));
@@ -38,7 +50,7 @@ final class ReplicaTable {
 
   Replica getExisting(long replicaId) throws ChainFsException {
     Replica replica = store.getReplica(replicaId);
-    if (replica == null) {
+    if (replica == null || withheldReplicaIds.contains(replicaId)) {
       throw new ChainFsException(
           ErrorCode.REPLICA_UNKNOWN, "replicaId=" + replicaId + " is absent");
     }
@@ -66,12 +78,17 @@ final class ReplicaTable {
     try {
       return getTrusted(replicaId, committedStamp);
     } catch (ChainFsException e) {
-      reportDamage(replicaId);
+      if (!withheldReplicaIds.contains(replicaId)) {
+        reportDamage(replicaId);
+      }
       throw e;
     }
   }
 
   Replica getOrCreate(long replicaId, long blockId, long stamp) throws ChainFsException {
+    if (tombstones.contains(replicaId)) {
+      throw new ChainFsException(ErrorCode.STALE_STAMP, "replicaId=" + replicaId + " is deleted");
+    }
     return store.getReplica(replicaId) == null
         ? store.createReplica(replicaId, blockId, stamp)
         : getTrusted(replicaId, 0);
@@ -105,6 +122,12 @@ final class ReplicaTable {
   }
 
   CompletableFuture<Void> deleteReplica(long replicaId) {
+    Replica replica = store.getReplica(replicaId);
+    if ((replica == null || !replica.isSealed())
+        && tombstones.add(replicaId)
+        && tombstones.size() > MAX_TOMBSTONE_COUNT) {
+      tombstones.remove(tombstones.iterator().next());
+    }
     CompletableFuture<Void> result = store.deleteReplica(replicaId);
     deactivate(replicaId, ErrorCode.STALE_STAMP, "is deleted");
     return result;

@@ -153,23 +153,35 @@ public final class AdminService {
   }
 
   private BlockProblem countReplicas(BlockRecord block) {
-    int liveCount = 0;
-    int corruptCount = 0;
+    BlockProblem.Builder counts =
+        BlockProblem.newBuilder()
+            .setBlockId(block.getBlockId())
+            .setBlockIndex(block.getBlockIndex());
     for (ReplicaRecord replica : block.getReplicasList()) {
       Node node = registry.getNode(replica);
-      if (replica.getState() == ReplicaState.REPLICA_INVALID) {
-        corruptCount++;
-      } else if (replica.getState() == ReplicaState.REPLICA_VALID
-          && node.isReachable()
-          && !node.getRecord().getUnverified()) {
-        liveCount++;
+      if (replica.getAbsent()) {
+        counts.setAbsentReplicaCount(counts.getAbsentReplicaCount() + 1);
+      } else if (replica.getState() == ReplicaState.REPLICA_INVALID) {
+        counts.setCorruptReplicaCount(counts.getCorruptReplicaCount() + 1);
+      } else if (replica.getState() == ReplicaState.REPLICA_VALID && node.isReachable()) {
+        if (node.isVerified(replica) && !hasUnidentifiedLoss(node)) {
+          counts.setLiveReplicaCount(counts.getLiveReplicaCount() + 1);
+        } else {
+          counts.setUnverifiedReplicaCount(counts.getUnverifiedReplicaCount() + 1);
+        }
       }
     }
-    return BlockProblem.newBuilder()
-        .setBlockId(block.getBlockId())
-        .setBlockIndex(block.getBlockIndex())
-        .setLiveReplicaCount(liveCount)
-        .setCorruptReplicaCount(corruptCount)
-        .build();
+    return counts.build();
+  }
+
+  /**
+   * Returns whether a restart or disk failure has cost the node replicas that are not found yet.
+   */
+  private boolean hasUnidentifiedLoss(Node node) {
+    return node.hasSentHeartbeat()
+        && node.getLoad().getReplicaCount()
+            < Math.min(
+                node.getUncomparedReplicaCount(),
+                runtime.getView().getReplicaCount(node.getStorageId()));
   }
 }

@@ -7,6 +7,7 @@ import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.metadata.service.ServiceSettings;
@@ -70,6 +71,10 @@ public final class ClusterReporter {
         .setBlockCount(view.getSummary().getBlockCount())
         .setOpenFileCount(view.getOpenFiles().size())
         .setRepairBacklog(view.getRepairBacklog())
+        .setQuarantinedReplicaCount(
+            view.getNodes().stream().mapToLong(NodeRecord::getQuarantinedReplicaCount).sum())
+        .setQuarantinedBytes(
+            view.getNodes().stream().mapToLong(NodeRecord::getQuarantinedBytes).sum())
         .setPendingRecoveryCount(recoveries.getPendingCount())
         .setPipelineRecoveryCount(runtime.getEventCount(LeaderEvent.PIPELINE_RECOVERED))
         .setSlowNodeEvictionCount(runtime.getEventCount(LeaderEvent.SLOW_NODE_EVICTED))

@@ -1,6 +1,7 @@
 package io.chainfs.metadata.leader.health;
 
 import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.NodeLoad;
 import java.util.function.LongSupplier;
@@ -32,6 +33,7 @@ public final class Node {
   boolean heartbeatReceived;
   long heartbeatMillis;
   boolean draining;
+  private long uncomparedReplicaCount;
 
   /** The node is probed if no heartbeat arrives by this time. */
   long deadlineMillis;
@@ -97,6 +99,27 @@ public final class Node {
   public boolean isResponsive() {
     return isServing()
         && !(probing && clockMillis.getAsLong() - probeStartMillis > RESPONSE_MILLIS);
+  }
+
+  /** Returns whether the durable record awaits the end of an inventory comparison. */
+  public boolean needsVerification() {
+    return record.getUnverified() || record.getRestoredReplicaId() != 0;
+  }
+
+  /**
+   * Returns false if an old disk or a restore makes it doubtful that the node holds the replica.
+   */
+  public boolean isVerified(ReplicaRecord replica) {
+    return !record.getUnverified() && replica.getReplicaId() > record.getRestoredReplicaId();
+  }
+
+  /** Returns the replica count at a registration or disk failure, until its comparison ends. */
+  public long getUncomparedReplicaCount() {
+    return uncomparedReplicaCount;
+  }
+
+  public void setUncomparedReplicaCount(long replicaCount) {
+    uncomparedReplicaCount = replicaCount;
   }
 
   public boolean isSlow() {

@@ -6,7 +6,7 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.metadata.state.Blocks;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FenceReplicaRequest;
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Fences the committed members of one open block, and decides when their answers give a length. */
 final class BlockFence {
   /** A valid member that is fenced and durably holds {@code length} bytes. */
-  record FencedReplica(Node node, ReplicaRecord replica, long length, boolean restarted) {}
+  record FencedReplica(
+      Node node, ReplicaRecord replica, long length, boolean restarted, boolean sealed) {}
 
   /** How long working members may take after the first answer before they are replaced. */
   private static final long GRACE_MILLIS = 250;
@@ -69,12 +70,6 @@ final class BlockFence {
     this.recoveryStamp = recoveryStamp;
     this.answerListener = answerListener;
     runtime = context.runtime();
-    for (ReplicaRecord replica : block.getReplicasList()) {
-      if (replica.getState() == ReplicaState.REPLICA_VALID) {
-        members.add(
-            new Member(context.registry().getNode(replica), replica, runtime.getTimeMillis()));
-      }
-    }
   }
 
   BlockRecord getBlock() {
@@ -84,9 +79,14 @@ final class BlockFence {
   /** Discards answers that are no longer usable, and calls the members that have not answered. */
   void fenceMembers() {
     List<ReplicaRecord> currentReplicas =
-        requireNonNull(runtime.getView().getBlock(block.getBlockId())).getReplicasList();
+        Blocks.getValidReplicas(requireNonNull(runtime.getView().getBlock(block.getBlockId())));
     members.removeIf(member -> !currentReplicas.contains(member.replica));
     long nowMillis = runtime.getTimeMillis();
+    for (ReplicaRecord replica : currentReplicas) {
+      if (members.stream().noneMatch(member -> member.replica.equals(replica))) {
+        members.add(new Member(context.registry().getNode(replica), replica, nowMillis));
+      }
+    }
     for (Member member : members) {
       if (member.answer != null && !member.node.isReachable()) {
         member.answer = null;
@@ -164,7 +164,11 @@ final class BlockFence {
         response -> {
           member.answer =
               new FencedReplica(
-                  member.node, member.replica, response.getLength(), response.getRestarted());
+                  member.node,
+                  member.replica,
+                  response.getLength(),
+                  response.getRestarted(),
+                  response.getSealed());
           member.sinceMillis = runtime.getTimeMillis();
           finishCall(member, null);
         },

@@ -46,7 +46,14 @@ final class BlockRecoveryPlan {
     runtime = context.runtime();
     block = fence.getBlock();
     answers = fence.listAnswers();
-    length = answers.stream().mapToLong(BlockFence.FencedReplica::length).max().orElseThrow();
+    // A member is sealed only if a history that a restore discarded has decided the length already.
+    length =
+        answers.stream()
+            .max(
+                Comparator.comparing(BlockFence.FencedReplica::sealed)
+                    .thenComparingLong(BlockFence.FencedReplica::length))
+            .orElseThrow()
+            .length();
     // A shorter member can supply the ranges that it holds if the longest one has a corrupt chunk.
     sources =
         answers.stream()

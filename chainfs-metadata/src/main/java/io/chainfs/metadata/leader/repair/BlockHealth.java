@@ -17,7 +17,7 @@ import java.util.List;
  * @param countedNodes the holders that count toward three replicas now
  * @param expectedNodes the holders that count or are expected to: also those that are briefly
  *     unreachable or await verification
- * @param readableCount the verified valid replicas on reachable nodes
+ * @param readableCount the valid replicas on reachable nodes without an old disk
  */
 record BlockHealth(List<Node> countedNodes, List<Node> expectedNodes, int readableCount) {
   static BlockHealth assessBlock(NodeRegistry registry, BlockRecord block) {
@@ -33,7 +33,7 @@ record BlockHealth(List<Node> countedNodes, List<Node> expectedNodes, int readab
       readableCount += readable ? 1 : 0;
       if (!node.getRecord().getDecommissioning()) {
         addUnlessHostShared(expectedNodes, node);
-        if (readable) {
+        if (readable && node.isVerified(replica)) {
           addUnlessHostShared(countedNodes, node);
         }
       }

@@ -9,32 +9,40 @@ import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.FinishVerificationCommand;
-import io.chainfs.metadata.message.InvalidateReplicasCommand;
+import io.chainfs.metadata.message.QuarantineRecord;
+import io.chainfs.metadata.message.RecordInventoryCommand;
+import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.state.Blocks;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.message.ListReplicasRequest;
+import io.chainfs.protocol.message.ListReplicasResponse;
 import io.chainfs.protocol.message.ReplicaReport;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One paged comparison of a node's replicas with the replica index. Commits continue meanwhile, so
- * a replica is missing only if it was valid before the listing was requested, and an orphan only if
- * it is unreferenced after the listing arrived.
+ * One paged comparison of a node's replicas with the replica index and the quarantine. Commits
+ * continue meanwhile, so a listing is compared with the records from before it was requested.
  */
 final class InventoryComparison {
   static final int PAGE_SIZE = 250;
 
   private static final Logger logger = LoggerFactory.getLogger(InventoryComparison.class);
 
+  /** The differences among the replica IDs up to {@code endId}. */
+  private record Page(RecordInventoryCommand.Builder differences, long endId) {}
+
   private final LeaderRuntime runtime;
+  private final StateView view;
   private final NodeClient nodeClient;
   private final ReplicaUpdateSender updateSender;
   private final Node node;
@@ -49,120 +57,137 @@ final class InventoryComparison {
     this.nodeClient = nodeClient;
     this.updateSender = updateSender;
     this.node = node;
+    view = runtime.getView();
     bootId = node.getRecord().getBootId();
   }
 
   /** Completes with whether the comparison has finished. A page that fails can be repeated. */
   CompletableFuture<Boolean> compareNextPage() {
-    List<StateView.IndexedReplica> indexPage =
-        runtime.getView().listReplicas(node.getStorageId(), cursor, PAGE_SIZE);
-    long indexEndId =
-        indexPage.size() < PAGE_SIZE ? Long.MAX_VALUE : indexPage.get(PAGE_SIZE - 1).replicaId();
-    NavigableMap<Long, BlockRecord> expectedBlocks = readValidReplicas(indexPage);
-    return nodeClient
-        .listReplicas(
-            node,
-            ListReplicasRequest.newBuilder().setStartAfterReplicaId(cursor).setLimit(PAGE_SIZE))
+    return comparePage()
+        .thenCompose(this::excludeDeletedReplicas)
         .thenCompose(
-            listing -> {
-              long endId =
-                  listing.getHasMore()
-                      ? Math.min(
-                          indexEndId,
-                          listing.getReplicas(listing.getReplicasCount() - 1).getReplicaId())
-                      : indexEndId;
-              List<ReplicaReport> reports =
-                  listing.getReplicasList().stream()
-                      .filter(report -> report.getReplicaId() <= endId)
-                      .toList();
-              return invalidateReplicas(
-                      compareReplicas(expectedBlocks.headMap(endId, true), reports))
-                  .thenCompose(invalidated -> finishPage(endId));
-            });
+            page ->
+                recordDifferences(page.differences())
+                    .thenCompose(recorded -> finishPage(page.endId())));
   }
 
-  private NavigableMap<Long, BlockRecord> readValidReplicas(
-      List<StateView.IndexedReplica> indexPage) {
-    runtime
-        .getView()
-        .prefetchBlocks(indexPage.stream().map(StateView.IndexedReplica::blockId).toList());
-    NavigableMap<Long, BlockRecord> blocksByReplicaId = new TreeMap<>();
-    for (StateView.IndexedReplica indexed : indexPage) {
-      BlockRecord block = requireNonNull(runtime.getView().getBlock(indexed.blockId()));
-      if (block.getReplicasList().stream()
-          .anyMatch(
-              replica ->
-                  replica.getReplicaId() == indexed.replicaId()
-                      && replica.getState() == ReplicaState.REPLICA_VALID)) {
-        blocksByReplicaId.put(indexed.replicaId(), block);
+  private CompletableFuture<Page> comparePage() {
+    List<StateView.IndexedReplica> indexPage =
+        view.listReplicas(node.getStorageId(), cursor, PAGE_SIZE);
+    view.prefetchBlocks(indexPage.stream().map(StateView.IndexedReplica::blockId).toList());
+    NavigableMap<Long, BlockRecord> blocks = new TreeMap<>();
+    indexPage.forEach(
+        indexed ->
+            blocks.put(indexed.replicaId(), requireNonNull(view.getBlock(indexed.blockId()))));
+    NavigableMap<Long, ReplicaReport> quarantined = new TreeMap<>();
+    for (QuarantineRecord record : view.listQuarantine(node.getStorageId(), cursor, PAGE_SIZE)) {
+      quarantined.put(record.getReplica().getReplicaId(), record.getReplica());
+    }
+    return listReplicas().thenApply(listing -> compareListing(listing, blocks, quarantined));
+  }
+
+  /** Both maps are keyed by replica ID. */
+  private Page compareListing(
+      ListReplicasResponse listing,
+      NavigableMap<Long, BlockRecord> blocks,
+      NavigableMap<Long, ReplicaReport> quarantined) {
+    NavigableMap<Long, ReplicaReport> reports = indexReports(listing);
+    long endId =
+        Math.min(
+            listing.getHasMore() ? reports.lastKey() : Long.MAX_VALUE,
+            Math.min(getEndId(blocks), getEndId(quarantined)));
+    RecordInventoryCommand.Builder differences = RecordInventoryCommand.newBuilder();
+    blocks
+        .headMap(endId, true)
+        .forEach(
+            (replicaId, block) ->
+                compareReplica(
+                    block,
+                    Blocks.getReplica(block, replicaId),
+                    reports.remove(replicaId),
+                    differences));
+    for (ReplicaReport report : reports.headMap(endId, true).values()) {
+      if (!Objects.equals(report, quarantined.remove(report.getReplicaId()))
+          && !isReferenced(report.getReplicaId())) {
+        differences.addUnknownReplicas(report);
       }
     }
-    return blocksByReplicaId;
+    return new Page(
+        differences.addAllAbsentReplicaIds(quarantined.headMap(endId, true).keySet()), endId);
   }
 
-  /** Queues seals and deletions, and returns the IDs of the missing and damaged replicas. */
-  private List<Long> compareReplicas(
-      Map<Long, BlockRecord> expectedBlocks, List<ReplicaReport> reports) {
-    List<Long> invalidReplicaIds = new ArrayList<>();
-    for (ReplicaReport report : reports) {
-      long replicaId = report.getReplicaId();
-      BlockRecord block = expectedBlocks.remove(replicaId);
-      if (block == null) {
-        deleteIfOrphaned(replicaId);
-      } else if (isDamaged(block, report)) {
+  private void compareReplica(
+      BlockRecord block,
+      ReplicaRecord replica,
+      @Nullable ReplicaReport report,
+      RecordInventoryCommand.Builder differences) {
+    long replicaId = replica.getReplicaId();
+    boolean valid = replica.getState() == ReplicaState.REPLICA_VALID;
+    if (!valid && replica.getState() != ReplicaState.REPLICA_INVALID) {
+      return;
+    }
+    if (report == null) {
+      if (!replica.getAbsent() && isReferenced(replicaId)) {
+        runtime.countEvent(LeaderEvent.INVENTORY_MISSING);
+        differences.addAbsentReplicaIds(replicaId);
+      }
+    } else if (!Blocks.isIntact(block, report)) {
+      if (valid || replica.getAbsent()) {
         runtime.countEvent(LeaderEvent.INVENTORY_DAMAGED);
-        invalidReplicaIds.add(replicaId);
-      } else if (block.getSealed() && !report.getSealed()) {
+        differences.addDamagedReplicaIds(replicaId);
+      }
+    } else if (block.getSealed()) {
+      if (!valid) {
+        runtime.countEvent(LeaderEvent.INVENTORY_RETURNED);
+        differences.addIntactReplicaIds(replicaId);
+      }
+      if (!report.getSealed()) {
         runtime.countEvent(LeaderEvent.INVENTORY_UNSEALED);
         updateSender.sealReplica(node.getStorageId(), replicaId, block.getLength());
       }
     }
-    // A replica that was deleted since the request is not missing.
-    expectedBlocks
-        .keySet()
-        .removeIf(
-            replicaId ->
-                runtime.getView().findBlockOfReplica(node.getStorageId(), replicaId) == null);
-    runtime.countEvents(LeaderEvent.INVENTORY_MISSING, expectedBlocks.size());
-    invalidReplicaIds.addAll(expectedBlocks.keySet());
-    return invalidReplicaIds;
   }
 
-  private static boolean isDamaged(BlockRecord block, ReplicaReport report) {
-    return report.getDamaged()
-        || report.getBlockId() != block.getBlockId()
-        || report.getLength() < block.getLength()
-        || (report.getSealed()
-            ? block.getSealed() && report.getLength() != block.getLength()
-            : report.getStamp() < block.getStamp());
-  }
-
-  /** An ID above the last issued one comes from a later leader, and may well be referenced. */
-  private void deleteIfOrphaned(long replicaId) {
-    StateView view = runtime.getView();
-    if (replicaId <= view.getSummary().getLastReplicaId()
-        && view.findBlockOfReplica(node.getStorageId(), replicaId) == null) {
-      runtime.countEvent(LeaderEvent.INVENTORY_ORPHANED);
-      updateSender.deleteOrphan(node.getStorageId(), replicaId);
+  /** An unreferenced replica is unknown only if it outlasts the deletions committed so far. */
+  private CompletableFuture<Page> excludeDeletedReplicas(Page page) {
+    List<ReplicaReport> candidates = List.copyOf(page.differences().getUnknownReplicasList());
+    if (candidates.isEmpty()) {
+      return CompletableFuture.completedFuture(page);
     }
+    return updateSender
+        .awaitQueuedDeletions(node)
+        .thenCompose(deleted -> listReplicas())
+        .thenApply(
+            listing -> {
+              Set<Long> storedIds = indexReports(listing).keySet();
+              page.differences().clearUnknownReplicas();
+              candidates.stream()
+                  .filter(report -> storedIds.contains(report.getReplicaId()))
+                  .forEach(page.differences()::addUnknownReplicas);
+              return page;
+            });
   }
 
-  private CompletableFuture<?> invalidateReplicas(List<Long> replicaIds) {
-    if (replicaIds.isEmpty()) {
+  private CompletableFuture<Void> recordDifferences(RecordInventoryCommand.Builder differences) {
+    if (differences.build().equals(RecordInventoryCommand.getDefaultInstance())) {
       return CompletableFuture.completedFuture(null);
     }
     logger.warn(
-        "Node {} lacks {} intact replicas, starting with replicaId={}",
+        "The replicas of node {} after replicaId={} differ from the metadata: absent={} damaged={} returned={} quarantined={}",
         node,
-        replicaIds.size(),
-        replicaIds.get(0));
-    return runtime.propose(
-        Command.newBuilder()
-            .setInvalidateReplicas(
-                InvalidateReplicasCommand.newBuilder()
-                    .setStorageId(node.getStorageId())
-                    .addAllReplicaIds(replicaIds)),
-        RequestClass.BACKGROUND);
+        cursor,
+        differences.getAbsentReplicaIdsCount(),
+        differences.getDamagedReplicaIdsCount(),
+        differences.getIntactReplicaIdsCount(),
+        differences.getUnknownReplicasCount());
+    runtime.countEvents(LeaderEvent.REPLICA_QUARANTINED, differences.getUnknownReplicasCount());
+    differences.setStorageId(node.getStorageId()).setBootId(bootId);
+    return runtime
+        .propose(Command.newBuilder().setRecordInventory(differences), RequestClass.BACKGROUND)
+        .thenRun(
+            () ->
+                updateSender.scrubReplicas(
+                    node.getStorageId(), differences.getIntactReplicaIdsList()));
   }
 
   private CompletableFuture<Boolean> finishPage(long endId) {
@@ -170,7 +195,7 @@ final class InventoryComparison {
       cursor = endId;
       return CompletableFuture.completedFuture(false);
     }
-    if (!node.getRecord().getUnverified()) {
+    if (!node.needsVerification()) {
       return CompletableFuture.completedFuture(true);
     }
     return runtime
@@ -182,5 +207,25 @@ final class InventoryComparison {
                         .setBootId(bootId)),
             RequestClass.BACKGROUND)
         .thenApply(verified -> true);
+  }
+
+  private CompletableFuture<ListReplicasResponse> listReplicas() {
+    return nodeClient.listReplicas(
+        node, ListReplicasRequest.newBuilder().setStartAfterReplicaId(cursor).setLimit(PAGE_SIZE));
+  }
+
+  private boolean isReferenced(long replicaId) {
+    return view.findBlockOfReplica(node.getStorageId(), replicaId) != null;
+  }
+
+  private static NavigableMap<Long, ReplicaReport> indexReports(ListReplicasResponse listing) {
+    NavigableMap<Long, ReplicaReport> reports = new TreeMap<>();
+    listing.getReplicasList().forEach(report -> reports.put(report.getReplicaId(), report));
+    return reports;
+  }
+
+  /** Returns the highest replica ID that a page of records covers. */
+  private static long getEndId(NavigableMap<Long, ?> page) {
+    return page.size() < PAGE_SIZE ? Long.MAX_VALUE : page.lastKey();
   }
 }

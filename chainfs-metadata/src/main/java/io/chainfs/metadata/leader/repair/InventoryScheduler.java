@@ -80,7 +80,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
   public void onNodeAdded(Node node) {
     schedules.put(
         node.getStorageId(), new Schedule(node, runtime.getTimeMillis() + INITIAL_DELAY_MILLIS));
-    if (node.getRecord().getUnverified()) {
+    if (node.needsVerification()) {
       startUrgentComparison(node);
     }
   }
@@ -101,6 +101,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
   }
 
   private void startUrgentComparison(Node node) {
+    node.setUncomparedReplicaCount(runtime.getView().getReplicaCount(node.getStorageId()));
     startComparison(requireNonNull(schedules.get(node.getStorageId())), true);
   }
 
@@ -125,7 +126,9 @@ final class InventoryScheduler implements NodeRegistry.Listener {
     StateView view = runtime.getView();
     return node.getLoad().getStreamCount() == 0
         && view.getDeletionBacklog(node.getStorageId()) == 0
-        && view.getReplicaCount(node.getStorageId()) != node.getLoad().getReplicaCount();
+        && view.getReplicaCount(node.getStorageId())
+                + requireNonNull(view.getNode(node.getStorageId())).getQuarantinedReplicaCount()
+            != node.getLoad().getReplicaCount();
   }
 
   private void startComparison(Schedule schedule, boolean urgent) {
@@ -183,6 +186,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
             queueNextPage(schedule, comparison);
           } else if (comparison.equals(schedule.comparison)) {
             runtime.countEvent(LeaderEvent.INVENTORY_COMPLETED);
+            schedule.node.setUncomparedReplicaCount(0);
             schedule.comparison = null;
             schedule.dueMillis = runtime.getTimeMillis() + intervalMillis;
             schedule.countCheckMillis = runtime.getTimeMillis() + COUNT_CHECK_INTERVAL_MILLIS;

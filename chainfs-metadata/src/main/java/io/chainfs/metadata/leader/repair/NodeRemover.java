@@ -1,5 +1,7 @@
 package io.chainfs.metadata.leader.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
@@ -13,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Removes the records of dead nodes that are replaced or decommissioned. If such a node returns, it
- * registers as a new one, and inventory comparison deletes its replicas as orphans.
+ * registers as a new one, and inventory comparison quarantines its replicas.
  */
 final class NodeRemover {
   private static final int MAX_DELETIONS_PER_COMMAND = 1024;
@@ -45,7 +47,10 @@ final class NodeRemover {
   private boolean isRemovable(Node node) {
     return node.isDead()
         && (node.getRecord().getReplaced() || node.getRecord().getDecommissioning())
-        && runtime.getView().getReplicaCount(node.getStorageId()) == 0;
+        && runtime.getView().getReplicaCount(node.getStorageId()) == 0
+        && requireNonNull(runtime.getView().getNode(node.getStorageId()))
+                .getQuarantinedReplicaCount()
+            == 0;
   }
 
   private void advanceRemoval(Node node) {

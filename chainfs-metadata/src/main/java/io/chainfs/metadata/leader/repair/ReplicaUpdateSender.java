@@ -15,8 +15,10 @@ import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.RequestClass;
 import io.chainfs.metadata.state.StateView;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaSeal;
 import io.chainfs.protocol.message.ReportCorruptReplicaRequest;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
@@ -112,8 +114,33 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
             request.addSeals(ReplicaSeal.newBuilder().setReplicaId(replicaId).setLength(length)));
   }
 
-  void deleteOrphan(long storageId, long replicaId) {
-    queueUpdate(storageId, request -> request.addDeletedReplicaIds(replicaId));
+  void scrubReplicas(long storageId, List<Long> replicaIds) {
+    queueUpdate(storageId, request -> request.addAllSuspectReplicaIds(replicaIds));
+  }
+
+  /** Completes once the node has applied the deletions that are queued now. */
+  CompletableFuture<Void> awaitQueuedDeletions(Node node) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    pollDeletions(
+        node,
+        getQueueHead(node) + runtime.getView().getDeletionBacklog(node.getStorageId()),
+        result);
+    return result;
+  }
+
+  private void pollDeletions(Node node, long endPosition, CompletableFuture<Void> result) {
+    if (getQueueHead(node) >= endPosition) {
+      result.complete(null);
+    } else if (node.isServing()) {
+      runtime.schedule(LeaderRuntime.TICK_INTERVAL, () -> pollDeletions(node, endPosition, result));
+    } else {
+      result.completeExceptionally(
+          new ChainFsException(ErrorCode.UNAVAILABLE, node + " is not serving"));
+    }
+  }
+
+  private long getQueueHead(Node node) {
+    return runtime.getView().listDeletions(node.getStorageId(), 0).endPosition();
   }
 
   /** A reader's report invalidates nothing: the node verifies the replica and reports damage. */
@@ -126,9 +153,7 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
       if (replica.getReplicaId() == report.getReplicaId()
           && replica.getState() == ReplicaState.REPLICA_VALID) {
         runtime.countEvent(LeaderEvent.REPLICA_SUSPECTED);
-        queueUpdate(
-            replica.getStorageId(),
-            request -> request.addSuspectReplicaIds(replica.getReplicaId()));
+        scrubReplicas(replica.getStorageId(), List.of(replica.getReplicaId()));
       }
     }
   }

@@ -27,6 +27,7 @@ public final class ReplicationManager {
     registry.addListener(
         new InventoryScheduler(runtime, nodeClient, updateSender, batcher, settings));
     new Rebalancer(runtime, registry, selector, copier, scheduler, settings).start();
+    new QuarantineScanner(runtime, updateSender, settings).start();
     new NodeRemover(runtime, registry, updateSender).start();
   }
 

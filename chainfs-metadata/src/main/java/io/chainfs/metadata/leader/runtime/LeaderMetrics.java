@@ -38,6 +38,8 @@ public final class LeaderMetrics {
     registerGauge(registry, "blocks", ClusterSummary::getBlockCount);
     registerGauge(registry, "open.files", ClusterSummary::getOpenFileCount);
     registerGauge(registry, "repair.backlog", ClusterSummary::getRepairBacklog);
+    registerGauge(registry, "quarantined.replicas", ClusterSummary::getQuarantinedReplicaCount);
+    registerGauge(registry, "quarantined.bytes", ClusterSummary::getQuarantinedBytes);
     registerGauge(registry, "pending.recoveries", ClusterSummary::getPendingRecoveryCount);
   }
 
