@@ -3,6 +3,7 @@ package io.chainfs.simulation;
 import io.chainfs.simulation.bug.PlantedBug;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.fault.FaultInjector;
 import io.chainfs.simulation.history.History;
 import io.chainfs.simulation.history.HistoryListener;
@@ -12,6 +13,7 @@ import io.chainfs.simulation.invariant.LinearizableNamespace;
 import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
 import io.chainfs.simulation.invariant.NoUnexpectedErrors;
+import io.chainfs.simulation.invariant.NoUnexplainedExits;
 import io.chainfs.simulation.invariant.PipelineTracker;
 import io.chainfs.simulation.invariant.Prefix;
 import io.chainfs.simulation.invariant.SingleWriter;
@@ -49,6 +51,10 @@ public final class SeededRun {
     SimulatedCluster cluster = SimulatedCluster.start(simulation, chooseOptions(leaseTimeout));
     History history = new History(simulation, createListeners(cluster, leaseTimeout));
     simulation.getNetwork().addInterceptor(bug::interceptFrame);
+    for (StorageHost host : cluster.getStorageHosts()) {
+      host.setExitListener(
+          cause -> history.publish(listener -> listener.onNodeExited(host, cause)));
+    }
     Workload workload = new Workload(cluster, sampler, history);
     FaultInjector faults =
         new FaultInjector(cluster, workload.getNamespaceClients(), sampler, history, coverage);
@@ -61,6 +67,7 @@ public final class SeededRun {
       }
       simulation.runFor(quietPeriod);
     }
+    faults.runLongOutageOfDamagedHosts();
     LOG.info("{} Faults have stopped", Duration.ofNanos(simulation.nanoTime()));
 
     workload.requestStop();
@@ -120,6 +127,7 @@ public final class SeededRun {
         new NoStaleReplicas(cluster, pipelines),
         new LinearizableNamespace(),
         new NoUnexpectedErrors(),
+        new NoUnexplainedExits(),
         new RecoveryPathCounter(coverage));
   }
 }

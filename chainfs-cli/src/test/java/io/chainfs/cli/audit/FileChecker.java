@@ -41,6 +41,7 @@ final class FileChecker {
   static List<Violation> findViolations(List<Call> calls) {
     FileChecker checker = new FileChecker(calls);
     checker.checkLengths();
+    checker.checkMonotonicLengths();
     checker.checkBytes();
     checker.checkLeases();
     checker.checkFences();
@@ -72,6 +73,29 @@ final class FileChecker {
         addViolation(Check.P4_LENGTH_WAS_WRITTEN, call, "exceeds writtenLength=" + writtenLength);
       }
     }
+  }
+
+  private void checkMonotonicLengths() {
+    List<Call> observations = getSuccesses(STATUS, LOCATE, READ, FOLLOW);
+    for (Call later : observations) {
+      observations.stream()
+          .filter(earlier -> earlier.isBefore(later) && earlier.length() > later.length())
+          .filter(
+              earlier ->
+                  writers.values().stream()
+                      .anyMatch(
+                          writer -> writer.isBefore(earlier) && keepsLeaseThrough(writer, later)))
+          .findFirst()
+          .ifPresent(
+              earlier ->
+                  addViolation(Check.P2_LENGTH_NEVER_DECREASES, later, "shorter than " + earlier));
+    }
+  }
+
+  private boolean keepsLeaseThrough(Call writer, Call call) {
+    return !mayLeaseEndBefore(writer, call)
+        || getSuccesses(FLUSH, CLOSE).stream()
+            .anyMatch(flush -> flush.writerId() == writer.writerId() && call.isBefore(flush));
   }
 
   private void checkBytes() {

@@ -51,6 +51,7 @@ class HistoryCheckerTest {
           case P1_FLUSHED_BYTES_SURVIVE -> editHistory("23 24 LEASE_LOST 160", "7 40 OK 121");
           case P1_CLOSED_LENGTH_IS_FINAL -> editHistory("100 open", "100 closed");
           case P2_LENGTH_COVERS_FLUSHES -> editHistory("110 1:0:110", "99 1:0:99");
+          case P2_LENGTH_NEVER_DECREASES -> VALID_HISTORY + "STATUS /f 0 8 9 OK 109 open";
           case P2_BYTES_WERE_WRITTEN -> editHistory("1:0:110", "1:0:109 9:109:110");
           case P3_SECOND_WRITER_IS_REFUSED -> VALID_HISTORY + "OPEN_WRITER /f 3 25 26 OK 120";
           case P3_OLD_WRITER_IS_FENCED -> editHistory("OK 150", "OK 115");

@@ -6,6 +6,7 @@ import io.chainfs.simulation.SeedRunner;
 import io.chainfs.simulation.SeededRun;
 import io.chainfs.simulation.invariant.Durability;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
+import io.chainfs.simulation.invariant.NoUnexplainedExits;
 import io.chainfs.simulation.invariant.SingleWriter;
 import io.chainfs.simulation.invariant.ThreeCopies;
 import io.chainfs.simulation.invariant.Violation;
@@ -44,6 +45,11 @@ class PlantedBugTest {
   @Test
   void flushBeforePipelineCommitBreaksThreeCopies() {
     assertDetected(FlushBeforePipelineCommit::new, ThreeCopies.class);
+  }
+
+  @Test
+  void exitWithoutAFaultIsReported() {
+    assertDetected(ExitWithoutFault::new, NoUnexplainedExits.class);
   }
 
   private static void assertDetected(Supplier<PlantedBug> bugFactory, Class<?> expectedInvariant) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** A production storage node and replica store on simulated disks. */
 public final class StorageHost extends SimulatedHost {
@@ -28,6 +29,7 @@ public final class StorageHost extends SimulatedHost {
   private ReplicaStore store;
   private StorageNode node;
   private ChainFsException exitCause;
+  private Consumer<ChainFsException> exitListener = cause -> {};
 
   StorageHost(
       Simulation simulation,
@@ -67,6 +69,11 @@ public final class StorageHost extends SimulatedHost {
     return store.listReplicas(0, Integer.MAX_VALUE);
   }
 
+  /** Returns whether the current or last process has opened its store. */
+  public boolean hasOpenedStore() {
+    return node != null;
+  }
+
   /** Returns whether the node is running and has registered. */
   public boolean isReady() {
     return isRunning() && node != null && node.isReady();
@@ -75,6 +82,10 @@ public final class StorageHost extends SimulatedHost {
   /** Returns the error with which the last process has stopped itself, if it has. */
   public Optional<ChainFsException> getExitCause() {
     return Optional.ofNullable(exitCause);
+  }
+
+  public void setExitListener(Consumer<ChainFsException> listener) {
+    exitListener = listener;
   }
 
   /** Like SIGTERM: leaves all pipelines, closes the store and exits. */
@@ -167,6 +178,9 @@ public final class StorageHost extends SimulatedHost {
               exitCause = error == null ? null : ChainFsException.from(error);
               if (exitCause != null && exitCause.getCode() == ErrorCode.INTERNAL) {
                 throw new AssertionError(getName() + " stopped with an internal error", error);
+              }
+              if (exitCause != null) {
+                exitListener.accept(exitCause);
               }
               crash();
             });

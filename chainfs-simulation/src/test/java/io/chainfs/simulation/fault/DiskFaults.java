@@ -3,6 +3,7 @@ package io.chainfs.simulation.fault;
 import io.chainfs.simulation.Sampler;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.simulation.history.DiskFault;
 import io.chainfs.simulation.history.History;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.journal.JournalFile;
@@ -18,6 +19,9 @@ import java.util.function.BiConsumer;
 final class DiskFaults {
   /** Holds all data of a run, but is utilized enough to start the rebalancer. */
   private static final long SMALL_DISK_BYTES = 12 << 20;
+
+  /** Covers the I/O that a fault has already failed, and the heartbeat that reports its end. */
+  private static final Duration FAULT_PROPAGATION_TIME = Duration.ofSeconds(2);
 
   private final SimulatedCluster cluster;
   private final Sampler sampler;
@@ -53,12 +57,16 @@ final class DiskFaults {
         new Fault(
             "full disk",
             1,
-            injection -> toggleDisk(injection, chooseHost(injection), SimulatedDisk::setFull)),
+            injection ->
+                toggleDisk(
+                    injection,
+                    publishFault(injection, chooseHost(injection), DiskFault.NO_SPACE),
+                    SimulatedDisk::setFull)),
         new Fault(
             "small disk",
             1,
             injection ->
-                chooseHost(injection)
+                publishFault(chooseHost(injection), DiskFault.NO_SPACE)
                     .getDisks()
                     .forEach(disk -> disk.setCapacityBytes(SMALL_DISK_BYTES))),
         new Fault("failed sync", 3, this::failSync),
@@ -66,7 +74,10 @@ final class DiskFaults {
             "failed disk",
             1,
             injection ->
-                toggleDisk(injection, chooseDamagedHost(injection), SimulatedDisk::setFailed)),
+                toggleDisk(
+                    injection,
+                    publishFault(injection, chooseDamagedHost(injection), DiskFault.FAILED_DISK),
+                    SimulatedDisk::setFailed)),
         new Fault("wiped disk", 2, this::wipeDisks),
         new Fault("destroyed host", 1, this::destroyHost),
         new Fault("disk rollback", 4, this::scheduleRollback),
@@ -94,8 +105,11 @@ final class DiskFaults {
   private void failSync(Injection injection) {
     StorageHost host = chooseHost(injection);
     if (host.getDataDisks().size() > 1 && sampler.chooseBoolean(0.5)) {
-      sampler.choose(chooseDamagedHost(injection).getDataDisks()).failNextSync(name -> true);
+      sampler
+          .choose(publishFault(chooseDamagedHost(injection), DiskFault.FAILED_SYNC).getDataDisks())
+          .failNextSync(name -> true);
     } else {
+      publishFault(host, DiskFault.FAILED_SYNC);
       boolean includesJournal = sampler.chooseBoolean(0.5);
       SimulatedDisk disk =
           host.getDataDisks().size() > 1 ? host.getJournalDisk() : sampler.choose(host.getDisks());
@@ -110,7 +124,7 @@ final class DiskFaults {
       disk.wipe();
       disk.declareReplaced();
     }
-    supervisor.allowWipe(host);
+    allowWipe(host);
   }
 
   private void destroyHost(Injection injection) {
@@ -165,7 +179,7 @@ final class DiskFaults {
     } else if (budget.allowsUnrecordedLoss() || isBelowRecordedSequence(image)) {
       host.rollBack(image.snapshots());
     }
-    supervisor.allowWipe(host);
+    allowWipe(host);
     supervisor.startHost(host);
   }
 
@@ -190,7 +204,7 @@ final class DiskFaults {
   private void damageJournal(Injection injection) {
     StorageHost host = chooseDamagedHost(injection);
     stopHost(injection, host);
-    supervisor.allowWipe(host);
+    allowWipe(host);
     for (String name : sampler.chooseSubset(host.getJournalDisk().listFiles(), 0.5)) {
       if (name.equals(JournalFile.NAME) ? budget.allowsUnrecordedLoss() : !isReplicaFile(name)) {
         damageFile(host.getJournalDisk(), name);
@@ -210,6 +224,24 @@ final class DiskFaults {
         disk.flipBit(name, sampler.chooseInt(0, size - 1));
       }
     }
+  }
+
+  private void allowWipe(StorageHost host) {
+    supervisor.allowWipe(publishFault(host, DiskFault.DAMAGED_STORE));
+  }
+
+  private StorageHost publishFault(StorageHost host, DiskFault fault) {
+    history.publish(listener -> listener.onDiskFaultStarted(host, fault));
+    return host;
+  }
+
+  private StorageHost publishFault(Injection injection, StorageHost host, DiskFault fault) {
+    cluster
+        .getSimulation()
+        .schedule(
+            injection.maxDuration().plus(FAULT_PROPAGATION_TIME),
+            () -> history.publish(listener -> listener.onDiskFaultEnded(host, fault)));
+    return publishFault(host, fault);
   }
 
   private void stopHost(Injection injection, StorageHost host) {

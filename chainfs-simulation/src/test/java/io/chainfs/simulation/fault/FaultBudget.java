@@ -15,7 +15,8 @@ import java.util.Set;
  * storage hosts lose synced data, so every pipeline has a member that does not.
  *
  * <p>The promises exclude an unrecorded loss of synced writes while the other holders are
- * unreachable. A run therefore has either such losses or outages of 10 s and more, but not both.
+ * unreachable. In a run with such losses, outages of 10 s and more therefore affect only the
+ * damageable hosts.
  */
 final class FaultBudget {
   private final List<StorageHost> damageableHosts;

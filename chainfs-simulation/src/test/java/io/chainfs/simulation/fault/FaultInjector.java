@@ -5,6 +5,7 @@ import io.chainfs.simulation.Sampler;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.SimulatedHost;
+import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.History;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import io.chainfs.transport.simulation.Simulation;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,12 +25,31 @@ import org.slf4j.LoggerFactory;
 public final class FaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
 
+  /** The faults that affect no storage host other than their target. */
+  private static final Set<String> SINGLE_HOST_FAULT_NAMES =
+      Set.of(
+          "crash",
+          "power loss",
+          "writer crash",
+          "pause",
+          "drain",
+          "leader change",
+          "isolated host",
+          "one-way partition",
+          "connection reset",
+          "blocked disk",
+          "wiped disk",
+          "disk rollback",
+          "damaged replica file",
+          "damaged journal");
+
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final Sampler sampler;
   private final Coverage coverage;
   private final FaultBudget budget;
   private final List<Fault> weightedFaults = new ArrayList<>();
+  private final List<Fault> singleHostFaults = new ArrayList<>();
   private final List<Predicate<SimulatedFrame>> triggers = new ArrayList<>();
   private long burstEndNanos;
 
@@ -48,6 +69,11 @@ public final class FaultInjector {
         new ArrayList<>(new ProcessFaults(cluster, budget, sampler, supervisor).listFaults());
     faults.addAll(new NetworkFaults(cluster, simulation, sampler).listFaults());
     faults.addAll(new DiskFaults(cluster, sampler, budget, supervisor, history).listFaults());
+    for (Fault fault : faults) {
+      if (SINGLE_HOST_FAULT_NAMES.contains(fault.name())) {
+        singleHostFaults.addAll(Collections.nCopies(fault.weight(), fault));
+      }
+    }
     while (weightedFaults.isEmpty()) {
       for (Fault fault : sampler.chooseSubset(faults, sampler.choose(List.of(0.15, 0.4, 1.0)))) {
         weightedFaults.addAll(Collections.nCopies(fault.weight(), fault));
@@ -65,10 +91,33 @@ public final class FaultInjector {
       simulation.schedule(
           sampler.chooseMillis(1, (int) duration.toMillis() / 2), () -> triggers.add(step));
     }
-    injectFault(sampler.choose(cluster.listHosts()), sampler.choose(cluster.listHosts()));
+    injectFault(
+        weightedFaults, sampler.choose(cluster.listHosts()), sampler.choose(cluster.listHosts()));
     simulation.runFor(duration);
     triggers.clear();
     return budget.chooseQuietPeriod(sampler);
+  }
+
+  /**
+   * Combines unrecorded losses with outages that outlast the wait for a silent member. Every
+   * pipeline keeps a reachable member, so no loss is excused.
+   */
+  public void runLongOutageOfDamagedHosts() {
+    if (!budget.allowsUnrecordedLoss() || !sampler.chooseBoolean(0.15)) {
+      return;
+    }
+    coverage.count("long outage with unrecorded loss");
+    Duration duration = sampler.chooseMillis(11_000, 25_000);
+    burstEndNanos = simulation.nanoTime() + duration.toNanos();
+    List<StorageHost> hosts = budget.getDamageableHosts();
+    for (int count = sampler.chooseInt(2, 24); count > 0; count--) {
+      simulation.schedule(
+          sampler.chooseMillis(1, (int) duration.toMillis() / 2),
+          () ->
+              injectFault(
+                  singleHostFaults, sampler.choose(hosts), sampler.choose(cluster.listHosts())));
+    }
+    simulation.runFor(duration.plus(budget.chooseQuietPeriod(sampler)));
   }
 
   private void checkTriggers(SimulatedFrame frame) {
@@ -79,16 +128,20 @@ public final class FaultInjector {
       // The delay selects a moment before, during or after the handling of the frame.
       simulation.schedule(
           Duration.ofNanos(sampler.chooseLogUniform(10_000, 3_000_000)),
-          () -> injectFault(atSource ? source : destination, atSource ? destination : source));
+          () ->
+              injectFault(
+                  weightedFaults,
+                  atSource ? source : destination,
+                  atSource ? destination : source));
     }
   }
 
-  private void injectFault(SimulatedHost host, SimulatedHost peer) {
+  private void injectFault(List<Fault> faults, SimulatedHost host, SimulatedHost peer) {
     int remainingMillis = (int) Duration.ofNanos(burstEndNanos - simulation.nanoTime()).toMillis();
     if (remainingMillis < 1) {
       return;
     }
-    Fault fault = sampler.choose(weightedFaults);
+    Fault fault = sampler.choose(faults);
     LOG.info(
         "{} Injecting {}: host={} peer={}",
         Duration.ofNanos(simulation.nanoTime()),

@@ -31,6 +31,13 @@ public interface HistoryListener {
   /** Synced data on the host's disks has been altered or removed. */
   default void onDiskDamaged(StorageHost host) {}
 
+  default void onDiskFaultStarted(StorageHost host, DiskFault fault) {}
+
+  default void onDiskFaultEnded(StorageHost host, DiskFault fault) {}
+
+  /** The node has stopped itself. */
+  default void onNodeExited(StorageHost host, ChainFsException cause) {}
+
   /** After the last fault, the file has been closed and read in full. */
   default void onFinalLength(FileRecord file, long length) {}
 

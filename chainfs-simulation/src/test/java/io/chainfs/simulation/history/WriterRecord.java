@@ -20,6 +20,7 @@ public final class WriterRecord {
   private final long requestNanos;
   private final int patternShift;
   private long writtenLength;
+  private long observedLength;
   private boolean closeRequested;
 
   public WriterRecord(FileRecord file, OpenWriterResponse lease, long requestNanos) {
@@ -68,6 +69,15 @@ public final class WriterRecord {
 
   public void recordWrite(int byteCount) {
     writtenLength += byteCount;
+  }
+
+  /** Returns the highest length returned to a call that started while this lease was the latest. */
+  public long getObservedLength() {
+    return observedLength;
+  }
+
+  public void recordObservedLength(long length) {
+    observedLength = Math.max(observedLength, length);
   }
 
   public boolean isCloseRequested() {

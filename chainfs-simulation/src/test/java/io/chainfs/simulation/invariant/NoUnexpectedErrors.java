@@ -6,6 +6,8 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ErrorResponse;
 import io.chainfs.protocol.message.StreamError;
 import io.chainfs.simulation.cluster.Frames;
+import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.simulation.history.DiskFault;
 import io.chainfs.simulation.history.FileRecord;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.simulation.history.WriterRecord;
@@ -16,14 +18,25 @@ import java.util.Set;
 
 /** No fault makes a component report a bug, and none ends a writer that keeps its lease. */
 public final class NoUnexpectedErrors implements HistoryListener {
-  private static final Set<ErrorCode> WRITER_ERRORS =
-      EnumSet.of(ErrorCode.LEASE_LOST, ErrorCode.NO_SPACE);
   private static final Set<ErrorCode> USAGE_ERRORS =
       EnumSet.of(ErrorCode.INTERNAL, ErrorCode.INVALID_ARGUMENT, ErrorCode.LIMIT_EXCEEDED);
 
+  private int fullDiskCount;
+
+  @Override
+  public void onDiskFaultStarted(StorageHost host, DiskFault fault) {
+    fullDiskCount += fault == DiskFault.NO_SPACE ? 1 : 0;
+  }
+
+  @Override
+  public void onDiskFaultEnded(StorageHost host, DiskFault fault) {
+    fullDiskCount -= fault == DiskFault.NO_SPACE ? 1 : 0;
+  }
+
   @Override
   public void onWriterFailed(WriterRecord writer, ChainFsException error) {
-    if (!WRITER_ERRORS.contains(error.getCode())) {
+    if (error.getCode() != ErrorCode.LEASE_LOST
+        && (error.getCode() != ErrorCode.NO_SPACE || fullDiskCount == 0)) {
       throw createViolation(writer, error);
     }
   }

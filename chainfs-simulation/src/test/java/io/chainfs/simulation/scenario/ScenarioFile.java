@@ -29,16 +29,22 @@ final class ScenarioFile {
   private final String path;
   private final ClientHost client;
   private final FileWriter writer;
-  private final byte[] content = new byte[MAX_LENGTH];
+  private final byte[] content;
   private int writtenLength;
   private int flushedLength;
 
   ScenarioFile(SimulatedCluster cluster, String name) {
+    this(cluster, name, 0, MAX_LENGTH);
+  }
+
+  /** A {@code blockSize} of 0 selects the cluster's default. */
+  ScenarioFile(SimulatedCluster cluster, String name, long blockSize, int maxLength) {
+    content = new byte[maxLength];
     this.cluster = cluster;
     simulation = cluster.getSimulation();
     path = "/" + name;
     client = cluster.startClient(name + "-writer");
-    ClientHost.OpenedWriter opened = simulation.await(client.create(path, 0));
+    ClientHost.OpenedWriter opened = simulation.await(client.create(path, blockSize));
     writer = opened.writer();
     new Random(opened.lease().getHandle().getFileId()).nextBytes(content);
   }
@@ -59,6 +65,19 @@ final class ScenarioFile {
       throw new UncheckedIOException(e);
     }
     writtenLength += byteCount;
+  }
+
+  /** Like {@link #write}, but waits for buffer space. */
+  CompletableFuture<Void> startWrite(int byteCount) {
+    try {
+      int acceptedCount = writer.write(ByteBuffer.wrap(content, writtenLength, byteCount));
+      writtenLength += acceptedCount;
+      return acceptedCount == byteCount
+          ? CompletableFuture.completedFuture(null)
+          : writer.whenWritable().thenCompose(writable -> startWrite(byteCount - acceptedCount));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   CompletableFuture<Long> startFlush(int byteCount) {

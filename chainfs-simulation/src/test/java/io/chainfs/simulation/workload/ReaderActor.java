@@ -66,6 +66,7 @@ final class ReaderActor extends Actor {
   }
 
   private void recordLength(ReaderRecord record, long length) {
+    record.file().getWriters().get(record.latestEpoch()).recordObservedLength(length);
     history.publish(listener -> listener.onLengthReturned(record, length));
   }
 }

@@ -18,13 +18,22 @@ public final class HistoryChecker {
   private final Map<String, PromiseChecker> checkersByName =
       new TreeMap<>(
           Map.of(
-              "p1_durability", new DurabilityChecker(),
-              "p2_visibility", new VisibilityChecker(),
-              "p3_single_writer", new SingleWriterChecker(),
-              "p4_prefix", new PrefixChecker(),
-              "p5_three_copies", new ThreeCopiesChecker(),
-              "p6_stale_replicas", new StaleReplicaChecker(),
-              "p7_namespace", new NamespaceChecker()));
+              "p1_durability",
+              new DurabilityChecker(),
+              "p2_visibility",
+              new VisibilityChecker(),
+              "p2_monotonic_length",
+              new MonotonicLengthChecker(),
+              "p3_single_writer",
+              new SingleWriterChecker(),
+              "p4_prefix",
+              new PrefixChecker(),
+              "p5_three_copies",
+              new ThreeCopiesChecker(),
+              "p6_stale_replicas",
+              new StaleReplicaChecker(),
+              "p7_namespace",
+              new NamespaceChecker()));
   private final HistoryModel model = new HistoryModel();
   private final HistoryStatistics statistics = new HistoryStatistics();
   private final Map<String, Long> violationCounts = new TreeMap<>();

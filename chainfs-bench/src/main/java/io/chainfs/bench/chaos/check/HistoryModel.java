@@ -2,6 +2,7 @@ package io.chainfs.bench.chaos.check;
 
 import io.chainfs.bench.chaos.history.Event;
 import io.chainfs.bench.chaos.history.Event.BlockObserved;
+import io.chainfs.bench.chaos.history.Event.DataObserved;
 import io.chainfs.bench.chaos.history.Event.Failure;
 import io.chainfs.bench.chaos.history.Event.FileCall;
 import io.chainfs.bench.chaos.history.Event.FileReturn;
@@ -110,8 +111,13 @@ final class HistoryModel {
       WriterModel writer = new WriterModel(call, opened.startOffset());
       file.writers.add(writer);
       writersById.put(writer.writerId, writer);
-    } else if (observation instanceof LengthObserved length && !length.fileOpen()) {
-      file.recordClosedLength(call.writerCount(), length.length());
+    } else if (observation instanceof LengthObserved length) {
+      call.recordObservedLength(length.length());
+      if (!length.fileOpen()) {
+        file.recordClosedLength(call.writerCount(), length.length());
+      }
+    } else if (observation instanceof DataObserved data) {
+      call.recordObservedLength(data.endOffset());
     } else if (observation instanceof BlockObserved block && !block.sealed()) {
       file.recordPipeline(block);
     }

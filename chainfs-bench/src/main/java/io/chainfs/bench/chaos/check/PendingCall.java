@@ -14,6 +14,7 @@ record PendingCall(
     FileModel file,
     long durableLength,
     long closedLength,
+    long observedLength,
     int writerCount,
     int completedRecoveryCount) {
 
@@ -27,8 +28,16 @@ record PendingCall(
         file,
         file.durableLength,
         closedLength,
+        writerCount == 0 ? 0 : file.writers.get(writerCount - 1).observedLength,
         writerCount,
         file.completedRecoveryCount);
+  }
+
+  void recordObservedLength(long length) {
+    if (writerCount > 0) {
+      WriterModel writer = file.writers.get(writerCount - 1);
+      writer.observedLength = Math.max(writer.observedLength, length);
+    }
   }
 
   /** Returns each writer that was the file's latest one at some time during this call. */

@@ -23,6 +23,8 @@ import java.util.function.Consumer;
 final class ThreeCopiesChecker implements PromiseChecker {
   private final Set<String> stoppedStorageNodes = new HashSet<>();
 
+  private final Map<String, Long> damageTimesByAddress = new HashMap<>();
+
   /** For each writer, its written length when the current outage started. */
   private final Map<Long, Long> outageLengthsByWriterId = new HashMap<>();
 
@@ -50,7 +52,9 @@ final class ThreeCopiesChecker implements PromiseChecker {
         violations.accept(
             "%s found two members on one node: %s".formatted(model.getCall(block.callId()), block));
       }
-    } else if (event instanceof ReplicaObserved replica) {
+    } else if (event instanceof Event.DiskDamaged damaged) {
+      damageTimesByAddress.put(damaged.address(), entry.timeMillis());
+    } else if (event instanceof ReplicaObserved replica && !mayBeRolledBack(replica, model)) {
       checkMemberLength(model.getCall(replica.callId()), replica, violations);
     }
   }
@@ -61,14 +65,20 @@ final class ThreeCopiesChecker implements PromiseChecker {
         && run.storageNodeCount() - stoppedStorageNodes.size() < Limits.REPLICA_COUNT;
   }
 
-  /** A restarted member declares that it may have been rolled back, so it may be short. */
+  /** A member may be short only if its disk lost writes after the file's writer had started. */
+  private boolean mayBeRolledBack(ReplicaObserved replica, HistoryModel model) {
+    long damageTimeMillis = damageTimesByAddress.getOrDefault(replica.address(), Long.MIN_VALUE);
+    return replica.restarted()
+        && (model.getRun().externalFaults()
+            || model.getCall(replica.callId()).listVisibleWriters().stream()
+                .anyMatch(writer -> writer.openCallTimeMillis <= damageTimeMillis));
+  }
+
   private static void checkMemberLength(
       PendingCall call, ReplicaObserved replica, Consumer<String> violations) {
     long flushedBytes =
         Math.min(replica.blockCapacity(), call.durableLength() - replica.blockOffset());
-    if (!replica.restarted()
-        && replica.replicaStamp() >= replica.blockStamp()
-        && replica.length() < flushedBytes) {
+    if (replica.replicaStamp() >= replica.blockStamp() && replica.length() < flushedBytes) {
       violations.accept(
           "%s found a member without the block's flushedBytes=%d: %s"
               .formatted(call, flushedBytes, replica));

@@ -11,6 +11,9 @@ final class WriterModel {
   long writtenLength;
   long flushedLength;
 
+  /** The highest length that a call saw which started while this was the file's latest lease. */
+  long observedLength;
+
   /** The written length when a recovery of this lease returned. */
   long fencedLength = UNBOUNDED;
 

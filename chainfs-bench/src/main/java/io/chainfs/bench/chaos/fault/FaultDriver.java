@@ -3,6 +3,7 @@ package io.chainfs.bench.chaos.fault;
 import io.chainfs.bench.ClusterControl;
 import io.chainfs.bench.ClusterControl.Node;
 import io.chainfs.bench.ClusterControl.NodeRole;
+import io.chainfs.bench.chaos.history.Event;
 import io.chainfs.bench.chaos.history.Event.FaultInjected;
 import io.chainfs.bench.chaos.history.Recorder;
 import io.chainfs.bench.proxy.Partition;
@@ -127,6 +128,7 @@ public final class FaultDriver {
     controller.killNode(node);
     DataDirectories.deleteContents(node.dataDirectory());
     Files.move(image, node.dataDirectory(), StandardCopyOption.REPLACE_EXISTING);
+    recorder.recordEvent(new Event.DiskDamaged(node.address()));
     controller.startNode(node);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.bench.ClusterControl;
 import io.chainfs.bench.ClusterControl.Node;
+import io.chainfs.bench.chaos.history.Event;
 import io.chainfs.bench.chaos.history.Event.FaultInjected;
 import io.chainfs.bench.chaos.history.Event.NodeFailed;
 import io.chainfs.bench.chaos.history.Event.NodeResuming;
@@ -78,6 +79,7 @@ public final class NodeController {
   void corruptDisk(Node node, Random random) throws IOException {
     corruptedNodes.add(node.name());
     DataDirectories.corruptFiles(node.dataDirectory(), random);
+    recorder.recordEvent(new Event.DiskDamaged(node.address()));
   }
 
   /**

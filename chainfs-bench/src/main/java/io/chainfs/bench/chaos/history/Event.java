@@ -72,6 +72,7 @@ public sealed interface Event {
   record ReplicaObserved(
       long callId,
       long replicaId,
+      String address,
       long blockOffset,
       long blockCapacity,
       long blockStamp,
@@ -122,6 +123,9 @@ public sealed interface Event {
 
   /** The node executes nothing from this event until its {@link NodeResuming}. */
   record NodeStopped(String node, NodeRole role) implements Event {}
+
+  /** The stopped node at {@code address} may have lost synced writes. */
+  record DiskDamaged(String address) implements Event {}
 
   /** The node is about to be started or resumed. */
   record NodeResuming(String node) implements Event {}

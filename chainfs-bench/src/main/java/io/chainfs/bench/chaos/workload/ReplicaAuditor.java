@@ -109,6 +109,7 @@ final class ReplicaAuditor {
           new ReplicaObserved(
               call.callId(),
               replica.getReplicaId(),
+              replica.getAddress(),
               block.getFileOffset(),
               blockCapacity,
               block.getStamp(),

@@ -4,6 +4,7 @@ import static io.chainfs.bench.chaos.check.HistoryBuilder.generateBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.bench.ClusterControl.NodeRole;
+import io.chainfs.bench.chaos.history.Event;
 import io.chainfs.bench.chaos.history.Event.BlockObserved;
 import io.chainfs.bench.chaos.history.Event.FsckCompleted;
 import io.chainfs.bench.chaos.history.Event.NodeResuming;
@@ -196,16 +197,54 @@ class HistoryCheckerTest {
   @Test
   void rejectsMemberWithoutFlushedBytes() {
     long auditId = history.startCall(FileOperation.AUDIT_REPLICAS);
-    history.addEvent(new ReplicaObserved(auditId, 1, 0, 4096, 7, 7, 100, false, false));
+    history.addEvent(new ReplicaObserved(auditId, 1, "a:1", 0, 4096, 7, 7, 100, false, false));
     assertFailedCheckers();
-    history.addEvent(new ReplicaObserved(auditId, 2, 0, 4096, 7, 7, 99, false, false));
+    history.addEvent(new ReplicaObserved(auditId, 2, "a:1", 0, 4096, 7, 7, 99, false, false));
     assertFailedCheckers("p5_three_copies");
+  }
+
+  @Test
+  void acceptsShortRestartedMemberOnlyAfterDamageToItsDisk() {
+    history.addEvent(new Event.DiskDamaged("a:1"));
+    long auditId = history.startCall(FileOperation.AUDIT_REPLICAS);
+    history.addEvent(new ReplicaObserved(auditId, 1, "a:1", 0, 4096, 7, 7, 99, false, true));
+    assertFailedCheckers();
+
+    history.addEvent(new ReplicaObserved(auditId, 2, "b:1", 0, 4096, 7, 7, 99, false, true));
+    assertFailedCheckers("p5_three_copies");
+  }
+
+  @Test
+  void rejectsDecreasingLengthUnderALiveLease() {
+    history.addStatus(150, true);
+    history.addStatus(149, true);
+    assertFailedCheckers("p2_monotonic_length");
+  }
+
+  @Test
+  void rejectsDecreasingLengthOnceALaterFlushProvesTheLease() {
+    history.advanceTime(HistoryBuilder.LEASE_TIMEOUT_MILLIS);
+    history.addStatus(150, true);
+    history.addStatus(149, true);
+    history.addProgress(writerId, 200, 200);
+    assertFailedCheckers();
+
+    history.addProgress(writerId, 201, 201);
+    assertFailedCheckers("p2_monotonic_length");
+  }
+
+  @Test
+  void acceptsRecoveryThatDiscardsVisibleUnflushedBytes() {
+    history.addStatus(150, true);
+    history.recoverLease();
+    history.addStatus(120, false);
+    assertFailedCheckers();
   }
 
   @Test
   void rejectsAnswerOfStaleReplica() {
     long auditId = history.startCall(FileOperation.AUDIT_REPLICAS);
-    history.addEvent(new ReplicaObserved(auditId, 1, 0, 4096, 7, 6, 100, false, false));
+    history.addEvent(new ReplicaObserved(auditId, 1, "a:1", 0, 4096, 7, 6, 100, false, false));
     assertFailedCheckers("p6_stale_replicas");
   }
 

@@ -1,0 +1,11 @@
+package io.chainfs.simulation.history;
+
+/** The disk faults that justify an error or the exit of a storage node. */
+public enum DiskFault {
+  NO_SPACE,
+  FAILED_DISK,
+  /** Fails one later sync. */
+  FAILED_SYNC,
+  /** Missing, outdated or corrupt files, which the node finds at its next start. */
+  DAMAGED_STORE
+}

@@ -1,0 +1,150 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.client.internal.write.FileWriter;
+import io.chainfs.simulation.cluster.ClientHost;
+import io.chainfs.simulation.cluster.ClusterOptions;
+import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.cluster.SimulatedHost;
+import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.transport.simulation.Simulation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Partitions that leave a usable chain and a quorum. They never heal, and no writer may stall. */
+class PartialPartitionScenarioTest {
+  private static final Duration MAX_STALL = Duration.ofSeconds(3);
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(200);
+
+  /** Longer than the default lease.timeout. Each writer fills two blocks and rolls its log. */
+  private static final Duration PARTITION_DURATION = Duration.ofSeconds(80);
+
+  private static final int WRITER_COUNT = 16;
+  private static final int RECORD_BYTES = 400;
+  private static final int RECORDS_PER_FILE = 380;
+
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+  private final List<LogWriter> writers = new ArrayList<>();
+  private boolean stopping;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void oneLinkOfAChainIsBroken(long seed) {
+    startWriters(seed);
+    List<StorageHost> chain = cluster.locateLastBlock(writers.get(0).getPath(0));
+
+    verifyProgressDuringPartition(chain.subList(1, 2), chain.subList(2, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void oneClientDoesNotReachTwoMembersOfItsChain(long seed) {
+    startWriters(seed);
+    LogWriter writer = writers.get(0);
+
+    verifyProgressDuringPartition(
+        cluster.locateLastBlock(writer.getPath(0)).subList(0, 2), List.of(writer.client));
+  }
+
+  private void startWriters(long seed) {
+    simulation = new Simulation(seed);
+    cluster =
+        SimulatedCluster.start(
+            simulation, new ClusterOptions().setStorageNodeCount(8).set("repair.delay", "600s"));
+    for (int index = 0; index < WRITER_COUNT; index++) {
+      writers.add(new LogWriter(cluster.startClient("writer-" + index)));
+      // Staggers the block boundaries.
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+  }
+
+  private void verifyProgressDuringPartition(
+      List<? extends SimulatedHost> firstSide, List<? extends SimulatedHost> secondSide) {
+    for (SimulatedHost first : firstSide) {
+      secondSide.forEach(
+          second -> cluster.getNetwork().partition(first.getName(), second.getName()));
+    }
+    long endNanos = simulation.nanoTime() + PARTITION_DURATION.toNanos();
+    while (!writers.stream().allMatch(writer -> writer.result.isDone())) {
+      stopping = simulation.nanoTime() >= endNanos;
+      simulation.runFor(Duration.ofMillis(10));
+      for (LogWriter writer : writers) {
+        if (!writer.result.isDone()
+            && simulation.nanoTime() - writer.dueNanos > MAX_STALL.toNanos()) {
+          throw new AssertionError(
+              "%s has stalled since %s"
+                  .formatted(writer.client, Duration.ofNanos(writer.dueNanos)));
+        }
+      }
+    }
+    writers.forEach(LogWriter::verifyFiles);
+  }
+
+  private final class LogWriter {
+    final ClientHost client;
+    final byte[] content = new byte[RECORD_BYTES * RECORDS_PER_FILE];
+    final List<Long> closedLengths = new ArrayList<>();
+    final CompletableFuture<Void> result;
+
+    /** The time at which the oldest unflushed record was, or will be, due. */
+    long dueNanos = simulation.nanoTime();
+
+    LogWriter(ClientHost client) {
+      this.client = client;
+      simulation.getRandom().nextBytes(content);
+      result = writeFiles();
+    }
+
+    String getPath(int fileIndex) {
+      return "/" + client + "/" + fileIndex;
+    }
+
+    void verifyFiles() {
+      result.join();
+      for (int index = 0; index < closedLengths.size(); index++) {
+        assertThat(simulation.await(cluster.getDefaultClient().readFile(getPath(index))))
+            .isEqualTo(Arrays.copyOf(content, closedLengths.get(index).intValue()));
+      }
+    }
+
+    private CompletableFuture<Void> writeFiles() {
+      if (stopping) {
+        return CompletableFuture.completedFuture(null);
+      }
+      return client
+          .create(getPath(closedLengths.size()), 0)
+          .thenCompose(opened -> writeRecords(opened.writer(), 0))
+          .thenAccept(closedLengths::add)
+          .thenCompose(closed -> writeFiles());
+    }
+
+    private CompletableFuture<Long> writeRecords(FileWriter writer, int offset) {
+      if (stopping || offset == content.length) {
+        return writer.close().thenApply(length -> (long) offset);
+      }
+      try {
+        assertThat(writer.write(ByteBuffer.wrap(content, offset, RECORD_BYTES)))
+            .isEqualTo(RECORD_BYTES);
+      } catch (IOException e) {
+        return CompletableFuture.failedFuture(e);
+      }
+      return writer
+          .flush()
+          .thenCompose(
+              length -> {
+                dueNanos = simulation.nanoTime() + FLUSH_INTERVAL.toNanos();
+                return client.getProcess().getEventLoop().sleep(FLUSH_INTERVAL);
+              })
+          .thenCompose(elapsed -> writeRecords(writer, offset + RECORD_BYTES));
+    }
+  }
+}
