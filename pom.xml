@@ -392,6 +392,7 @@
           <java>
             <includes>
               <include>src/**/*.java</include>
+              <include>applications/*/src/**/*.java</include>
             </includes>
             <googleJavaFormat>
               <version>${google-java-format.version}</version>
@@ -538,11 +539,11 @@
         <module>chainfs-bench/peers</module>
       </modules>
     </profile>
-    <!-- Spark and HBase on the shaded connector. See docs/hadoop.md. -->
+    <!-- Outside programs on the client and the connectors. See docs/building.md. -->
     <profile>
-      <id>hadoop-applications</id>
+      <id>applications</id>
       <modules>
-        <module>chainfs-hadoop/applications</module>
+        <module>applications</module>
       </modules>
     </profile>
   </profiles>

@@ -14,9 +14,11 @@
   <description>Java client: write pipeline, pipeline recovery and reads.</description>
 
   <dependencies>
+    <!-- Optional, because the shaded jar contains it and its dependencies. -->
     <dependency>
       <groupId>io.chainfs</groupId>
       <artifactId>chainfs-transport</artifactId>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.chainfs</groupId>
@@ -43,6 +45,59 @@
             </goals>
             <configuration>
               <classifier>unshaded</classifier>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
+              <artifactSet>
+                <excludes>
+                  <exclude>org.jspecify:*</exclude>
+                  <exclude>org.slf4j:*</exclude>
+                </excludes>
+              </artifactSet>
+              <filters>
+                <filter>
+                  <artifact>*:*</artifact>
+                  <excludes>
+                    <exclude>**/*.proto</exclude>
+                    <exclude>**/module-info.class</exclude>
+                    <exclude>META-INF/INDEX.LIST</exclude>
+                    <exclude>META-INF/MANIFEST.MF</exclude>
+                    <exclude>META-INF/io.netty.versions.properties</exclude>
+                    <exclude>META-INF/native-image/**</exclude>
+                    <exclude>META-INF/services/reactor.*</exclude>
+                  </excludes>
+                </filter>
+              </filters>
+              <relocations>
+                <relocation>
+                  <pattern>com.google.protobuf</pattern>
+                  <shadedPattern>io.chainfs.shaded.com.google.protobuf</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.jctools</pattern>
+                  <shadedPattern>io.chainfs.shaded.org.jctools</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>io.netty</pattern>
+                  <shadedPattern>io.chainfs.shaded.io.netty</shadedPattern>
+                </relocation>
+                <!-- Netty derives the names of its native libraries from its package prefix. -->
+                <relocation>
+                  <pattern>^META-INF/native/(lib)?netty_</pattern>
+                  <shadedPattern>META-INF/native/$1io_chainfs_shaded_netty_</shadedPattern>
+                  <rawString>true</rawString>
+                </relocation>
+              </relocations>
             </configuration>
           </execution>
         </executions>

@@ -18,14 +18,21 @@
   </properties>
 
   <dependencies>
+    <!-- First, so that the tests' cluster launcher finds the unshaded classes. -->
     <dependency>
       <groupId>io.chainfs</groupId>
-      <artifactId>chainfs-client</artifactId>
-      <classifier>unshaded</classifier>
+      <artifactId>chainfs-cli</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-client</artifactId>
+    </dependency>
+    <!-- For builds that end before the client is shaded. -->
+    <dependency>
+      <groupId>io.chainfs</groupId>
       <artifactId>chainfs-transport</artifactId>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.hadoop</groupId>
@@ -64,11 +71,6 @@
         </exclusion>
       </exclusions>
     </dependency>
-    <dependency>
-      <groupId>io.chainfs</groupId>
-      <artifactId>chainfs-cli</artifactId>
-      <scope>test</scope>
-    </dependency>
     <!-- Hadoop's contract tests are not binary-compatible with later releases. -->
     <dependency>
       <groupId>org.assertj</groupId>
@@ -92,60 +94,22 @@
               <createDependencyReducedPom>false</createDependencyReducedPom>
               <artifactSet>
                 <includes>
-                  <include>io.chainfs:*</include>
-                  <include>com.google.protobuf:*</include>
-                  <include>io.netty:*</include>
-                  <include>org.jctools:*</include>
+                  <include>io.chainfs:chainfs-client</include>
                 </includes>
               </artifactSet>
-              <filters>
-                <filter>
-                  <artifact>*:*</artifact>
-                  <excludes>
-                    <exclude>**/*.proto</exclude>
-                    <exclude>**/module-info.class</exclude>
-                    <exclude>META-INF/INDEX.LIST</exclude>
-                    <exclude>META-INF/MANIFEST.MF</exclude>
-                    <exclude>META-INF/io.netty.versions.properties</exclude>
-                    <exclude>META-INF/native-image/**</exclude>
-                    <exclude>META-INF/services/reactor.*</exclude>
-                  </excludes>
-                </filter>
-              </filters>
               <relocations>
-                <!-- The client is relocated too, so an application can also use the plain one. -->
+                <!-- An application can use another version of the client beside this jar. -->
                 <relocation>
-                  <pattern>io.chainfs.client</pattern>
-                  <shadedPattern>io.chainfs.shaded.client</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>io.chainfs.config</pattern>
-                  <shadedPattern>io.chainfs.shaded.config</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>io.chainfs.protocol</pattern>
-                  <shadedPattern>io.chainfs.shaded.protocol</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>io.chainfs.transport</pattern>
-                  <shadedPattern>io.chainfs.shaded.transport</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>com.google.protobuf</pattern>
-                  <shadedPattern>io.chainfs.shaded.com.google.protobuf</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>org.jctools</pattern>
-                  <shadedPattern>io.chainfs.shaded.org.jctools</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>io.netty</pattern>
-                  <shadedPattern>io.chainfs.shaded.io.netty</shadedPattern>
+                  <pattern>io.chainfs.</pattern>
+                  <shadedPattern>io.chainfs.hadoop.internal.</shadedPattern>
+                  <excludes>
+                    <exclude>io.chainfs.hadoop.**</exclude>
+                  </excludes>
                 </relocation>
                 <!-- Netty derives the names of its native libraries from its package prefix. -->
                 <relocation>
-                  <pattern>^META-INF/native/(lib)?netty_</pattern>
-                  <shadedPattern>META-INF/native/$1io_chainfs_shaded_netty_</shadedPattern>
+                  <pattern>^META-INF/native/(lib)?io_chainfs_</pattern>
+                  <shadedPattern>META-INF/native/$1io_chainfs_hadoop_internal_</shadedPattern>
                   <rawString>true</rawString>
                 </relocation>
               </relocations>

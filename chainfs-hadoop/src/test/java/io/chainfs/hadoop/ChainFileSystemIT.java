@@ -56,7 +56,7 @@ class ChainFileSystemIT {
   @ValueSource(strings = {"channel.epoll.Epoll", "handler.ssl.OpenSsl"})
   @EnabledOnOs(OS.LINUX)
   void relocatedNativeLibraryLoads(String className) throws ReflectiveOperationException {
-    Class.forName("io.chainfs.shaded.io.netty." + className)
+    Class.forName("io.chainfs.hadoop.internal.shaded.io.netty." + className)
         .getMethod("ensureAvailability")
         .invoke(null);
   }

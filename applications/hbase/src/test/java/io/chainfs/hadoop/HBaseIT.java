@@ -3,8 +3,6 @@ package io.chainfs.hadoop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +34,7 @@ class HBaseIT {
   @Test
   @Timeout(180)
   void killedRegionServerLosesNoAcknowledgedRow() throws Exception {
-    String uri = new ObjectMapper().readTree(new File("target/cluster.json")).get("uri").asText();
+    String uri = System.getProperty("cluster.uri");
     try (HBaseCluster cluster = new HBaseCluster(uri)) {
       cluster.startServer(HMaster.class);
       Process regionServer = cluster.startServer(HRegionServer.class);

@@ -2,8 +2,6 @@ package io.chainfs.hadoop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.File;
 import java.io.IOException;
 import org.apache.spark.Partition;
 import org.apache.spark.rdd.RDD;
@@ -19,8 +17,7 @@ class SparkIT {
 
   @Test
   void writesAndReadsParquetWithLocalityHints() throws IOException {
-    String table =
-        new ObjectMapper().readTree(new File("target/cluster.json")).get("uri").asText() + "/table";
+    String table = System.getProperty("cluster.uri") + "/table";
     try (SparkSession spark =
         SparkSession.builder()
             .master("local[4]")
