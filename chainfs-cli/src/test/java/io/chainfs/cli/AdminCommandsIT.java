@@ -64,6 +64,26 @@ class AdminCommandsIT {
   }
 
   @Test
+  void maintenanceMovesWriterAndEndsOnRequest() throws IOException {
+    try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri());
+        OutputStream output = client.create("/maintained")) {
+      output.write('x');
+      output.flush();
+      String address = client.getBlockLocations("/maintained").get(0).addresses().get(0);
+
+      runner.expectSuccess("admin", "maintenance", "--duration", "2h", "--wait", address);
+
+      assertThat(runner.expectJson("admin", "maintenance").findValuesAsText("address"))
+          .containsExactly(address);
+      assertThat(client.getBlockLocations("/maintained").get(0).addresses())
+          .doesNotContain(address);
+      assertThat(
+              runner.expectJson("admin", "maintenance", "--cancel", address).get("state").asText())
+          .isEqualTo("healthy");
+    }
+  }
+
+  @Test
   void reportsOpenFilesAndMembers() throws IOException {
     try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri());
         OutputStream unused = client.create("/open")) {

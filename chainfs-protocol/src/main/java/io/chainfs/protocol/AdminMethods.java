@@ -13,6 +13,7 @@ import io.chainfs.protocol.message.ListQuarantineResponse;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.PurgeQuarantineRequest;
 import io.chainfs.protocol.message.PurgeQuarantineResponse;
+import io.chainfs.protocol.message.SetMaintenanceRequest;
 
 /** Operators' calls to the metadata leader. */
 public final class AdminMethods {
@@ -33,6 +34,10 @@ public final class AdminMethods {
   public static final RpcMethod<CheckFileRequest, CheckFileResponse> CHECK_FILE =
       new RpcMethod<>(
           304, "CheckFile", Role.USER, CheckFileRequest.parser(), CheckFileResponse.parser());
+
+  public static final RpcMethod<SetMaintenanceRequest, NodeInfo> SET_MAINTENANCE =
+      new RpcMethod<>(
+          322, "SetMaintenance", Role.ADMIN, SetMaintenanceRequest.parser(), NodeInfo.parser());
 
   public static final RpcMethod<ListQuarantineRequest, ListQuarantineResponse> LIST_QUARANTINE =
       new RpcMethod<>(

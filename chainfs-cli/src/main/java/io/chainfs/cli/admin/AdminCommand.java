@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       OpenFilesCommand.class,
       RecoveriesCommand.class,
       DecommissionCommand.class,
+      MaintenanceCommand.class,
       QuarantineCommand.class,
       MembersCommand.class,
       ReplaceMemberCommand.class,

@@ -6,6 +6,8 @@ import io.chainfs.metadata.leader.admin.ClusterReporter;
 import io.chainfs.metadata.leader.admin.PipelineRecoveryLog;
 import io.chainfs.metadata.leader.admin.QuarantineService;
 import io.chainfs.metadata.leader.admin.StatusPage;
+import io.chainfs.metadata.leader.health.HealthMonitor;
+import io.chainfs.metadata.leader.health.LinkGraph;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
 import io.chainfs.metadata.leader.health.MembershipService;
 import io.chainfs.metadata.leader.health.Node;
@@ -16,6 +18,7 @@ import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
 import io.chainfs.metadata.leader.lease.RecoveryContext;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
+import io.chainfs.metadata.leader.placement.CopyBudget;
 import io.chainfs.metadata.leader.placement.NodeSelector;
 import io.chainfs.metadata.leader.repair.ReplicaUpdateSender;
 import io.chainfs.metadata.leader.repair.ReplicationManager;
@@ -40,6 +43,7 @@ final class ClusterLeader implements Leader {
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final ChainPlanner planner;
+  private final CopyBudget copyBudget;
   private final RecoveryContext recoveryContext;
   private final LeaseMonitor leases;
   private final LeaseRecoveryService recoveries;
@@ -56,7 +60,9 @@ final class ClusterLeader implements Leader {
     LivenessMonitor liveness = new LivenessMonitor(runtime, registry, settings);
     NodeClient nodeClient = new NodeClient(runtime, registry, liveness);
     NodeSelector selector = new NodeSelector(runtime.getRandom(), registry);
-    planner = new ChainPlanner(runtime, registry, liveness, selector, settings);
+    LinkGraph graph = new LinkGraph(runtime, registry, liveness);
+    copyBudget = new CopyBudget(runtime, registry, settings);
+    planner = new ChainPlanner(runtime, registry, liveness, graph, selector, settings);
     recoveryContext = new RecoveryContext(runtime, registry, liveness, nodeClient, planner);
     leases = new LeaseMonitor(runtime, leaseTimeout);
     recoveries = new LeaseRecoveryService(recoveryContext);
@@ -67,7 +73,8 @@ final class ClusterLeader implements Leader {
     ClusterReporter reporter = new ClusterReporter(runtime, registry, leases, recoveries, settings);
     statusPage = new StatusPage(reporter, recoveryLog);
 
-    new MembershipService(runtime, registry, liveness, settings).registerHandlers();
+    HealthMonitor health = new HealthMonitor(runtime, registry, graph, settings);
+    new MembershipService(runtime, registry, liveness, health, settings).registerHandlers();
     new AdminService(runtime, registry, reporter).registerHandlers();
     new QuarantineService(runtime, reporter, settings).registerHandlers();
     leases.registerHandlers();
@@ -82,12 +89,12 @@ final class ClusterLeader implements Leader {
   public List<Long> choosePipeline(
       @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
       throws ChainFsException {
+    List<Node> chain = planner.choosePipeline(block, blockSize, request);
     if (block != null) {
+      copyBudget.admitRebuild(block, request, chain);
       recoveryLog.recordAllocation(block, request);
     }
-    return planner.choosePipeline(block, blockSize, request).stream()
-        .map(Node::getStorageId)
-        .toList();
+    return chain.stream().map(Node::getStorageId).toList();
   }
 
   @Override
@@ -135,11 +142,13 @@ final class ClusterLeader implements Leader {
 
   @Override
   public void onPipelineCommitted(BlockRecord block) {
+    copyBudget.recordCommit(block);
     recoveryLog.recordCommit(block);
   }
 
   @Override
   public void onBlockSealed(BlockRecord block) {
+    copyBudget.recordCommit(block);
     if (recoveries.isRecovering(block.getFileId())) {
       recoveryLog.discardRecovery(block);
       updateSender.sealReplicas(block);

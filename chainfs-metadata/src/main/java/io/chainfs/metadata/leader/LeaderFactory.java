@@ -34,6 +34,7 @@ public final class LeaderFactory implements Leader.Factory {
         AdminMethods.LIST_NODES,
         AdminMethods.LIST_OPEN_FILES,
         AdminMethods.DECOMMISSION_NODE,
+        AdminMethods.SET_MAINTENANCE,
         AdminMethods.LIST_QUARANTINE,
         AdminMethods.PURGE_QUARANTINE,
         AdminMethods.CHECK_FILE);

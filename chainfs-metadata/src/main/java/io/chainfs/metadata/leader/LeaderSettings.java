@@ -29,9 +29,30 @@ public final class LeaderSettings {
   public static final Setting<Integer> PLACEMENT_FANOUT =
       Setting.ofInt(
               "placement.fanout",
-              "4",
-              "With copysets, the most downstream neighbors of a node. Clusters below 24 nodes use 2 or 3.")
+              "2",
+              "With copysets, the downstream neighbors of a node for logs. Fewer batch better; more spread a failure's copies.")
           .withRange("1", "64");
+
+  public static final Setting<Integer> PLACEMENT_BULK_FANOUT =
+      Setting.ofInt(
+              "placement.bulk.fanout",
+              "64",
+              "With copysets, the downstream neighbors of a node for bulk blocks. More shorten a repair; with fewer, fewer triple failures lose data.")
+          .withRange("1", "1024");
+
+  public static final Setting<Integer> PLACEMENT_RESERVE_PERCENT =
+      Setting.ofInt(
+              "placement.reserve.percent",
+              "1",
+              "The share of each node's capacity that only flushed logs, rebuilds and repairs may use.")
+          .withRange("0", "50");
+
+  public static final Setting<Long> REBUILD_BUDGET =
+      Setting.ofSize(
+              "rebuild.budget",
+              "16MiB",
+              "Per storage node, the bytes of running pipeline rebuilds above which chains that still work wait for theirs.")
+          .withRange("256KiB", "64GiB");
   public static final Setting<Duration> SLOW_NODE_FLOOR =
       Setting.ofDuration(
               "slow.node.floor",
@@ -65,8 +86,8 @@ public final class LeaderSettings {
   public static final Setting<Integer> INVENTORY_RATE =
       Setting.ofInt(
               "inventory.rate",
-              "5000",
-              "Replicas per second that are compared after registrations. Periodic comparisons use a quarter of it.")
+              "20000",
+              "Replicas per second in periodic comparisons. Those after a registration read each block record, and run at a quarter of it.")
           .withRange("100", "1000000");
   public static final Setting<Duration> QUARANTINE_RETENTION =
       Setting.ofDuration(
@@ -94,6 +115,9 @@ public final class LeaderSettings {
           LEASE_TIMEOUT,
           PLACEMENT_POLICY,
           PLACEMENT_FANOUT,
+          PLACEMENT_BULK_FANOUT,
+          PLACEMENT_RESERVE_PERCENT,
+          REBUILD_BUDGET,
           SLOW_NODE_FLOOR,
           SLOW_NODE_MAX_PERCENT,
           REPAIR_DELAY,

@@ -99,6 +99,11 @@ final class CommandDispatcher {
       case FINISH_VERIFICATION -> nodes.finishVerification(command.getFinishVerification());
       case REMOVE_NODE -> nodes.removeNode(command.getRemoveNode().getStorageId());
       case INVALIDATE_REPLICAS -> replicas.invalidateReplicas(command.getInvalidateReplicas());
+      case RECORD_LIVENESS ->
+          tables.nodes.recordLiveness(
+              command.getRecordLiveness(), tables.counters.getElapsedMillis());
+      case SET_MAINTENANCE -> tables.nodes.setMaintenance(command.getSetMaintenance());
+      case DROP_PENDING_PIPELINE -> replicas.dropPendingPipeline(command.getDropPendingPipeline());
       case RECORD_INVENTORY -> replicas.recordInventory(command.getRecordInventory());
       case RELEASE_QUARANTINE -> replicas.releaseQuarantine(command.getReleaseQuarantine());
       case UPDATE_BLOCKS -> replicas.updateBlocks(command.getUpdateBlocks());

@@ -198,6 +198,11 @@ public final class MetadataState implements StateView {
   }
 
   @Override
+  public long getRepairCount(int priority) {
+    return tables.repairs.getBlockCount(priority);
+  }
+
+  @Override
   public List<Long> listRepairs(int priority, long startAfterBlockId, int limit) {
     return tables.repairs.listBlockIds(priority, startAfterBlockId, limit);
   }

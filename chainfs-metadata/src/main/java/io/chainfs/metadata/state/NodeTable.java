@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.NodeSequence;
+import io.chainfs.metadata.message.RecordLivenessCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.SetMaintenanceCommand;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ReplicaLocation;
@@ -15,6 +17,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +106,25 @@ final class NodeTable {
         && node.getDurableSequence() < sequence.getDurableSequence()) {
       storeNode(node.toBuilder().setDurableSequence(sequence.getDurableSequence()).build());
     }
+  }
+
+  void recordLiveness(RecordLivenessCommand command, long elapsedMillis) {
+    command.getReachableStorageIdsList().stream()
+        .map(nodes::get)
+        .filter(Objects::nonNull)
+        .forEach(node -> storeNode(node.toBuilder().clearUnreachableSinceMillis().build()));
+    command.getUnreachableStorageIdsList().stream()
+        .map(nodes::get)
+        .filter(Objects::nonNull)
+        .forEach(
+            node -> storeNode(node.toBuilder().setUnreachableSinceMillis(elapsedMillis).build()));
+  }
+
+  void setMaintenance(SetMaintenanceCommand command) throws ChainFsException {
+    updateNode(
+        requireNode(command.getStorageId()).toBuilder()
+            .setMaintenanceEndMillis(command.getEndMillis())
+            .build());
   }
 
   void addQuarantineUsage(long storageId, int replicaCount, long byteCount) {

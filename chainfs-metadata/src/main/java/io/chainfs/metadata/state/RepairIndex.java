@@ -36,10 +36,12 @@ final class RepairIndex {
     records.addRowCount(Table.REPAIRS, priority, -1);
   }
 
+  long getBlockCount(int priority) {
+    return records.getRowCount(Table.REPAIRS, priority);
+  }
+
   long getBacklog() {
-    return IntStream.range(0, Limits.REPLICA_COUNT)
-        .mapToLong(priority -> records.getRowCount(Table.REPAIRS, priority))
-        .sum();
+    return IntStream.range(0, Limits.REPLICA_COUNT).mapToLong(this::getBlockCount).sum();
   }
 
   List<Long> listBlockIds(int priority, long startAfterBlockId, int limit) {

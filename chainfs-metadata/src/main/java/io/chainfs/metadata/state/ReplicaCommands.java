@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
+import io.chainfs.metadata.message.DropPendingPipelineCommand;
 import io.chainfs.metadata.message.InvalidateReplicasCommand;
 import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.RecordInventoryCommand;
@@ -51,6 +52,15 @@ final class ReplicaCommands {
                   block,
                   replica.toBuilder().setState(REPLICA_VALID).clearAbsent().clearIntactSequences())
               .build());
+    }
+  }
+
+  void dropPendingPipeline(DropPendingPipelineCommand command) {
+    BlockRecord block = tables.blocks.findBlock(command.getBlockId());
+    if (block != null
+        && !block.getSealed()
+        && block.getPendingStamp() == command.getPendingStamp()) {
+      tables.blocks.updateBlock(Blocks.dropUncommittedReplicas(block));
     }
   }
 

@@ -64,6 +64,9 @@ public interface StateView {
   /** Returns the number of blocks in the repair index. */
   long getRepairBacklog();
 
+  /** Returns the number of those blocks that have {@code priority} (0 to 2) counted replicas. */
+  long getRepairCount(int priority);
+
   /** Lists the IDs of the blocks with {@code priority} (0 to 2) counted replicas, ascending. */
   List<Long> listRepairs(int priority, long startAfterBlockId, int limit);
 

@@ -256,8 +256,11 @@ final class WriterCommands {
     }
     Blocks.getValidReplicas(block).stream()
         .sorted(
-            Comparator.comparingInt(
-                replica -> suspectStorageIds.lastIndexOf(replica.getStorageId())))
+            // A survivor is known to reach the new members.
+            Comparator.comparing(
+                    (ReplicaRecord replica) ->
+                        !block.getPendingReplicaIdsList().contains(replica.getReplicaId()))
+                .thenComparingInt(replica -> suspectStorageIds.lastIndexOf(replica.getStorageId())))
         .forEach(replica -> pipeline.addSources(tables.nodes.getLocation(replica)));
     return pipeline.build();
   }

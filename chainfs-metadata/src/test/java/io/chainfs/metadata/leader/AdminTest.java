@@ -2,6 +2,7 @@ package io.chainfs.metadata.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.message.BlockProblem;
 import io.chainfs.protocol.message.CheckFileRequest;
@@ -14,6 +15,7 @@ import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenFileInfo;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.SetMaintenanceRequest;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,42 @@ class AdminTest {
                 .setLiveReplicaCount(1)
                 .setCorruptReplicaCount(1)
                 .build());
+  }
+
+  @Test
+  void maintenancePostponesRepairUntilItEnds() {
+    FakeStorageNode node = cluster.getMembers(cluster.writeClosedFile("/file")).get(0);
+    cluster.call(
+        AdminMethods.SET_MAINTENANCE,
+        SetMaintenanceRequest.newBuilder().setNode(node.host).setDurationMillis(120_000).build());
+    assertThat(cluster.createFiles(20))
+        .noneMatch(writer -> cluster.getMembers(writer.getPipeline()).contains(node));
+    node.process.crash();
+    cluster.changeLeader();
+
+    cluster.runForSeconds(100);
+    assertThat(cluster.listNodes(NodeState.NODE_MAINTENANCE)).containsExactly(node);
+    assertThat(cluster.getEventCount(LeaderEvent.REPLICA_REPAIRED)).isZero();
+
+    cluster.runForSeconds(30);
+    cluster.assertReplicated("/file", LeaderFixture.BLOCK_SIZE);
+  }
+
+  @Test
+  void countsUnderReplicatedAndMissingBlocksDuringTheRepairDelay() {
+    LeaderFixture small = new LeaderFixture(3);
+    small.writeClosedFiles(200);
+    small.writeOpenFile("/open", 1, 1, 1);
+
+    small.nodes.get(0).process.crash();
+    small.runForSeconds(5);
+    assertThat(small.getSummary().getUnderReplicatedBlockCount()).isEqualTo(201);
+    assertThat(small.getSummary().getMissingBlockCount()).isZero();
+
+    small.nodes.subList(1, 3).forEach(node -> node.process.crash());
+    small.runForSeconds(8);
+    assertThat(small.getSummary().getUnderReplicatedBlockCount()).isZero();
+    assertThat(small.getSummary().getMissingBlockCount()).isEqualTo(201);
   }
 
   @Test

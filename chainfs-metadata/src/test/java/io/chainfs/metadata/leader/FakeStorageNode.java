@@ -25,6 +25,7 @@ import io.chainfs.transport.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -58,8 +59,8 @@ final class FakeStorageNode {
   Duration copyDuration = Duration.ZERO;
   Duration listingDuration = Duration.ZERO;
   LongSupplier syncLatencyMicros = () -> NORMAL_LATENCY_MICROS;
-  boolean writeBackLagging;
-  LongSupplier pauseMicros = () -> 0;
+  final Set<FakeStorageNode> unreachablePeers = new HashSet<>();
+  LongSupplier queueMicros = () -> 0;
   int tailStreamCount;
   long networkDelayMicros;
   long writtenBytesPerHeartbeat;
@@ -184,15 +185,19 @@ final class FakeStorageNode {
           LinkLatency.newBuilder()
               .setPeerStorageId(peer.storageId)
               .setSampleCount(5)
+              .setSilentMillis(
+                  unreachablePeers.contains(peer) || peer.unreachablePeers.contains(this) ? 250 : 0)
               .setRoundTripMicros(
                   NORMAL_LATENCY_MICROS + networkDelayMicros + peer.networkDelayMicros));
     }
-    return peers.isEmpty()
-        ? load
-        : load.setSyncCount(5)
-            .setSyncLatencyMicros(syncLatencyMicros.getAsLong())
-            .setWriteBackLagging(writeBackLagging)
-            .setPauseMicros(pauseMicros.getAsLong());
+    if (peers.isEmpty()) {
+      return load;
+    }
+    load.setSyncCount(5)
+        .setSyncLatencyMicros(syncLatencyMicros.getAsLong())
+        .setQueueMicros(queueMicros.getAsLong());
+    // A flush waits in three queues on its way down the chain, and in two on its way up.
+    return load.setFlushP50Micros(load.getSyncLatencyMicros() + 5 * load.getQueueMicros());
   }
 
   private void sendHeartbeat() {

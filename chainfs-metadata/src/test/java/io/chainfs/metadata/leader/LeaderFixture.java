@@ -222,6 +222,10 @@ final class LeaderFixture {
             .setAckedLength(ackedLength);
     suspects.forEach(
         node -> request.addSuspectStorageIds(node.storageId).setCause("reset by <" + node + ">"));
+    return allocatePipeline(request);
+  }
+
+  CompletableFuture<Pipeline> allocatePipeline(AllocatePipelineRequest.Builder request) {
     return channel.mutate(
         NamespaceMethods.ALLOCATE_PIPELINE, call -> request.setCall(call).build(), CALL_TIMEOUT);
   }

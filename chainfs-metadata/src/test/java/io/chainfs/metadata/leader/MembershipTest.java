@@ -68,6 +68,19 @@ class MembershipTest {
   }
 
   @Test
+  void livenessAndRepairDelaySurviveAnElection() {
+    node.process.pause();
+    cluster.runForSeconds(20);
+    cluster.createFile("/before");
+    cluster.changeLeader();
+
+    assertThat(cluster.createFiles(50))
+        .noneMatch(writer -> cluster.getMembers(writer.getPipeline()).contains(node));
+    cluster.runForSeconds(16);
+    assertThat(cluster.listNodes(NodeState.NODE_DEAD)).containsExactly(node);
+  }
+
+  @Test
   void nodeThatAnswersProbesStaysReachableWithoutHeartbeats() {
     node.heartbeatsEnabled = false;
     cluster.runForSeconds(20);

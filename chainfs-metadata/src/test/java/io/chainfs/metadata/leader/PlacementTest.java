@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.SuspectLink;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,8 +66,112 @@ class PlacementTest {
                   .filter(chain -> chain.subList(0, 2).contains(node))
                   .map(chain -> chain.get(chain.indexOf(node) + 1))
                   .distinct())
-          .hasSizeBetween(2, 4);
+          .hasSizeBetween(1, 2);
     }
+  }
+
+  @Test
+  void bulkBlocksSpreadOverManyPeers() {
+    LeaderFixture cluster = new LeaderFixture(60);
+    FakeStorageNode node = cluster.nodes.get(0);
+    assertThat(
+            cluster.createFiles(2000).stream()
+                .map(
+                    writer ->
+                        cluster.allocatePipeline(
+                            createRequest(writer).setBlockIndex(1).setBulk(true)))
+                .toList()
+                .stream()
+                .map(allocation -> cluster.getMembers(cluster.simulation.await(allocation)))
+                .filter(chain -> chain.contains(node))
+                .flatMap(List::stream)
+                .distinct())
+        .hasSizeGreaterThan(45);
+  }
+
+  @Test
+  void chainsStayOnOneSideOfAPartitionThatOneLinkReveals() {
+    LeaderFixture cluster = new LeaderFixture(40);
+    List<OpenWriterResponse> writers =
+        IntStream.range(0, 100)
+            .mapToObj(index -> cluster.writeOpenFile("/open-" + index, 10, 10, 10))
+            .toList();
+    List<FakeStorageNode> firstSide = cluster.nodes.subList(0, 20);
+    cluster.nodes.subList(20, 40).forEach(node -> node.unreachablePeers.addAll(firstSide));
+    cluster.nodes.get(0).downstreamPeers.add(cluster.nodes.get(20));
+    cluster.runForSeconds(4);
+
+    List<List<FakeStorageNode>> chains = new ArrayList<>(placeChains(cluster, 100));
+    for (OpenWriterResponse writer : writers) {
+      Pipeline rebuilt =
+          cluster.simulation.await(
+              cluster.allocatePipeline(createRequest(writer).setAckedLength(10)));
+      assertThat(rebuilt.getMembersList()).containsAll(rebuilt.getSourcesList().subList(0, 2));
+      chains.add(cluster.getMembers(rebuilt));
+    }
+    assertThat(chains)
+        .allMatch(chain -> firstSide.containsAll(chain) || Collections.disjoint(firstSide, chain));
+  }
+
+  @Test
+  void ordersChainAroundSuspectLinksWithoutSpareNodes() {
+    LeaderFixture cluster = new LeaderFixture(3);
+    AllocatePipelineRequest.Builder request =
+        createRequest(cluster.writeOpenFile("/file", 10, 10, 10))
+            .setCause("silent links")
+            .addSuspectLinks(
+                SuspectLink.newBuilder().setUpstreamStorageId(1).setDownstreamStorageId(2))
+            .addSuspectLinks(SuspectLink.newBuilder().setDownstreamStorageId(1));
+    assertThat(cluster.simulation.await(cluster.allocatePipeline(request)).getMembersList())
+        .map(ReplicaLocation::getStorageId)
+        .containsExactly(2L, 3L, 1L);
+  }
+
+  @Test
+  void budgetDefersOnlySpeculativeCopiesAndReportsWaste() {
+    LeaderFixture cluster = new LeaderFixture(8, Map.of("rebuild.budget", "1MiB"));
+    long length = 5 << 20;
+    List<AllocatePipelineRequest.Builder> requests =
+        IntStream.range(0, 3)
+            .mapToObj(index -> cluster.writeOpenFile("/" + index, length, length, length))
+            .map(
+                writer ->
+                    createRequest(writer)
+                        .setAckedLength(length)
+                        .setSpeculative(true)
+                        .addSuspectStorageIds(writer.getPipeline().getMembers(0).getStorageId()))
+            .toList();
+
+    Pipeline first = cluster.simulation.await(cluster.allocatePipeline(requests.get(0)));
+    assertThat(cluster.simulation.awaitFailure(cluster.allocatePipeline(requests.get(1))).getCode())
+        .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    cluster.commitPipeline(requests.get(0).getHandle(), 0, first, length, length, length);
+    cluster.simulation.await(cluster.allocatePipeline(requests.get(1)));
+    cluster.simulation.await(cluster.allocatePipeline(requests.get(2).setSpeculative(false)));
+    assertThat(cluster.getEventCount(LeaderEvent.REBUILD_COPY_WASTED)).isZero();
+
+    cluster.runForSeconds(4);
+    cluster.simulation.await(cluster.allocatePipeline(requests.get(1)));
+    assertThat(
+            cluster.getLeaderRegistry().get("chainfs.leader.wasted.copy.bytes").counter().count())
+        .isEqualTo((double) length);
+  }
+
+  @Test
+  void onlyFlushedLogsUseTheReserve() {
+    LeaderFixture cluster = new LeaderFixture(0, Map.of("placement.reserve.percent", "50"));
+    cluster.addNodes(3, node -> node.capacityBytes = 3 * LeaderFixture.BLOCK_SIZE);
+    cluster.writeClosedFiles(2);
+    cluster.runForSeconds(2);
+    OpenWriterResponse writer = cluster.createFile("/log");
+
+    assertThat(failAllocation(cluster, writer, 0).getCode()).isEqualTo(ErrorCode.NO_SPACE);
+    assertThat(
+            cluster
+                .simulation
+                .await(cluster.allocatePipeline(createRequest(writer).setFlushing(true)))
+                .getMembersList())
+        .hasSize(3);
   }
 
   @Test
@@ -73,6 +182,7 @@ class PlacementTest {
     cluster.addNodes(1, node -> node.capacityBytes = LeaderFixture.BLOCK_SIZE - 1);
     cluster.addNodes(1, node -> node.draining = true);
     cluster.addNodes(1, node -> node.heartbeatsEnabled = false);
+    assertThat(cluster.listNodes(NodeState.NODE_FULL)).containsExactly(cluster.nodes.get(4));
     assertThat(placeChains(cluster, 50))
         .allSatisfy(chain -> assertThat(chain).hasSameElementsAs(cluster.nodes.subList(0, 3)));
   }
@@ -89,9 +199,10 @@ class PlacementTest {
   void replacementsAreDistinctAndAvoidHostOfSuspect() {
     LeaderFixture cluster = new LeaderFixture(0);
     cluster.addNodes(48, node -> node.host = "host-" + node.storageId % 6);
-    FakeStorageNode failed = cluster.nodes.get(0);
+    List<OpenWriterResponse> allWriters = cluster.createFiles(240);
+    FakeStorageNode failed = cluster.getMembers(allWriters.get(0).getPipeline()).get(0);
     List<OpenWriterResponse> writers =
-        cluster.createFiles(240).stream()
+        allWriters.stream()
             .filter(writer -> cluster.getMembers(writer.getPipeline()).contains(failed))
             .toList();
     writers.forEach(
@@ -198,6 +309,10 @@ class PlacementTest {
     cluster.runForSeconds(3);
     assertThat(failAllocation(cluster, writer, 10).getCode())
         .isEqualTo(ErrorCode.BLOCK_UNAVAILABLE);
+  }
+
+  private static AllocatePipelineRequest.Builder createRequest(OpenWriterResponse writer) {
+    return AllocatePipelineRequest.newBuilder().setHandle(writer.getHandle());
   }
 
   private static ChainFsException failAllocation(

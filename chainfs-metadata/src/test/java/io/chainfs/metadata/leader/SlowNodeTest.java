@@ -32,8 +32,7 @@ class SlowNodeTest {
     LeaderFixture cluster = startCluster(12, 12);
     cluster.nodes.get(0).syncLatencyMicros = () -> 4 * NORMAL_MICROS;
     AtomicLong heartbeatCount = new AtomicLong();
-    cluster.nodes.get(1).pauseMicros =
-        () -> heartbeatCount.getAndIncrement() % 8 == 0 ? 200_000 : 0;
+    cluster.nodes.get(1).queueMicros = () -> heartbeatCount.getAndIncrement() % 8 == 0 ? 80_000 : 0;
     cluster.runForSeconds(10);
     assertThat(cluster.listNodes(NodeState.NODE_SLOW))
         .hasSameElementsAs(cluster.nodes.subList(0, 2));
@@ -86,7 +85,7 @@ class SlowNodeTest {
   @Test
   void excludesNobodyOnSaturatedHosts() {
     LeaderFixture cluster = startCluster(12, 12);
-    cluster.nodes.forEach(node -> node.pauseMicros = () -> 40_000);
+    cluster.nodes.forEach(node -> node.queueMicros = () -> 40_000);
     cluster.nodes.get(0).syncLatencyMicros = () -> 10 * NORMAL_MICROS;
     assertNoEviction(cluster);
   }
@@ -94,7 +93,7 @@ class SlowNodeTest {
   @Test
   void excludesExtremelySlowDiskOnSaturatedHosts() {
     LeaderFixture cluster = startCluster(12, 12);
-    cluster.nodes.forEach(node -> node.pauseMicros = () -> 40_000);
+    cluster.nodes.forEach(node -> node.queueMicros = () -> 40_000);
     cluster.nodes.get(0).syncLatencyMicros = () -> 200_000;
     cluster.runForSeconds(2);
     assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(cluster.nodes.get(0));
@@ -103,11 +102,11 @@ class SlowNodeTest {
   @Test
   void toleratesNodeThatRecoversLastFromSaturation() {
     LeaderFixture cluster = startCluster(12, 12);
-    cluster.nodes.forEach(node -> node.pauseMicros = () -> 100_000);
+    cluster.nodes.forEach(node -> node.queueMicros = () -> 100_000);
     cluster.runForSeconds(5);
-    cluster.nodes.subList(1, 12).forEach(node -> node.pauseMicros = () -> 0);
+    cluster.nodes.subList(1, 12).forEach(node -> node.queueMicros = () -> 0);
     cluster.runForSeconds(3);
-    cluster.nodes.get(0).pauseMicros = () -> 0;
+    cluster.nodes.get(0).queueMicros = () -> 0;
     assertNoEviction(cluster);
   }
 
@@ -117,8 +116,7 @@ class SlowNodeTest {
     setRandomSyncSpikes(cluster, 0.1);
     cluster.runForSeconds(60);
     AtomicLong heartbeatCount = new AtomicLong();
-    cluster.nodes.get(0).pauseMicros =
-        () -> heartbeatCount.getAndIncrement() % 4 == 0 ? 100_000 : 0;
+    cluster.nodes.get(0).queueMicros = () -> heartbeatCount.getAndIncrement() % 4 == 0 ? 20_000 : 0;
     cluster.runForSeconds(10);
     assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(cluster.nodes.get(0));
   }
@@ -161,21 +159,12 @@ class SlowNodeTest {
   }
 
   @Test
-  void backpressureCountsAsSlowLinksOnlyIfOneNodeLags() {
+  void toleratesOneLongPause() {
     LeaderFixture cluster = startCluster(12, 12);
-    FakeStorageNode throttled = cluster.nodes.get(3);
-    throttled.networkDelayMicros = 200_000;
-    throttled.writeBackLagging = true;
-    cluster.nodes.get(7).writeBackLagging = true;
+    AtomicLong heartbeatCount = new AtomicLong();
+    cluster.nodes.get(0).syncLatencyMicros =
+        () -> heartbeatCount.getAndIncrement() < 2 ? 400_000 : NORMAL_MICROS;
     assertNoEviction(cluster);
-
-    cluster.nodes.forEach(node -> node.syncLatencyMicros = () -> 10_000);
-    cluster.nodes.get(7).writeBackLagging = false;
-    assertNoEviction(cluster);
-
-    cluster.nodes.forEach(node -> node.syncLatencyMicros = () -> NORMAL_MICROS);
-    cluster.runForSeconds(10);
-    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(throttled);
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Measures what the leader compares between nodes: pauses, link round trips and disk latency. */
 final class LoadMonitor {
   private static final int SAMPLES_PER_HEARTBEAT = 5;
+  private static final long MIN_SILENCE_MILLIS = 250;
 
   /** After a partition, TCP's retransmission backoff would keep the link unusable for minutes. */
   private static final Duration LINK_TIMEOUT = Duration.ofSeconds(10);
@@ -73,9 +74,12 @@ final class LoadMonitor {
     packetCount = load.getPacketCount();
     load.setStreamCount(streams.getStreamCount())
         .setIntervalMicros((nowNanos - intervalStartNanos) / 1000)
+        .setQueueMicros(pauses.collectQueueNanos(nowNanos - intervalStartNanos) / 1000)
         .setPauseMicros(pauses.collectPauseNanos() / 1000);
     for (ChainLink link : links.listOpenLinks()) {
       LinkLatency.Builder latency = link.getRoundTripMeter().collectLatency(nowNanos);
+      long pendingMillis = link.getRoundTripMeter().getPendingNanos(nowNanos) / 1_000_000;
+      latency.setSilentMillis(pendingMillis < MIN_SILENCE_MILLIS ? 0 : pendingMillis);
       if (latency.getSampleCount() > 0) {
         load.addLinks(latency.setPeerStorageId(link.getPeerStorageId()));
       }

@@ -19,6 +19,7 @@ final class PauseMeter {
   private Duration interval = MIN_INTERVAL;
   private long dueNanos;
   private long pauseNanos;
+  private double squaredPauseNanos;
   private long peakPauseNanos;
   private long peakEndNanos;
 
@@ -49,6 +50,13 @@ final class PauseMeter {
     return totalNanos;
   }
 
+  /** Returns the mean wait of an event that arrived at a random time since the previous call. */
+  long collectQueueNanos(long intervalNanos) {
+    long meanNanos = (long) (squaredPauseNanos / 2 / Math.max(1, intervalNanos));
+    squaredPauseNanos = 0;
+    return meanNanos;
+  }
+
   /** Returns the longest pause, which is forgotten {@link #PEAK_RETENTION} after its end. */
   int getRecentPauseMillis() {
     recordPause();
@@ -68,6 +76,7 @@ final class PauseMeter {
     }
     if (timer != null && nowNanos - dueNanos >= MIN_PAUSE.toNanos()) {
       pauseNanos += nowNanos - dueNanos;
+      squaredPauseNanos += Math.pow((double) (nowNanos - dueNanos), 2);
       if (nowNanos - dueNanos > peakPauseNanos) {
         peakPauseNanos = nowNanos - dueNanos;
         peakEndNanos = nowNanos;

@@ -9,6 +9,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.message.SetDecommissioningCommand;
+import io.chainfs.metadata.message.SetMaintenanceCommand;
 import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.metadata.service.RequestClass;
 import io.chainfs.metadata.state.Permissions;
@@ -23,7 +24,9 @@ import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ListNodesResponse;
 import io.chainfs.protocol.message.NodeInfo;
+import io.chainfs.protocol.message.SetMaintenanceRequest;
 import io.chainfs.transport.PeerIdentity;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -36,6 +39,8 @@ public final class AdminService {
 
   /** A page of paths of the maximum length fits in a frame. */
   private static final int OPEN_FILES_PER_PAGE = 500;
+
+  private static final Duration MAX_MAINTENANCE_DURATION = Duration.ofDays(7);
 
   private interface Query<Q, R> {
     R run(PeerIdentity peer, Q request) throws ChainFsException;
@@ -64,6 +69,9 @@ public final class AdminService {
     runtime
         .getContext()
         .register(AdminMethods.DECOMMISSION_NODE, (peer, request) -> decommissionNode(request));
+    runtime
+        .getContext()
+        .register(AdminMethods.SET_MAINTENANCE, (peer, request) -> setMaintenance(request));
   }
 
   private <Q extends MessageLite, R extends MessageLite> void registerQuery(
@@ -112,17 +120,55 @@ public final class AdminService {
         .thenApply(result -> registry.describeNode(node));
   }
 
-  /** An address names the node that registered there last. */
-  private Node resolveNode(String name) throws ChainFsException {
-    for (Node node : registry.getNodes()) {
-      if (name.equals(Long.toString(node.getStorageId()))
-          || (name.equals(node.getAddress()) && !node.getRecord().getReplaced())) {
-        return node;
-      }
+  private CompletableFuture<NodeInfo> setMaintenance(SetMaintenanceRequest request)
+      throws ChainFsException {
+    Node node = resolveNode(request.getNode());
+    long durationMillis = request.getDurationMillis();
+    if (durationMillis < 0 || durationMillis > MAX_MAINTENANCE_DURATION.toMillis()) {
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a maintenance lasts at most %dh, but durationMillis=%d"
+              .formatted(MAX_MAINTENANCE_DURATION.toHours(), durationMillis));
     }
-    throw new ChainFsException(
-        ErrorCode.INVALID_ARGUMENT,
-        "no storage node has the address or storage ID \"%.300s\"".formatted(name));
+    SetMaintenanceCommand.Builder command =
+        SetMaintenanceCommand.newBuilder().setStorageId(node.getStorageId());
+    if (durationMillis > 0) {
+      if (node.isReachable()
+          && !registry.canFormChain(
+              other -> !other.equals(node) && other.isReachable() && !other.isLeaving())) {
+        throw new ChainFsException(
+            ErrorCode.INSUFFICIENT_NODES,
+            "cannot start the maintenance of %s: fewer than %d hosts would remain for writers"
+                .formatted(node, Limits.REPLICA_COUNT));
+      }
+      command.setEndMillis(
+          runtime.getContext().getEventLoop().currentTimeMillis() + durationMillis);
+    }
+    logger.info("Setting a maintenance of durationMillis={} on node {}", durationMillis, node);
+    return runtime
+        .propose(Command.newBuilder().setSetMaintenance(command), RequestClass.MEMBERSHIP)
+        .thenApply(result -> registry.describeNode(node));
+  }
+
+  /** An address or host does not name a node that another one has replaced. */
+  private Node resolveNode(String name) throws ChainFsException {
+    List<Node> nodes =
+        registry.getNodes().stream()
+            .filter(
+                node ->
+                    name.equals(Long.toString(node.getStorageId()))
+                        || (!node.getRecord().getReplaced()
+                            && (name.equals(node.getAddress()) || name.equals(node.getHost()))))
+            .toList();
+    if (nodes.size() != 1) {
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT,
+          nodes.isEmpty()
+              ? "no storage node has the address, host or storage ID \"%.300s\"".formatted(name)
+              : "host \"%.300s\" has %d storage nodes; name one by its address"
+                  .formatted(name, nodes.size()));
+    }
+    return nodes.get(0);
   }
 
   private CheckFileResponse checkFile(PeerIdentity peer, CheckFileRequest request)

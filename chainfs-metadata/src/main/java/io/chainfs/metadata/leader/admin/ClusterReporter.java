@@ -31,6 +31,7 @@ public final class ClusterReporter {
   private final NodeRegistry registry;
   private final LeaseMonitor leases;
   private final LeaseRecoveryService recoveries;
+  private final BlockCensus census;
   private final long defaultBlockSize;
 
   public ClusterReporter(
@@ -43,6 +44,7 @@ public final class ClusterReporter {
     this.registry = registry;
     this.leases = leases;
     this.recoveries = recoveries;
+    census = new BlockCensus(runtime, registry);
     defaultBlockSize = settings.get(ServiceSettings.BLOCK_SIZE);
   }
 
@@ -71,6 +73,8 @@ public final class ClusterReporter {
         .setBlockCount(view.getSummary().getBlockCount())
         .setOpenFileCount(view.getOpenFiles().size())
         .setRepairBacklog(view.getRepairBacklog())
+        .setMissingBlockCount(census.getMissingCount())
+        .setUnderReplicatedBlockCount(census.getUnderReplicatedCount())
         .setQuarantinedReplicaCount(
             view.getNodes().stream().mapToLong(NodeRecord::getQuarantinedReplicaCount).sum())
         .setQuarantinedBytes(

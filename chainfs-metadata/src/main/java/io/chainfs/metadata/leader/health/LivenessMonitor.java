@@ -1,10 +1,16 @@
 package io.chainfs.metadata.leader.health;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.message.RecordLivenessCommand;
 import io.chainfs.metadata.service.LeaderContext;
+import io.chainfs.metadata.service.RequestClass;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Empty;
@@ -16,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides which nodes are reachable. A late heartbeat, a failed command and a client's suspicion
- * each only start a probe, and the probe's result decides.
+ * each only start a probe, and the probe's result decides. Changes are committed, so that the next
+ * leader starts from them.
  */
 public final class LivenessMonitor implements NodeRegistry.Listener {
   private static final Logger logger = LoggerFactory.getLogger(LivenessMonitor.class);
@@ -28,6 +35,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final long repairDelayMillis;
+  private boolean committing;
 
   public LivenessMonitor(LeaderRuntime runtime, NodeRegistry registry, Settings settings) {
     this.runtime = runtime;
@@ -35,6 +43,8 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
     repairDelayMillis = settings.get(LeaderSettings.REPAIR_DELAY).toMillis();
     registry.addListener(this);
     runtime.schedulePeriodic(LeaderRuntime.TICK_INTERVAL, this::checkDeadlines);
+    // The previous leader may have been cut off itself.
+    registry.getNodes().stream().filter(node -> !node.isReachable()).forEach(this::probeNode);
   }
 
   /** Takes the node out of placement until it answers a probe, which all callers share. */
@@ -47,6 +57,14 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
 
   @Override
   public void onNodeAdded(Node node) {
+    if (node.record.hasUnreachableSinceMillis()) {
+      node.liveness = Node.Liveness.UNREACHABLE;
+      node.unreachableReason = "the previous leader could not reach it";
+      node.unreachableSinceMillis =
+          runtime.getTimeMillis()
+              - (runtime.getView().getSummary().getElapsedMillis()
+                  - node.record.getUnreachableSinceMillis());
+    }
     extendDeadline(node, getIdleIntervalMillis());
     onNodeUpdated(node);
   }
@@ -55,6 +73,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
   public void onNodeRegistered(Node node) {
     if (!node.record.getReplaced()) {
       node.liveness = Node.Liveness.STARTING;
+      node.livenessKnown = true;
       node.probing = false;
       extendDeadline(node, getIdleIntervalMillis());
     }
@@ -62,17 +81,20 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
 
   @Override
   public void onNodeUpdated(Node node) {
+    updateMaintenance(node);
     if (node.record.getReplaced()) {
       node.unreachableSinceMillis = runtime.getTimeMillis() - node.getUnreachableMillis();
       node.unreachableReason = "another storage ID has registered at this address";
       node.liveness = Node.Liveness.DEAD;
+      node.livenessKnown = true;
     }
   }
 
   void recordHeartbeat(Node node, int nextIntervalMillis) {
     extendDeadline(node, nextIntervalMillis);
     if (node.isReachable()) {
-      node.liveness = Node.Liveness.CONFIRMED;
+      node.liveness = Node.Liveness.SERVING;
+      node.livenessKnown = true;
     } else {
       // A heartbeat does not show that the node accepts connections.
       probeNode(node);
@@ -96,11 +118,42 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
       if (nowMillis >= node.deadlineMillis) {
         probeNode(node);
       }
+      updateMaintenance(node);
       if (node.liveness == Node.Liveness.UNREACHABLE
+          && node.livenessKnown
+          && !node.inMaintenance
           && node.getUnreachableMillis() >= repairDelayMillis) {
         logger.warn("Node {} is dead: unreachable for {} ms", node, node.getUnreachableMillis());
         changeLiveness(node, Node.Liveness.DEAD, LeaderEvent.NODE_DEAD);
       }
+    }
+    if (!committing) {
+      commitChanges();
+    }
+  }
+
+  private void updateMaintenance(Node node) {
+    node.inMaintenance =
+        node.record.getMaintenanceEndMillis() != 0
+            && node.record.getMaintenanceEndMillis()
+                > runtime.getContext().getEventLoop().currentTimeMillis();
+  }
+
+  private void commitChanges() {
+    RecordLivenessCommand.Builder command = RecordLivenessCommand.newBuilder();
+    for (NodeRecord record : runtime.getView().getNodes()) {
+      Node node = requireNonNull(registry.findNode(record.getStorageId()));
+      if (node.isReachable() && record.hasUnreachableSinceMillis()) {
+        command.addReachableStorageIds(node.getStorageId());
+      } else if (!node.isReachable() && !record.hasUnreachableSinceMillis()) {
+        command.addUnreachableStorageIds(node.getStorageId());
+      }
+    }
+    if (command.getReachableStorageIdsCount() + command.getUnreachableStorageIdsCount() > 0) {
+      committing = true;
+      runtime.runAfter(
+          runtime.propose(Command.newBuilder().setRecordLiveness(command), RequestClass.MEMBERSHIP),
+          () -> committing = false);
     }
   }
 
@@ -122,14 +175,15 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
     if (bootId != node.record.getBootId() || node.record.getReplaced()) {
       return;
     }
+    node.livenessKnown = true;
     node.probing = false;
     extendDeadline(
         node, error == null ? getIdleIntervalMillis() : UNREACHABLE_PROBE_INTERVAL_MILLIS);
     if (error == null && node.isReachable()) {
-      node.liveness = Node.Liveness.CONFIRMED;
+      node.liveness = Node.Liveness.SERVING;
     } else if (error == null) {
       logger.info("Node {} is reachable again after {} ms", node, node.getUnreachableMillis());
-      changeLiveness(node, Node.Liveness.CONFIRMED, LeaderEvent.NODE_RETURNED);
+      changeLiveness(node, Node.Liveness.SERVING, LeaderEvent.NODE_RETURNED);
     } else if (node.isReachable()) {
       node.unreachableSinceMillis = runtime.getTimeMillis();
       node.unreachableReason = error.toResponse().getMessage();

@@ -30,19 +30,21 @@ public final class MembershipService {
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
   private final SequenceRecorder sequences;
-  private final ProbeAssignments probes;
-  private final SlowNodeDetector slowNodes;
+  private final HealthMonitor health;
   private final long defaultBlockSize;
 
   public MembershipService(
-      LeaderRuntime runtime, NodeRegistry registry, LivenessMonitor liveness, Settings settings) {
+      LeaderRuntime runtime,
+      NodeRegistry registry,
+      LivenessMonitor liveness,
+      HealthMonitor health,
+      Settings settings) {
     this.runtime = runtime;
     this.registry = registry;
     this.liveness = liveness;
     context = runtime.getContext();
     sequences = new SequenceRecorder(runtime);
-    probes = new ProbeAssignments(runtime, registry);
-    slowNodes = new SlowNodeDetector(runtime, registry, probes, settings);
+    this.health = health;
     defaultBlockSize = settings.get(ServiceSettings.BLOCK_SIZE);
   }
 
@@ -116,7 +118,7 @@ public final class MembershipService {
     boolean diskFailed = request.getLoad().getFailedDiskCount() > node.load.getFailedDiskCount();
     node.applyHeartbeat(request);
     sequences.recordSequence(node.record, request.getDurableSequence());
-    slowNodes.recordHeartbeat(node);
+
     if (diskFailed) {
       registry.notifyListeners(listener -> listener.onDiskFailed(node));
     }
@@ -125,7 +127,7 @@ public final class MembershipService {
           listener -> listener.onIdleOpenBlocks(node, request.getIdleOpenBlockIdsList()));
     }
     HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
-    probes.addInstructions(node, response);
+    health.recordHeartbeat(node, response);
     int nodeCount = registry.getNodes().size();
     int intervalMillis =
         node.hasTraffic() || node.draining || response.getRunProbes()
@@ -134,7 +136,6 @@ public final class MembershipService {
     liveness.recordHeartbeat(node, intervalMillis);
     return response
         .setIntervalMillis(intervalMillis)
-        .addAllSlowPeerStorageIds(slowNodes.listSlowPeers(node))
         .setLeavePipelines(
             (node.isSlow() || node.isLeaving()) && registry.canFormChain(this::isSpare));
   }

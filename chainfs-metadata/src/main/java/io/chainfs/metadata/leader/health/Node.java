@@ -4,35 +4,42 @@ import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.NodeLoad;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /** What the leader knows about one storage node: its durable record and its soft state. */
 public final class Node {
   /** The outcome of heartbeats and probes. */
   enum Liveness {
-    /** Known only from the durable record, and treated as reachable. */
-    PRESUMED,
+
     /** Registered, but it serves only once it has applied the response. */
     STARTING,
-    CONFIRMED,
+    SERVING,
     UNREACHABLE,
     /** Unreachable for longer than the repair delay, or replaced. */
     DEAD
   }
 
   private static final long RESPONSE_MILLIS = 250;
+  private static final double READMISSION_MILLIS = 10_000;
 
   private final LongSupplier clockMillis;
 
   NodeRecord record;
   NodeLoad load = NodeLoad.getDefaultInstance();
-  Liveness liveness = Liveness.PRESUMED;
+  Liveness liveness = Liveness.SERVING;
+
+  /** False until this leader has heard from or probed the node. */
+  boolean livenessKnown;
+
   String unreachableReason = "";
   long unreachableSinceMillis;
   long registrationMillis;
   boolean heartbeatReceived;
   long heartbeatMillis;
   boolean draining;
+  boolean inMaintenance;
   private long uncomparedReplicaCount;
 
   /** The node is probed if no heartbeat arrives by this time. */
@@ -44,8 +51,10 @@ public final class Node {
   /** Empty unless the node is excluded as slow. */
   String slowReason = "";
 
-  /** Below 1 while a readmitted node returns to its full share of new pipelines. */
-  double admissionProbability = 1;
+  long readmissionMillis = Long.MIN_VALUE / 2;
+
+  /** The recently reported links, by peer. */
+  final Map<Node, Link> links = new LinkedHashMap<>();
 
   // Placements that load.stream_count may not include yet. Each heartbeat halves them.
   private int recentPlacementCount;
@@ -92,7 +101,7 @@ public final class Node {
 
   /** Returns whether the node is expected to accept requests. */
   public boolean isServing() {
-    return liveness == Liveness.PRESUMED || liveness == Liveness.CONFIRMED;
+    return liveness == Liveness.SERVING;
   }
 
   /** Returns whether the node serves and is not late with the answer to a probe. */
@@ -126,14 +135,18 @@ public final class Node {
     return !slowReason.isEmpty();
   }
 
-  /** Returns whether the node is draining or decommissioning. */
+  public boolean isInMaintenance() {
+    return inMaintenance;
+  }
+
+  /** Returns whether the node is draining, in maintenance or decommissioning. */
   public boolean isLeaving() {
-    return draining || record.getDecommissioning();
+    return draining || inMaintenance || record.getDecommissioning();
   }
 
   /** Returns whether readers should try other nodes first. */
   public boolean isDegraded() {
-    return !isResponsive() || isSlow() || draining;
+    return !isResponsive() || isSlow() || draining || inMaintenance;
   }
 
   /** Returns whether the node is a first choice for new replicas. */
@@ -162,8 +175,9 @@ public final class Node {
     return clockMillis.getAsLong() - registrationMillis;
   }
 
+  /** Is below 1 while a readmitted node returns to its full share of new pipelines. */
   public double getAdmissionProbability() {
-    return admissionProbability;
+    return Math.min(1, (clockMillis.getAsLong() - readmissionMillis) / READMISSION_MILLIS);
   }
 
   public long estimateStreamCount() {

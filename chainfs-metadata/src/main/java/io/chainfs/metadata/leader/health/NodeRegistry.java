@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.service.ServiceSettings;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeState;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -42,10 +44,12 @@ public final class NodeRegistry {
   private final List<Node> nodes = new ArrayList<>();
   private final Map<String, Integer> nodeCountsByRack = new HashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
+  private final long defaultBlockSize;
   final HeartbeatIntervals heartbeatIntervals;
 
   public NodeRegistry(LeaderRuntime runtime) {
     this.runtime = runtime;
+    defaultBlockSize = runtime.getContext().getSettings().get(ServiceSettings.BLOCK_SIZE);
     heartbeatIntervals = new HeartbeatIntervals(runtime.getContext().getSettings());
     runtime.getView().getNodes().forEach(this::addNode);
   }
@@ -76,7 +80,12 @@ public final class NodeRegistry {
 
   /** Returns whether this leader has heard from or probed every node. */
   public boolean isLivenessKnown() {
-    return nodes.stream().noneMatch(node -> node.liveness == Node.Liveness.PRESUMED);
+    return nodes.stream().allMatch(node -> node.livenessKnown);
+  }
+
+  /** Returns the time before which a sample of a node with traffic is outdated. */
+  long getCurrentSampleStartMillis() {
+    return runtime.getTimeMillis() - 3L * heartbeatIntervals.getActiveMillis(nodes.size());
   }
 
   /** Returns whether the matching nodes are on enough hosts for a chain. */
@@ -120,6 +129,18 @@ public final class NodeRegistry {
         decommissioning ? runtime.getView().getReplicaCount(node.getStorageId()) : 0;
     if (decommissioning && replicaCount == 0) {
       info.setState(NodeState.NODE_DECOMMISSIONED);
+    } else if (node.inMaintenance && !node.isDead()) {
+      info.setState(NodeState.NODE_MAINTENANCE)
+          .setStateReason(
+              "until %s; %s"
+                  .formatted(
+                      Instant.ofEpochSecond(node.record.getMaintenanceEndMillis() / 1000),
+                      node.isReachable()
+                          ? node.load.getStreamCount() + " streams remain"
+                          : "unreachable"));
+      if (!node.isReachable()) {
+        info.getLoadBuilder().clearStreamCount();
+      }
     } else if (!node.isReachable()) {
       info.setState(node.isDead() ? NodeState.NODE_DEAD : NodeState.NODE_UNREACHABLE)
           .setStateReason(node.unreachableReason);
@@ -130,6 +151,8 @@ public final class NodeRegistry {
       info.setState(NodeState.NODE_DRAINING);
     } else if (node.isSlow()) {
       info.setState(NodeState.NODE_SLOW).setStateReason(node.slowReason);
+    } else if (!node.hasSpace(defaultBlockSize)) {
+      info.setState(NodeState.NODE_FULL).setStateReason("no space or no inodes for a block");
     }
     return info.build();
   }

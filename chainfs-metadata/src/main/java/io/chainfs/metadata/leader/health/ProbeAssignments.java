@@ -47,7 +47,7 @@ final class ProbeAssignments {
     assignments.values().removeIf(assignment -> assignment.endMillis < nowMillis);
   }
 
-  /** Peers stay the same while they are healthy, so that probes reuse their connections. */
+  /** Peers stay the same while they answer, so that probes reuse their connections. */
   void addInstructions(Node node, HeartbeatResponse.Builder response) {
     Assignment assignment = assignments.get(node.getStorageId());
     if (assignment == null) {
@@ -55,10 +55,13 @@ final class ProbeAssignments {
     }
     List<Node> nodes = registry.getNodes();
     List<Node> peers = assignment.peers;
-    peers.removeIf(Node::isDegraded);
+    peers.removeIf(peer -> peer.isDegraded() || !LinkGraph.isUsable(node, peer));
     for (int sample = 0; sample < PEER_SAMPLE_COUNT && peers.size() < PEER_COUNT; sample++) {
       Node peer = nodes.get(runtime.getRandom().nextInt(nodes.size()));
-      if (peer.isHealthy() && !peer.equals(node) && !peers.contains(peer)) {
+      if (peer.isHealthy()
+          && !peer.equals(node)
+          && !peers.contains(peer)
+          && LinkGraph.isUsable(node, peer)) {
         peers.add(peer);
       }
     }

@@ -66,9 +66,21 @@ final class BlockRecoveryPlan {
             ? List.of()
             : context
                 .planner()
-                .chooseChain(
+                .chooseRecoveryNodes(
                     new ChainPlanner.Constraints(
-                        holders, fence.listUnansweredNodes(), suspects, length));
+                        holders, fence.listUnansweredNodes(), suspects, this::hasSpace),
+                    listCompleteHolders());
+  }
+
+  private boolean hasSpace(Node node) {
+    return node.hasSpace(length);
+  }
+
+  private List<Node> listCompleteHolders() {
+    return answers.stream()
+        .filter(answer -> answer.length() >= length)
+        .map(BlockFence.FencedReplica::node)
+        .toList();
   }
 
   /** Returns whether the file ends with this block. */

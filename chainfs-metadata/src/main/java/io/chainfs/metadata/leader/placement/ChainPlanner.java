@@ -2,6 +2,7 @@ package io.chainfs.metadata.leader.placement;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
+import io.chainfs.metadata.leader.health.LinkGraph;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
@@ -13,9 +14,15 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.SuspectLink;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +34,19 @@ public final class ChainPlanner {
    * @param holders nodes with a usable replica, in chain order
    * @param excludedNodes nodes that must not be chosen
    * @param suspects nodes to choose only as a last resort, oldest suspicion first
-   * @param requiredBytes the space that a new replica needs
+   * @param spaceTest whether a node has space for a new replica
    */
   public record Constraints(
-      List<Node> holders, List<Node> excludedNodes, List<Node> suspects, long requiredBytes) {
+      List<Node> holders,
+      List<Node> excludedNodes,
+      List<Node> suspects,
+      Predicate<Node> spaceTest) {
     private boolean isCandidate(Node node) {
       return node.isServing() && !excludedNodes.contains(node);
     }
 
     private boolean isUsable(Node node) {
-      return isCandidate(node) && (node.hasSpace(requiredBytes) || holders.contains(node));
+      return isCandidate(node) && (spaceTest.test(node) || holders.contains(node));
     }
 
     private boolean isUnsuspected(Node node) {
@@ -56,29 +66,26 @@ public final class ChainPlanner {
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
   private final NodeSelector selector;
-  private final PlacementPolicy policy;
+  private final LinkGraph graph;
+  private final HashRings rings;
+  private final boolean randomPlacement;
+  private final int reservePercent;
 
   public ChainPlanner(
       LeaderRuntime runtime,
       NodeRegistry registry,
       LivenessMonitor liveness,
+      LinkGraph graph,
       NodeSelector selector,
       Settings settings) {
     this.runtime = runtime;
     this.registry = registry;
     this.liveness = liveness;
     this.selector = selector;
-    // Random placement repairs a dead node from all nodes in place of a few. It is off because it
-    // batches worse and loses data in more triple failures; turn it on where repair time matters
-    // most. See journal/placement.md.
-    policy =
-        settings.get(LeaderSettings.PLACEMENT_POLICY).equals("random")
-            ? new RandomPolicy(selector)
-            : new CopysetPolicy(
-                runtime.getRandom(),
-                registry,
-                selector,
-                settings.get(LeaderSettings.PLACEMENT_FANOUT));
+    this.graph = graph;
+    rings = new HashRings(runtime.getContext().getEventLoop(), registry, settings);
+    randomPlacement = settings.get(LeaderSettings.PLACEMENT_POLICY).equals("random");
+    reservePercent = settings.get(LeaderSettings.PLACEMENT_RESERVE_PERCENT);
   }
 
   /** Chooses a writer's next pipeline. {@code block} is null for a new block. */
@@ -90,41 +97,178 @@ public final class ChainPlanner {
             .skip(Math.max(0, request.getSuspectStorageIdsCount() - MAX_SUSPECT_COUNT))
             .map(registry::findNode)
             .filter(Objects::nonNull)
+            .filter(node -> !isBehindFailedLink(node, request))
             .toList();
     if (!request.getCause().isEmpty()) {
       suspects.forEach(liveness::suspectNode);
     }
+    Set<Long> avoidedHeadIds = recordSuspectLinks(request);
+    // Only logs and rebuilds may use the reserve, so a batch job that fills the cluster stops no
+    // log.
+    int reservedPercent = block != null || request.getFlushing() ? 0 : reservePercent;
+    Predicate<Node> spaceTest =
+        node ->
+            node.hasSpace(
+                Math.max(blockSize, node.getLoad().getCapacityBytes() / 100 * reservedPercent));
     try {
       List<Node> holders = block == null ? List.of() : listHolders(block, request.getAckedLength());
-      return chooseChain(new Constraints(holders, List.of(), suspects, blockSize));
+      List<Node> chain =
+          chooseChain(new Constraints(holders, List.of(), suspects, spaceTest), request.getBulk());
+      return recordPlacements(orderChain(chain, avoidedHeadIds), holders);
     } catch (ChainFsException e) {
       runtime.countEvent(LeaderEvent.PLACEMENT_REFUSED);
       throw e;
     }
   }
 
-  /** Keeps the unsuspected holders and adds the best other nodes. */
-  public List<Node> chooseChain(Constraints constraints) throws ChainFsException {
-    List<Node> chain = new ArrayList<>();
-    for (Node holder : constraints.holders()) {
-      if (constraints.isUnsuspected(holder)) {
-        addMember(chain, holder);
+  /**
+   * Chooses the nodes of a recovered block. They form no chain, and need to reach only one of
+   * {@code sources}, which hold all its bytes.
+   */
+  public List<Node> chooseRecoveryNodes(Constraints constraints, List<Node> sources)
+      throws ChainFsException {
+    for (BiPredicate<Node, Node> linkTest : graph.listLinkTests()) {
+      Predicate<Node> reachesSource =
+          node ->
+              sources.contains(node)
+                  || sources.stream().anyMatch(source -> linkTest.test(source, node));
+      List<Node> nodes = listSurvivors(constraints);
+      nodes.removeIf(reachesSource.negate());
+      if (addReplacements(nodes, constraints, reachesSource)) {
+        return recordPlacements(nodes, constraints.holders());
       }
     }
-    if (constraints.holders().isEmpty()) {
-      chain.addAll(chooseBestProposal(constraints));
-    } else {
-      // Replacements ignore the policy, so that one failure's copies spread over the cluster.
-      selector.extendChain(
-          chain,
-          constraints::isPreferred,
-          filter -> chooseReplacement(filter, constraints.suspects()));
+    return recordPlacements(chooseFallbackChain(constraints), constraints.holders());
+  }
+
+  /** A writer can only guess which end of a silent link has failed. In a partition, neither has. */
+  private boolean isBehindFailedLink(Node suspect, AllocatePipelineRequest request) {
+    long storageId = suspect.getStorageId();
+    return graph.isConnected(suspect, suspect)
+        && request.getSuspectLinksList().stream()
+            .anyMatch(
+                link ->
+                    link.getUpstreamStorageId() == storageId
+                        || link.getDownstreamStorageId() == storageId);
+  }
+
+  /** Returns the storage IDs of the nodes that the writer itself cannot reach. */
+  private Set<Long> recordSuspectLinks(AllocatePipelineRequest request) {
+    Set<Long> avoidedHeadIds = new HashSet<>();
+    for (SuspectLink link :
+        request.getSuspectLinksList().stream().limit(MAX_SUSPECT_COUNT).toList()) {
+      Node upstream = registry.findNode(link.getUpstreamStorageId());
+      Node downstream = registry.findNode(link.getDownstreamStorageId());
+      if (link.getUpstreamStorageId() == 0) {
+        avoidedHeadIds.add(link.getDownstreamStorageId());
+      } else if (upstream != null
+          && downstream != null
+          && !upstream.equals(downstream)
+          && !request.getCause().isEmpty()) {
+        graph.recordFailure(upstream, downstream);
+      }
     }
-    if (chain.size() < Limits.REPLICA_COUNT) {
-      addFallbackMembers(chain, constraints);
+    return avoidedHeadIds;
+  }
+
+  /** Keeps as many survivors as a chain can have whose members all reach each other. */
+  private List<Node> chooseChain(Constraints constraints, boolean bulk) throws ChainFsException {
+    List<Node> holders = constraints.holders();
+    for (BiPredicate<Node, Node> linkTest : graph.listLinkTests()) {
+      if (holders.isEmpty()) {
+        List<Node> chain = chooseBestProposal(constraints, linkTest, bulk);
+        if (!chain.isEmpty()) {
+          return chain;
+        }
+        continue;
+      }
+      Predicate<Node> reachesHolder =
+          node -> holders.stream().anyMatch(holder -> linkTest.test(holder, node));
+      for (List<Node> chain : listSubsets(listSurvivors(constraints), linkTest)) {
+        if (addReplacements(
+            chain, constraints, reachesHolder.and(node -> reachesAll(node, chain, linkTest)))) {
+          return chain;
+        }
+      }
     }
+    return chooseFallbackChain(constraints);
+  }
+
+  private static List<Node> listSurvivors(Constraints constraints) {
+    List<Node> survivors = new ArrayList<>();
+    constraints.holders().stream()
+        .filter(constraints::isUnsuspected)
+        .forEach(holder -> addMember(survivors, holder));
+    return survivors;
+  }
+
+  /**
+   * Returns the subsets whose nodes reach each other: the largest first, then the best connected.
+   */
+  private static List<List<Node>> listSubsets(List<Node> nodes, BiPredicate<Node, Node> linkTest) {
+    List<List<Node>> subsets = new ArrayList<>();
+    subsets.add(new ArrayList<>());
+    for (Node node : nodes) {
+      for (List<Node> subset : List.copyOf(subsets)) {
+        if (reachesAll(node, subset, linkTest)) {
+          List<Node> extended = new ArrayList<>(subset);
+          extended.add(node);
+          subsets.add(extended);
+        }
+      }
+    }
+    subsets.sort(
+        Comparator.<List<Node>>comparingInt(subset -> -subset.size())
+            .thenComparingLong(
+                subset -> subset.stream().mapToLong(LinkGraph::countUnusableLinks).sum()));
+    return subsets;
+  }
+
+  /** A node fails the test with itself if its side of a partition is too small for a chain. */
+  private static boolean reachesAll(
+      Node node, List<Node> members, BiPredicate<Node, Node> linkTest) {
+    return linkTest.test(node, node)
+        && members.stream().allMatch(member -> linkTest.test(member, node));
+  }
+
+  /**
+   * Returns whether the chain is complete. Replacements ignore the rings, so that one failure's
+   * copies spread over the cluster.
+   */
+  private boolean addReplacements(
+      List<Node> chain, Constraints constraints, Predicate<Node> linkFilter) {
+    selector.extendChain(
+        chain,
+        node -> constraints.isPreferred(node) && linkFilter.test(node),
+        filter -> chooseReplacement(filter, constraints.suspects()));
+    return chain.size() == Limits.REPLICA_COUNT;
+  }
+
+  /** Returns the order with the fewest unusable links, and the given order if it is as good. */
+  private static List<Node> orderChain(List<Node> chain, Set<Long> avoidedHeadIds) {
+    List<Node> bestOrder = chain;
+    int bestCount = Integer.MAX_VALUE;
+    // Three rotations in each direction are all permutations of three members.
+    for (int permutation = 1; permutation <= 2 * chain.size() && bestCount > 0; permutation++) {
+      int unusableCount = avoidedHeadIds.contains(chain.get(0).getStorageId()) ? 1 : 0;
+      for (int index = 1; index < chain.size(); index++) {
+        unusableCount += LinkGraph.isUsable(chain.get(index - 1), chain.get(index)) ? 0 : 1;
+      }
+      if (unusableCount < bestCount) {
+        bestCount = unusableCount;
+        bestOrder = List.copyOf(chain);
+      }
+      Collections.rotate(chain, -1);
+      if (permutation == chain.size()) {
+        Collections.reverse(chain);
+      }
+    }
+    return bestOrder;
+  }
+
+  private static List<Node> recordPlacements(List<Node> chain, List<Node> holders) {
     for (Node member : chain) {
-      if (!constraints.holders().contains(member)) {
+      if (!holders.contains(member)) {
         member.recordPlacement(member.equals(chain.get(0)));
       }
     }
@@ -161,13 +305,22 @@ public final class ChainPlanner {
     return holders;
   }
 
-  private List<Node> chooseBestProposal(Constraints constraints) {
+  private List<Node> chooseBestProposal(
+      Constraints constraints, BiPredicate<Node, Node> linkTest, boolean bulk) {
     List<Node> bestChain = List.of();
     double bestCost = Double.POSITIVE_INFINITY;
     for (int proposal = 0; proposal < PROPOSAL_COUNT; proposal++) {
-      List<Node> chain = policy.proposeChain(constraints::isPreferred);
+      List<Node> chain = new ArrayList<>();
+      int ringIndex = rings.chooseRing(bulk);
+      selector.extendChain(
+          chain,
+          node -> constraints.isPreferred(node) && reachesAll(node, chain, linkTest),
+          filter ->
+              chain.isEmpty() || randomPlacement
+                  ? selector.findRandomNode(filter)
+                  : rings.findSuccessor(ringIndex, chain.get(chain.size() - 1), filter));
       if (chain.size() < Limits.REPLICA_COUNT) {
-        return chain;
+        continue;
       }
       // A head also serves the client's connection, so heads are balanced separately.
       double cost = chain.get(0).getRecentHeadCount();
@@ -182,9 +335,13 @@ public final class ChainPlanner {
     return bestChain;
   }
 
-  /** Adds slow or leaving nodes, then suspects, then nodes that are late with a probe's answer. */
-  private void addFallbackMembers(List<Node> chain, Constraints constraints)
-      throws ChainFsException {
+  /**
+   * Ignores links, and adds slow or leaving nodes, then suspects, then nodes that are late with a
+   * probe's answer.
+   */
+  private List<Node> chooseFallbackChain(Constraints constraints) throws ChainFsException {
+    List<Node> chain = listSurvivors(constraints);
+    addReplacements(chain, constraints, node -> true);
     selector.extendChain(chain, constraints::isUnsuspected, selector::findLightlyLoadedNode);
     for (Node suspect : constraints.suspects()) {
       if (constraints.isUsable(suspect) && suspect.isResponsive()) {
@@ -195,9 +352,10 @@ public final class ChainPlanner {
     if (chain.size() < Limits.REPLICA_COUNT) {
       throw createShortageError(constraints);
     }
-    // Another order avoids a broken link between two working nodes.
+    // Another order may avoid a broken link that nobody has reported.
     runtime.shuffle(chain);
     runtime.countEvent(LeaderEvent.PLACEMENT_FALLBACK);
+    return chain;
   }
 
   private static void addMember(List<Node> chain, Node node) {
@@ -212,9 +370,8 @@ public final class ChainPlanner {
     if (registry.canFormChain(constraints::isCandidate)) {
       return new ChainFsException(
           ErrorCode.NO_SPACE,
-          "no space for a block: it needs %d bytes on %d hosts, but %d of the %d available storage nodes are full"
+          "no space for a block: it needs space on %d hosts, but %d of the %d available storage nodes are full"
               .formatted(
-                  constraints.requiredBytes(),
                   Limits.REPLICA_COUNT,
                   candidates.stream().filter(node -> !constraints.isUsable(node)).count(),
                   candidates.size()));

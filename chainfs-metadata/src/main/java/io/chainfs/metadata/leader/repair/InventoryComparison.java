@@ -71,6 +71,32 @@ final class InventoryComparison {
                     .thenCompose(recorded -> finishPage(page.endId())));
   }
 
+  /**
+   * Like {@link #compareNextPage}, but reads no block record if the node has exactly the indexed
+   * replicas, sealed and undamaged.
+   */
+  CompletableFuture<Boolean> compareNextIndexPage() {
+    return listReplicas()
+        .thenCompose(
+            listing -> {
+              List<StateView.IndexedReplica> sealedReplicas =
+                  listing.getReplicasList().stream()
+                      .filter(report -> report.getSealed() && !report.getDamaged())
+                      .map(
+                          report ->
+                              new StateView.IndexedReplica(
+                                  report.getReplicaId(), report.getBlockId()))
+                      .toList();
+              if (!listing.getHasMore()
+                  || sealedReplicas.size() < PAGE_SIZE
+                  || !sealedReplicas.equals(
+                      view.listReplicas(node.getStorageId(), cursor, PAGE_SIZE))) {
+                return compareNextPage();
+              }
+              return finishPage(sealedReplicas.get(PAGE_SIZE - 1).replicaId());
+            });
+  }
+
   private CompletableFuture<Page> comparePage() {
     List<StateView.IndexedReplica> indexPage =
         view.listReplicas(node.getStorageId(), cursor, PAGE_SIZE);

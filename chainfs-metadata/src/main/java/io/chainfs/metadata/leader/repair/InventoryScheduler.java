@@ -29,7 +29,9 @@ final class InventoryScheduler implements NodeRegistry.Listener {
 
   private static final long COUNT_CHECK_INTERVAL_MILLIS = 15_000;
   private static final int MIN_PAGE_COST = 25;
-  private static final int PERIODIC_COST_FACTOR = 4;
+
+  /** An urgent comparison reads each block record, a periodic one only the replica index. */
+  private static final int URGENT_COST_FACTOR = 4;
 
   private static final class Schedule {
     final Node node;
@@ -156,8 +158,8 @@ final class InventoryScheduler implements NodeRegistry.Listener {
 
   private void runStep() {
     budget = Math.min(replicasPerStep, budget + replicasPerStep);
-    startPages(urgentQueue, 1);
-    startPages(periodicQueue, PERIODIC_COST_FACTOR);
+    startPages(urgentQueue, URGENT_COST_FACTOR);
+    startPages(periodicQueue, 1);
   }
 
   private void startPages(Set<Schedule> queue, int costFactor) {
@@ -180,7 +182,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
 
   private void comparePage(Schedule schedule, InventoryComparison comparison) {
     runtime.handleResult(
-        comparison.compareNextPage(),
+        schedule.urgent ? comparison.compareNextPage() : comparison.compareNextIndexPage(),
         finished -> {
           if (!finished) {
             queueNextPage(schedule, comparison);

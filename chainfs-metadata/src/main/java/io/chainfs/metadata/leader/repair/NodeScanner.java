@@ -7,7 +7,12 @@ import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.DropPendingPipelineCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.state.Blocks;
 import io.chainfs.metadata.state.StateView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +25,9 @@ import java.util.concurrent.CompletableFuture;
 final class NodeScanner implements NodeRegistry.Listener {
   private static final int REPLICAS_PER_STEP = 128;
   private static final Duration STEP_DELAY = Duration.ofMillis(5);
+
+  /** An active writer commits its pending pipeline well within this time. */
+  private static final Duration PENDING_PIPELINE_TIMEOUT = Duration.ofSeconds(3);
 
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
@@ -88,6 +96,9 @@ final class NodeScanner implements NodeRegistry.Listener {
     List<CompletableFuture<?>> updates = new ArrayList<>();
     for (StateView.IndexedReplica replica : page) {
       updates.add(queueIfUnderReplicated(replica.blockId()));
+      if (requireNonNull(view.getNode(storageId)).getDecommissioning()) {
+        updates.add(dropUnusedPipeline(replica));
+      }
     }
     if (page.size() == REPLICAS_PER_STEP) {
       cursors.put(storageId, page.get(page.size() - 1).replicaId());
@@ -119,6 +130,28 @@ final class NodeScanner implements NodeRegistry.Listener {
         return;
       }
     }
+  }
+
+  /**
+   * No stream can ask a writer to leave a pipeline that it has not opened. It allocates another.
+   */
+  private CompletableFuture<?> dropUnusedPipeline(StateView.IndexedReplica replica) {
+    BlockRecord block = requireNonNull(runtime.getView().getBlock(replica.blockId()));
+    if (!block.getPendingReplicaIdsList().contains(replica.replicaId())
+        || Blocks.getReplica(block, replica.replicaId()).getState() == ReplicaState.REPLICA_VALID) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Command.Builder command =
+        Command.newBuilder()
+            .setDropPendingPipeline(
+                DropPendingPipelineCommand.newBuilder()
+                    .setBlockId(block.getBlockId())
+                    .setPendingStamp(block.getPendingStamp()));
+    return runtime
+        .getContext()
+        .getEventLoop()
+        .sleep(PENDING_PIPELINE_TIMEOUT)
+        .thenCompose(elapsed -> runtime.propose(command, RequestClass.BACKGROUND));
   }
 
   private CompletableFuture<Void> queueIfUnderReplicated(long blockId) {

@@ -38,6 +38,9 @@ public final class LeaderMetrics {
     registerGauge(registry, "blocks", ClusterSummary::getBlockCount);
     registerGauge(registry, "open.files", ClusterSummary::getOpenFileCount);
     registerGauge(registry, "repair.backlog", ClusterSummary::getRepairBacklog);
+    registerGauge(registry, "missing.blocks", ClusterSummary::getMissingBlockCount);
+    registerGauge(
+        registry, "under.replicated.blocks", ClusterSummary::getUnderReplicatedBlockCount);
     registerGauge(registry, "quarantined.replicas", ClusterSummary::getQuarantinedReplicaCount);
     registerGauge(registry, "quarantined.bytes", ClusterSummary::getQuarantinedBytes);
     registerGauge(registry, "pending.recoveries", ClusterSummary::getPendingRecoveryCount);

@@ -1,0 +1,114 @@
+package io.chainfs.metadata.leader.health;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * The one rule that decides whether a delay is abnormal, applied to one kind of delay.
+ *
+ * <p>A sample is an outlier if it exceeds the peers' median by a tolerance, and its weight is that
+ * excess in tolerances. A subject is slow if the weights in its window, without the two largest,
+ * reach a threshold that rises with what a typical peer accumulates. See
+ * journal/slow-node-detection.md.
+ */
+final class OutlierRule<K> {
+
+  private static final int MIN_PEER_COUNT = 3;
+  private static final int WINDOW_SAMPLE_COUNT = 20;
+
+  /** A single pause, however long, appears in at most two samples. */
+  private static final int DISCARDED_SAMPLE_COUNT = 2;
+
+  private static final double MIN_THRESHOLD = 10;
+
+  /** Bounds how much one stall of the whole cluster raises the threshold. */
+  private static final double MAX_WEIGHT = 20;
+
+  /** The threshold rises by this multiple of the median subject's peak sum of weights. */
+  private static final double NOISE_FACTOR = 2;
+
+  /** Per sample, so that a peak halves in about 35 s. */
+  private static final double PEAK_DECAY = 0.995;
+
+  private static final class Series {
+    final double[] weights = new double[WINDOW_SAMPLE_COUNT];
+    int nextIndex;
+    double peakSum;
+    long latestMicros;
+    long latestMillis;
+  }
+
+  private final String delayName;
+  private final Map<K, Series> seriesBySubject = new HashMap<>();
+  private long medianMicros;
+  private double toleranceMicros = Double.POSITIVE_INFINITY;
+  private double threshold = MIN_THRESHOLD;
+
+  OutlierRule(String delayName) {
+    this.delayName = delayName;
+  }
+
+  /**
+   * Derives the median, tolerance and threshold from the subjects sampled since {@code
+   * startMillis}.
+   */
+  void updateBaseline(long startMillis, double minToleranceMicros) {
+    List<Series> peers =
+        seriesBySubject.values().stream()
+            .filter(series -> series.latestMillis >= startMillis)
+            .toList();
+    if (peers.size() < MIN_PEER_COUNT) {
+      toleranceMicros = Double.POSITIVE_INFINITY;
+      return;
+    }
+    medianMicros = (long) getMedian(peers, series -> series.latestMicros);
+    toleranceMicros = Math.max(minToleranceMicros, (double) medianMicros);
+    threshold = MIN_THRESHOLD + NOISE_FACTOR * getMedian(peers, series -> series.peakSum);
+  }
+
+  boolean isOutlier(long delayMicros) {
+    return delayMicros - medianMicros >= toleranceMicros;
+  }
+
+  /** Returns whether the sample is an outlier and its subject is slow. */
+  boolean addSample(K subject, long delayMicros, long nowMillis) {
+    Series series = seriesBySubject.computeIfAbsent(subject, unused -> new Series());
+    double weight = Math.min(MAX_WEIGHT, (delayMicros - medianMicros) / toleranceMicros);
+    series.latestMicros = delayMicros;
+    series.latestMillis = nowMillis;
+    series.weights[series.nextIndex] = isOutlier(delayMicros) ? weight : 0;
+    series.nextIndex = (series.nextIndex + 1) % WINDOW_SAMPLE_COUNT;
+    series.peakSum = Math.max(series.peakSum * PEAK_DECAY, Arrays.stream(series.weights).sum());
+    if (!isOutlier(delayMicros)) {
+      return false;
+    }
+    double score =
+        Arrays.stream(series.weights)
+            .sorted()
+            .limit(WINDOW_SAMPLE_COUNT - DISCARDED_SAMPLE_COUNT)
+            .sum();
+    return score >= threshold;
+  }
+
+  void removeSubjects(Predicate<K> filter) {
+    seriesBySubject.keySet().removeIf(filter);
+  }
+
+  String describeDelay(long delayMicros) {
+    return String.format(
+        Locale.ROOT,
+        "%s is %.1f ms, the median %.1f ms",
+        delayName,
+        delayMicros / 1e3,
+        medianMicros / 1e3);
+  }
+
+  private static double getMedian(List<Series> peers, ToDoubleFunction<Series> value) {
+    return peers.stream().mapToDouble(value).sorted().toArray()[peers.size() / 2];
+  }
+}
