@@ -1,5 +1,6 @@
 package io.chainfs.protocol;
 
+import io.chainfs.protocol.message.ReplicaLength;
 import com.google.protobuf.ByteString;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
@@ -20,6 +21,7 @@ public final class BlockTokens {
   private static final int TOKEN_BYTES = Long.BYTES + SIGNATURE_BYTES;
   private static final byte READ_SCOPE = 1;
   private static final byte PIPELINE_SCOPE = 2;
+ private static final byte LENGTH_SCOPE = 3;
 
   private final Mac mac;
 
@@ -44,7 +46,16 @@ public final class BlockTokens {
         .build();
   }
 
-  public void verifyReadToken(ByteString token, long blockId, long nowMillis)
+  /** Returns the length with a signature, which proves to metadata that a node reported it. */
+public ReplicaLength signLength(long blockId, ReplicaLength length) {
+  return length.toBuilder().setSignature(createToken(LENGTH_SCOPE, encodeLength(blockId, length), Long.MAX_VALUE)).build();
+}
+
+public void verifyLength(long blockId, ReplicaLength length) throws ChainFsException {
+  verifyToken(length.getSignature(), LENGTH_SCOPE, encodeLength(blockId, length), blockId, 0);
+}
+
+public void verifyReadToken(ByteString token, long blockId, long nowMillis)
       throws ChainFsException {
     verifyToken(token, READ_SCOPE, encodeLong(blockId), blockId, nowMillis);
   }
@@ -84,7 +95,11 @@ public final class BlockTokens {
     return pipeline.toBuilder().clearToken().build().toByteArray();
   }
 
-  private static byte[] encodeLong(long value) {
+  private static byte[] encodeLength(long blockId, ReplicaLength length) {
+  return ByteString.copyFrom(encodeLong(blockId)).concat(length.toBuilder().clearSignature().build().toByteString()).toByteArray();
+}
+
+private static byte[] encodeLong(long value) {
     return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 }

@@ -1,5 +1,6 @@
 package io.chainfs.protocol;
 
+import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.AppendRequest;
 import io.chainfs.protocol.message.AwaitRecoveryRequest;
@@ -88,5 +89,8 @@ public final class NamespaceMethods {
           ReportCorruptReplicaRequest.parser(),
           Empty.parser());
 
-  private NamespaceMethods() {}
+  public static final RpcMethod<RecordVisibleLengthRequest, Empty> RECORD_VISIBLE_LENGTH =
+ new RpcMethod<>(160, "RecordVisibleLength", Role.USER, RecordVisibleLengthRequest.parser(), Empty.parser());
+
+private NamespaceMethods() {}
 }

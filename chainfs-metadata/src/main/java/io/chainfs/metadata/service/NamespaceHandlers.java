@@ -1,5 +1,6 @@
 package io.chainfs.metadata.service;
 
+import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
 
 import com.google.protobuf.ByteString;
@@ -68,7 +69,7 @@ final class NamespaceHandlers {
         NamespaceMethods.CREATE,
         NamespaceMethods.APPEND,
         NamespaceMethods.ALLOCATE_PIPELINE,
-        NamespaceMethods.COMMIT,
+        NamespaceMethods.COMMIT, NamespaceMethods.RECORD_VISIBLE_LENGTH,
         NamespaceMethods.CREATE_DIRECTORIES,
         NamespaceMethods.RENAME,
         NamespaceMethods.DELETE,
@@ -82,6 +83,7 @@ final class NamespaceHandlers {
     registerHandler(NamespaceMethods.CREATE, this::createFile);
     registerHandler(NamespaceMethods.APPEND, this::appendFile);
     registerHandler(NamespaceMethods.ALLOCATE_PIPELINE, this::allocatePipeline);
+registerHandler(NamespaceMethods.RECORD_VISIBLE_LENGTH, this::recordVisibleLength);
     registerHandler(NamespaceMethods.DELETE, this::deletePath);
     registerHandler(
         NamespaceMethods.COMMIT,
@@ -219,7 +221,12 @@ final class NamespaceHandlers {
         .thenApply(result -> signPipeline(result.getPipeline()));
   }
 
-  private CompletableFuture<Empty> deletePath(PeerIdentity peer, DeleteRequest request) {
+  private CompletableFuture<Empty> recordVisibleLength(PeerIdentity peer, RecordVisibleLengthRequest request) throws ChainFsException {
+  getTokens().verifyLength(request.getBlockId(), request.getAnswer());
+  return context.propose(Command.newBuilder().setRecordVisibleLength(request).build(), RequestClass.NAMESPACE).thenApply(result -> Empty.getDefaultInstance());
+}
+
+private CompletableFuture<Empty> deletePath(PeerIdentity peer, DeleteRequest request) {
     Command command =
         createCommand(peer, request.getCall()).setDelete(request.toBuilder().clearCall()).build();
     RequestClass requestClass = request.getRecursive() ? RequestClass.BULK : RequestClass.NAMESPACE;

@@ -101,7 +101,7 @@ final class AccessControl {
     witnessLogIndex(authority.getLogIndex());
   }
 
-  private BlockTokens checkServing() throws ChainFsException {
+  BlockTokens checkServing() throws ChainFsException {
     if (tokens == null) {
       throw new ChainFsException(
           ErrorCode.UNAVAILABLE, "storageId=" + store.getStorageId() + " is not registered");

@@ -22,6 +22,8 @@ final class ActiveReplica {
   private List<CompletableFuture<Void>> followers = new ArrayList<>();
   private @Nullable Appender appender;
   private long visibleLength;
+ private long replicatedStamp;
+ private long replicatedLength;
   private boolean restarted = true;
 
   ActiveReplica(Replica replica) {
@@ -46,7 +48,17 @@ final class ActiveReplica {
     restarted = false;
   }
 
-  void raiseVisibleLength(long length) {
+  /** Records an ack of the head, which shows that every member has this visible length. */
+void confirmReplicated(long stamp, long length) {
+  replicatedStamp = stamp;
+  replicatedLength = length;
+}
+
+boolean isReplicated(long stamp) {
+  return stamp == replicatedStamp && visibleLength == replicatedLength;
+}
+
+void raiseVisibleLength(long length) {
     if (length > visibleLength) {
       visibleLength = length;
       notifyFollowers();

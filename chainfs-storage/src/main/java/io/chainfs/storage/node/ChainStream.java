@@ -272,7 +272,8 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
         || (length <= ackedLength && unsentAckFlags == 0)) {
       return;
     }
-    active.raiseVisibleLength(length);
+    if (memberIndex == 0) { active.confirmReplicated(stamp, length); }
+active.raiseVisibleLength(length);
     ChainFrames.writeAck(
         upstream.appendFrame(ChainFrames.HEADER_BYTES), unsentAckFlags, stamp, length);
     unsentAckFlags = 0;

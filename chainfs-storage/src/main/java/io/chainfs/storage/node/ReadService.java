@@ -102,10 +102,11 @@ final class ReadService {
     Replica replica = replicas.getTrusted(request.getReplicaId(), request.getStamp());
     ReplicaLength.Builder response = ReplicaLength.newBuilder().setStamp(replica.getStamp());
     if (replica.isSealed()) {
-      return response.setSealed(true).setLength(replica.getLength()).build();
+      return response.setSealed(true).setReplicated(true).setLength(replica.getLength()).build();
     }
     ActiveReplica active = replicas.activate(replica);
-    return response.setLength(active.getVisibleLength()).setRestarted(active.isRestarted()).build();
+    response.setLength(active.getVisibleLength()).setRestarted(active.isRestarted());
+return active.isReplicated(request.getStamp()) ? response.setReplicated(true).build() : access.checkServing().signLength(request.getBlockId(), response.build());
   }
 
   /** A token names a block, so it must not open a replica of another block. */

@@ -1,5 +1,7 @@
 package io.chainfs.client.internal.read;
 
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -14,15 +16,19 @@ import io.chainfs.transport.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks the members of an open block for its length, until one that has not restarted answers. */
-final class LengthQuery implements HedgedCall.Operation<Long> {
+/**
+ * Asks the members of an open block for its length, until one that has not restarted answers.
+ * Members differ while acks travel, so a length that not all of them report is first recorded in
+ * metadata. A later reader then returns at least that length, whichever member it reaches.
+ */
+final class LengthQuery implements HedgedCall.Operation<ReplicaLength> {
   private final ReadContext context;
   private final LocatedBlock block;
   private final RetrySchedule retries;
   private final long knownLength;
   private final long waitDeadlineNanos;
   private int restartedAnswerCount;
-  private long longestRestartedLength;
+  private ReplicaLength longestRestartedAnswer = ReplicaLength.getDefaultInstance();
 
   /** Members delay their answer by up to {@code wait}, until they exceed {@code knownLength}. */
   LengthQuery(
@@ -39,7 +45,7 @@ final class LengthQuery implements HedgedCall.Operation<Long> {
   }
 
   /** Completes with a length that covers every flushed byte of the block. */
-  CompletableFuture<Long> start() {
+  CompletableFuture<ReplicaLength> start() {
     return HedgedCall.start(context, context.selector().orderReplicas(block), this);
   }
 
@@ -47,12 +53,22 @@ final class LengthQuery implements HedgedCall.Operation<Long> {
     return restartedAnswerCount;
   }
 
-  long getLongestRestartedLength() {
-    return longestRestartedLength;
+  ReplicaLength getLongestRestartedAnswer() { return longestRestartedAnswer; }
+
+/** Completes with the length for {@code answer}, once no later reader can get a shorter one. */
+CompletableFuture<Long> publishLength(ReplicaLength answer, boolean restartSettled) {
+  long minimumLength = Math.max(block.getLength(), block.getVisibleLength());
+  long length = Math.max(minimumLength, answer.getLength());
+  boolean published = answer.getReplicated() || length <= Math.max(minimumLength, knownLength);
+  if (published && (!restartSettled || block.getRestartSettled())) {
+    return completedFuture(length);
   }
+  RecordVisibleLengthRequest request = RecordVisibleLengthRequest.newBuilder().setBlockId(block.getBlockId()).setAnswer(answer).setRestartSettled(restartSettled).build();
+  return context.metadata().call(NamespaceMethods.RECORD_VISIBLE_LENGTH, request, context.readTimeout()).thenApply(recorded -> length);
+}
 
   @Override
-  public CompletableFuture<Long> callReplica(ReplicaLocation replica) {
+  public CompletableFuture<ReplicaLength> callReplica(ReplicaLocation replica) {
     GetReplicaLengthRequest request =
         GetReplicaLengthRequest.newBuilder()
             .setBlockId(block.getBlockId())
@@ -81,16 +97,16 @@ final class LengthQuery implements HedgedCall.Operation<Long> {
     return Duration.ofNanos(Math.max(0, waitDeadlineNanos - context.loop().nanoTime()));
   }
 
-  private CompletableFuture<Long> checkAnswer(ReplicaLength answer) {
+  private CompletableFuture<ReplicaLength> checkAnswer(ReplicaLength answer) {
     String reason;
     if (answer.getLength() < block.getLength()) {
       reason = "is below committedLength=" + block.getLength();
     } else if (answer.getRestarted() && !answer.getSealed()) {
       restartedAnswerCount++;
-      longestRestartedLength = Math.max(longestRestartedLength, answer.getLength());
+      if (answer.getLength() >= longestRestartedAnswer.getLength()) { longestRestartedAnswer = answer; }
       reason = "comes from a restarted node";
     } else {
-      return completedFuture(answer.getLength());
+      return completedFuture(answer);
     }
     return failedFuture(
         new ChainFsException(

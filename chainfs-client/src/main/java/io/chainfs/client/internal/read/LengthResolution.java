@@ -1,5 +1,7 @@
 package io.chainfs.client.internal.read;
 
+import org.jspecify.annotations.Nullable;
+import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.LocatedBlock;
@@ -24,7 +26,7 @@ final class LengthResolution {
   // The state of the rounds for one block.
   private long blockId;
   private RetrySchedule retries;
-  private long longestRestartedLength;
+  private @Nullable ReplicaLength longestRestartedAnswer;
 
   LengthResolution(ReadContext context, BlockMap blocks) {
     this.context = context;
@@ -47,24 +49,30 @@ final class LengthResolution {
     if (block.getBlockId() != blockId) {
       blockId = block.getBlockId();
       retries = new RetrySchedule(context.loop());
-      longestRestartedLength = -1;
+      longestRestartedAnswer = null;
     }
     // Only a round that starts after the delay shows that the others stayed silent throughout.
-    boolean delayElapsed = retries.hasElapsed(RESTARTED_MEMBER_DELAY);
+    boolean delayElapsed = block.getRestartSettled() || retries.hasElapsed(RESTARTED_MEMBER_DELAY);
     LengthQuery query = new LengthQuery(context, block, retries, 0, Duration.ZERO);
     query
         .start()
         .whenComplete(
-            (length, error) -> {
+            (answer, error) -> {
               if (error == null) {
-                acceptLength(block, length);
+                acceptLength(block, query.publishLength(answer, /* restartSettled= */ false));
               } else {
                 handleFailedRound(block, query, delayElapsed, ChainFsException.from(error));
               }
             });
   }
 
-  private void acceptLength(LocatedBlock block, long length) {
+  private void acceptLength(LocatedBlock block, CompletableFuture<Long> publishedLength) {
+ publishedLength.whenComplete((length, error) -> {
+   if (error == null) { finishBlock(block, length); } else { result.completeExceptionally(error); }
+ });
+}
+
+private void finishBlock(LocatedBlock block, long length) {
     blocks.raiseLength(block, length);
     offset = blocks.getCapacityEndOffset(block);
     if (block.getFileOffset() + length < offset) {
@@ -76,12 +84,13 @@ final class LengthResolution {
 
   private void handleFailedRound(
       LocatedBlock block, LengthQuery query, boolean delayElapsed, ChainFsException error) {
-    if (query.getRestartedAnswerCount() > 0) {
-      longestRestartedLength = Math.max(longestRestartedLength, query.getLongestRestartedLength());
-    }
-    if (longestRestartedLength >= 0
+    ReplicaLength answer = query.getLongestRestartedAnswer();
+if (answer.getRestarted() && (longestRestartedAnswer == null || answer.getLength() >= longestRestartedAnswer.getLength())) {
+ longestRestartedAnswer = answer;
+}
+if (longestRestartedAnswer != null
         && (delayElapsed || query.getRestartedAnswerCount() == block.getReplicasCount())) {
-      acceptLength(block, longestRestartedLength);
+      acceptLength(block, query.publishLength(longestRestartedAnswer, /* restartSettled= */ true));
     } else if (retries.hasElapsed(context.readTimeout())) {
       result.completeExceptionally(
           new ChainFsException(

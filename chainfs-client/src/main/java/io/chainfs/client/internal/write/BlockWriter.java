@@ -56,6 +56,9 @@ final class BlockWriter implements PipelineStream.Listener {
   /** Bytes that all members of the committed pipeline have acked. Only these count as flushed. */
   private long ackedLength;
 
+/** Bytes sent on earlier streams. Readers may have seen them, so a new pipeline acks them before its commit. */
+private long resendLength;
+
   /** A metadata call or a retry delay is running. */
   private boolean busy;
 
@@ -127,7 +130,7 @@ final class BlockWriter implements PipelineStream.Listener {
       nextPipeline = null;
     }
     if (stream != null) {
-      stream.sendPackets(length, lengthFinal ? length : range.toBlockLength(demand.syncLength()));
+      stream.sendPackets(length, lengthFinal ? length : Math.max(resendLength, range.toBlockLength(demand.syncLength())));
     }
     if (busy || (recoveryDeferred && length == 0 && !maySeal)) {
       return;
@@ -137,7 +140,7 @@ final class BlockWriter implements PipelineStream.Listener {
     } else if (stream.getStamp() != committedStamp) {
       // A small file waits for its last ack, so that one call commits, seals and closes.
       boolean seal = maySeal && demand.closing() && committedStamp == 0;
-      if (stream.getAckedLength() >= (seal ? length : 0)) {
+      if (stream.getAckedLength() >= (seal ? length : resendLength)) {
         commitPipeline(stream, seal);
       }
     } else if (replacement.isDue(stream)) {
@@ -166,8 +169,7 @@ final class BlockWriter implements PipelineStream.Listener {
   }
 
   @Override
-  public void onFailure(PipelineStream failedStream, ChainFault fault) {
-    stream = null;
+  public void onFailure(PipelineStream failedStream, ChainFault fault) { releaseStream(failedStream);
     Pipeline pipeline = failedStream.getPipeline();
     List<ReplicaLocation> blamedMembers =
         fault.memberIndexes().stream().map(pipeline::getMembers).toList();
@@ -401,10 +403,12 @@ final class BlockWriter implements PipelineStream.Listener {
 
   private void endStream(int finalPacketFlags) {
     if (stream != null) {
-      stream.end(finalPacketFlags);
-      stream = null;
-    }
-  }
+      stream.end(finalPacketFlags); releaseStream(stream); } }
+
+private void releaseStream(PipelineStream endedStream) {
+ stream = null;
+ resendLength = Math.max(resendLength, endedStream.getSentLength());
+}
 
   private void enterPhase(RecoveryTimeline.Phase phase) {
     if (recovery != null) {

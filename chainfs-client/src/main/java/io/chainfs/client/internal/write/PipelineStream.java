@@ -180,7 +180,9 @@ final class PipelineStream implements ChainLink.StreamListener {
     return ackedLength;
   }
 
-  long getSentFrameCount() {
+  long getSentLength() { return sentLength; }
+
+long getSentFrameCount() {
     return sentFrameCount;
   }
 

@@ -110,7 +110,7 @@ final class FakeNode {
             nextChange,
             unused ->
                 replicasByBlockId.get(request.getBlockId()).toBuilder()
-                    .setRestarted(restarted)
+                    .setRestarted(restarted).setReplicated(storageId % 3 == 0 && !restarted)
                     .build());
   }
 

@@ -1,0 +1,118 @@
+package io.chainfs.simulation.scenario;
+
+import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.simulation.cluster.ClientHost;
+import java.time.Duration;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.FrameType;
+import io.chainfs.client.LengthMode;
+import java.util.List;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.RecordVisibleLengthRequest;
+import io.chainfs.protocol.message.ReplicaLength;
+import io.chainfs.simulation.cluster.StorageHost;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** While the writer keeps its lease, no reader gets a shorter length than an earlier reader. */
+class MonotonicLengthScenarioTest extends Scenario {
+  private final StorageHost head;
+  private final StorageHost middle;
+  private final StorageHost tail;
+  private int readerCount;
+
+  MonotonicLengthScenarioTest() {
+    file.writeAndFlush(100);
+    List<StorageHost> chain = file.locateChain();
+    head = chain.get(0);
+    middle = chain.get(1);
+    tail = chain.get(2);
+  }
+
+  @Test
+  void headDoesNotShortenTheLengthThatTheTailReported() {
+    flushUntilTheTailAcks();
+
+    assertThat(getLengthWithout(head, middle)).isEqualTo(150);
+    assertThat(getLengthWithout(middle, tail)).isEqualTo(150);
+    assertThat(file.verifyContent()).isEqualTo(150);
+  }
+
+  @Test
+  void headDoesNotShortenTheLengthThatAFollowerReached() {
+    var reader = simulation.await(startReaderWithout(head, middle).open(file.getPath()));
+    flushUntilTheTailAcks();
+
+    assertThat(simulation.await(reader.awaitGrowth(100, Duration.ofSeconds(5)))).isEqualTo(150);
+    assertThat(getLengthWithout(middle, tail)).isEqualTo(150);
+  }
+
+  @Test
+  void headDoesNotShortenTheLengthThatARestartedMemberReported() {
+    flushUntilTheTailAcks();
+    tail.restart();
+
+    assertThat(getLengthWithout(head, middle)).isEqualTo(150);
+    assertThat(getLengthWithout(middle, tail)).isEqualTo(150);
+  }
+
+  @Test
+  void newMemberDoesNotShortenTheLengthThatTheOldHeadReported() {
+    file.startFlush(50);
+    holdNextFrame(frame -> frame.getType() == FrameType.ACK && frame.getSource().equals(head.getName()));
+    assertThat(getLengthWithout(middle, tail)).isEqualTo(150);
+
+    head.crash();
+    holdNextFrame(frame -> frame.getType() == FrameType.PACKET && frame.getBytes().length > 50);
+    simulation.runFor(Duration.ofMillis(50));
+    file.getClient().pause();
+    var status = startReaderWithout(middle, tail).getStatus(file.getPath(), LengthMode.FLUSHED);
+    simulation.runFor(Duration.ofSeconds(2));
+    network.heal();
+
+    assertThat(simulation.await(status).length()).isEqualTo(150);
+  }
+
+  @Test
+  void onlyTheFirstReaderAfterARestartWaitsForAMissingMember() {
+    file.getClient().crash();
+    head.crash();
+    middle.restart();
+    tail.restart();
+    assertThat(getLengthWithout()).isEqualTo(100);
+
+    long startNanos = simulation.nanoTime();
+    assertThat(getLengthWithout()).isEqualTo(100);
+    assertThat(Duration.ofNanos(simulation.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void lengthThatNoNodeSignedIsRefused() {
+    ClientHost client = cluster.getDefaultClient();
+    RecordVisibleLengthRequest request = RecordVisibleLengthRequest.newBuilder()
+        .setBlockId(simulation.await(client.locateBlocks(file.getPath())).get(0).getBlockId())
+        .setAnswer(ReplicaLength.newBuilder().setLength(5000)).build();
+
+    assertThat(simulation.awaitFailure(client.getClient().call(NamespaceMethods.RECORD_VISIBLE_LENGTH, request)).getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(getLengthWithout()).isEqualTo(100);
+  }
+
+  /** Leaves the tail at length 150, the other members at 100, and the writer paused. */
+  private void flushUntilTheTailAcks() {
+    file.startFlush(50);
+    holdNextFrame(frame -> frame.getType() == FrameType.ACK && frame.getSource().equals(tail.getName()));
+    file.getClient().pause();
+  }
+
+  private long getLengthWithout(StorageHost... unreachableHosts) {
+    return simulation.await(startReaderWithout(unreachableHosts).getStatus(file.getPath(), LengthMode.FLUSHED)).length();
+  }
+
+  private AsyncClient startReaderWithout(StorageHost... unreachableHosts) {
+    ClientHost reader = cluster.startClient("reader-" + readerCount++);
+    for (StorageHost host : unreachableHosts) {
+      network.partition(reader.getName(), host.getName());
+    }
+    return reader.getClient();
+  }
+}
