@@ -1,9 +1,9 @@
 package io.chainfs.protocol;
 
-import io.chainfs.protocol.message.ReplicaLength;
 import com.google.protobuf.ByteString;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.ReplicaLength;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -21,7 +21,7 @@ public final class BlockTokens {
   private static final int TOKEN_BYTES = Long.BYTES + SIGNATURE_BYTES;
   private static final byte READ_SCOPE = 1;
   private static final byte PIPELINE_SCOPE = 2;
- private static final byte LENGTH_SCOPE = 3;
+  private static final byte LENGTH_SCOPE = 3;
 
   private final Mac mac;
 
@@ -47,15 +47,17 @@ public final class BlockTokens {
   }
 
   /** Returns the length with a signature, which proves to metadata that a node reported it. */
-public ReplicaLength signLength(long blockId, ReplicaLength length) {
-  return length.toBuilder().setSignature(createToken(LENGTH_SCOPE, encodeLength(blockId, length), Long.MAX_VALUE)).build();
-}
+  public ReplicaLength signLength(long blockId, ReplicaLength length) {
+    return length.toBuilder()
+        .setSignature(createToken(LENGTH_SCOPE, encodeLength(blockId, length), Long.MAX_VALUE))
+        .build();
+  }
 
-public void verifyLength(long blockId, ReplicaLength length) throws ChainFsException {
-  verifyToken(length.getSignature(), LENGTH_SCOPE, encodeLength(blockId, length), blockId, 0);
-}
+  public void verifyLength(long blockId, ReplicaLength length) throws ChainFsException {
+    verifyToken(length.getSignature(), LENGTH_SCOPE, encodeLength(blockId, length), blockId, 0);
+  }
 
-public void verifyReadToken(ByteString token, long blockId, long nowMillis)
+  public void verifyReadToken(ByteString token, long blockId, long nowMillis)
       throws ChainFsException {
     verifyToken(token, READ_SCOPE, encodeLong(blockId), blockId, nowMillis);
   }
@@ -96,10 +98,12 @@ public void verifyReadToken(ByteString token, long blockId, long nowMillis)
   }
 
   private static byte[] encodeLength(long blockId, ReplicaLength length) {
-  return ByteString.copyFrom(encodeLong(blockId)).concat(length.toBuilder().clearSignature().build().toByteString()).toByteArray();
-}
+    return ByteString.copyFrom(encodeLong(blockId))
+        .concat(length.toBuilder().clearSignature().build().toByteString())
+        .toByteArray();
+  }
 
-private static byte[] encodeLong(long value) {
+  private static byte[] encodeLong(long value) {
     return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 }

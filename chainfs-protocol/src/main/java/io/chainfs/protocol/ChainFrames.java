@@ -4,8 +4,8 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.netty.buffer.ByteBuf;
 
 /**
- * The codec of packets and acks, which share one header: type, flags, stamp, offset and checksum.
- * Accessors read at the frame's reader index and allocate nothing.
+ * The codec of packets, whose header has the type, flags, stamp, offset and checksum. Accessors
+ * read at the frame's reader index and allocate nothing.
  */
 public final class ChainFrames {
   public static final int HEADER_BYTES = 22;
@@ -19,11 +19,8 @@ public final class ChainFrames {
   /** Packet flag: the stream ends, and the replica stays open. */
   public static final int ABORT = 4;
 
-  /** Packet flag: requests an ack even without progress. Ack flag: answers that request. */
+  /** Packet flag: requests an ack even without progress. */
   public static final int KEEPALIVE = 8;
-
-  /** Ack flags: bit {@code i} is set if member {@code i} asks to be replaced. */
-  public static final int LEAVING_MEMBERS = 7;
 
   private static final int FLAGS_INDEX = 1;
   private static final int STAMP_INDEX = 2;
@@ -36,11 +33,8 @@ public final class ChainFrames {
   /** Writes a packet header. The checksum of an empty payload is 0. */
   public static void writePacketHeader(
       ByteBuf output, int flags, long stamp, long offset, int payloadChecksum) {
-    writeHeader(output, FrameType.PACKET, flags, stamp, offset, payloadChecksum);
-  }
-
-  public static void writeAck(ByteBuf output, int flags, long stamp, long ackedLength) {
-    writeHeader(output, FrameType.ACK, flags, stamp, ackedLength, 0);
+    output.writeShort(FrameType.PACKET << 8 | flags).writeLong(stamp).writeLong(offset);
+    output.writeInt(payloadChecksum ^ hashHeader(flags, stamp, offset));
   }
 
   /** Must pass before any accessor is called. */
@@ -82,12 +76,6 @@ public final class ChainFrames {
 
   public static int getPayloadBytes(ByteBuf frame) {
     return frame.readableBytes() - HEADER_BYTES;
-  }
-
-  private static void writeHeader(
-      ByteBuf output, byte type, int flags, long stamp, long offset, int payloadChecksum) {
-    output.writeShort(type << 8 | flags).writeLong(stamp).writeLong(offset);
-    output.writeInt(payloadChecksum ^ hashHeader(flags, stamp, offset));
   }
 
   private static int hashHeader(int flags, long stamp, long offset) {

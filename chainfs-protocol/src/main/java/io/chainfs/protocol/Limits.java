@@ -2,7 +2,7 @@ package io.chainfs.protocol;
 
 /** Constants of the wire protocol. */
 public final class Limits {
-  public static final int WIRE_VERSION = 1;
+  public static final int WIRE_VERSION = 2;
   public static final int REPLICA_COUNT = 3;
   public static final int MAX_FRAME_BYTES = 8 << 20;
   public static final int MAX_PACKET_PAYLOAD_BYTES = 1 << 20;
@@ -18,6 +18,9 @@ public final class Limits {
 
   /** With more open files, writers close their idle connections to the metadata leader. */
   public static final int MAX_CONNECTED_WRITERS = 4096;
+
+  /** Bytes that a stream may send before its first ack. */
+  public static final int INITIAL_CREDIT_BYTES = 64 << 10;
 
   private Limits() {}
 }

@@ -1,6 +1,5 @@
 package io.chainfs.protocol;
 
-import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.AppendRequest;
 import io.chainfs.protocol.message.AwaitRecoveryRequest;
@@ -17,6 +16,7 @@ import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.protocol.message.RecoverLeaseRequest;
 import io.chainfs.protocol.message.RecoverLeaseResponse;
 import io.chainfs.protocol.message.RenameRequest;
@@ -90,7 +90,12 @@ public final class NamespaceMethods {
           Empty.parser());
 
   public static final RpcMethod<RecordVisibleLengthRequest, Empty> RECORD_VISIBLE_LENGTH =
- new RpcMethod<>(160, "RecordVisibleLength", Role.USER, RecordVisibleLengthRequest.parser(), Empty.parser());
+      new RpcMethod<>(
+          160,
+          "RecordVisibleLength",
+          Role.USER,
+          RecordVisibleLengthRequest.parser(),
+          Empty.parser());
 
-private NamespaceMethods() {}
+  private NamespaceMethods() {}
 }

@@ -1,6 +1,5 @@
 package io.chainfs.metadata.service;
 
-import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
 
 import com.google.protobuf.ByteString;
@@ -29,6 +28,7 @@ import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.RpcServer;
 import java.util.List;
@@ -69,7 +69,8 @@ final class NamespaceHandlers {
         NamespaceMethods.CREATE,
         NamespaceMethods.APPEND,
         NamespaceMethods.ALLOCATE_PIPELINE,
-        NamespaceMethods.COMMIT, NamespaceMethods.RECORD_VISIBLE_LENGTH,
+        NamespaceMethods.COMMIT,
+        NamespaceMethods.RECORD_VISIBLE_LENGTH,
         NamespaceMethods.CREATE_DIRECTORIES,
         NamespaceMethods.RENAME,
         NamespaceMethods.DELETE,
@@ -83,7 +84,7 @@ final class NamespaceHandlers {
     registerHandler(NamespaceMethods.CREATE, this::createFile);
     registerHandler(NamespaceMethods.APPEND, this::appendFile);
     registerHandler(NamespaceMethods.ALLOCATE_PIPELINE, this::allocatePipeline);
-registerHandler(NamespaceMethods.RECORD_VISIBLE_LENGTH, this::recordVisibleLength);
+    registerHandler(NamespaceMethods.RECORD_VISIBLE_LENGTH, this::recordVisibleLength);
     registerHandler(NamespaceMethods.DELETE, this::deletePath);
     registerHandler(
         NamespaceMethods.COMMIT,
@@ -221,12 +222,16 @@ registerHandler(NamespaceMethods.RECORD_VISIBLE_LENGTH, this::recordVisibleLengt
         .thenApply(result -> signPipeline(result.getPipeline()));
   }
 
-  private CompletableFuture<Empty> recordVisibleLength(PeerIdentity peer, RecordVisibleLengthRequest request) throws ChainFsException {
-  getTokens().verifyLength(request.getBlockId(), request.getAnswer());
-  return context.propose(Command.newBuilder().setRecordVisibleLength(request).build(), RequestClass.NAMESPACE).thenApply(result -> Empty.getDefaultInstance());
-}
+  private CompletableFuture<Empty> recordVisibleLength(
+      PeerIdentity peer, RecordVisibleLengthRequest request) throws ChainFsException {
+    getTokens().verifyLength(request.getBlockId(), request.getAnswer());
+    return context
+        .propose(
+            Command.newBuilder().setRecordVisibleLength(request).build(), RequestClass.NAMESPACE)
+        .thenApply(result -> Empty.getDefaultInstance());
+  }
 
-private CompletableFuture<Empty> deletePath(PeerIdentity peer, DeleteRequest request) {
+  private CompletableFuture<Empty> deletePath(PeerIdentity peer, DeleteRequest request) {
     Command command =
         createCommand(peer, request.getCall()).setDelete(request.toBuilder().clearCall()).build();
     RequestClass requestClass = request.getRecursive() ? RequestClass.BULK : RequestClass.NAMESPACE;

@@ -86,8 +86,9 @@ final class CommandDispatcher {
       case DELETE ->
           result.mergeFrom(namespace.deletePath(caller, command.getDelete(), timeMillis));
       case SET_ATTRIBUTES -> namespace.setAttributes(caller, command.getSetAttributes());
-      case RECORD_VISIBLE_LENGTH -> VisibleLengths.recordLength(tables.blocks, command.getRecordVisibleLength());
-case RECLAIM -> reclaimer.runStep();
+      case RECORD_VISIBLE_LENGTH ->
+          VisibleLengths.recordLength(tables.blocks, command.getRecordVisibleLength());
+      case RECLAIM -> reclaimer.runStep();
       case START_RECOVERY ->
           result.mergeFrom(recovery.startRecovery(caller, command.getStartRecovery(), timeMillis));
       case ADD_RECOVERY_TARGETS ->

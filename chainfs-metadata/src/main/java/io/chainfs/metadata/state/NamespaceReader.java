@@ -128,7 +128,9 @@ public final class NamespaceReader {
             .setBlockIndex(block.getBlockIndex())
             .setFileOffset(extent.fileOffset())
             .setLength(block.getLength())
-            .setSealed(block.getSealed()).setVisibleLength(block.getVisibleLength()).setRestartSettled(block.getRestartSettledStamp() == block.getStamp())
+            .setSealed(block.getSealed())
+            .setVisibleLength(block.getVisibleLength())
+            .setRestartSettled(block.getRestartSettledStamp() == block.getStamp())
             .setStamp(block.getStamp());
     List<ReplicaLocation> trailingReplicas = new ArrayList<>();
     for (ReplicaRecord replica : Blocks.getValidReplicas(block)) {

@@ -14,8 +14,11 @@ final class VisibleLengths {
       return;
     }
     ReplicaLength answer = request.getAnswer();
-    BlockRecord.Builder updated = block.toBuilder().setVisibleLength(Math.max(block.getVisibleLength(), answer.getLength()));
-    if (request.getRestartSettled() && answer.getRestarted() && answer.getStamp() == block.getStamp()) {
+    BlockRecord.Builder updated =
+        block.toBuilder().setVisibleLength(Math.max(block.getVisibleLength(), answer.getLength()));
+    if (request.getRestartSettled()
+        && answer.getRestarted()
+        && answer.getStamp() == block.getStamp()) {
       updated.setRestartSettledStamp(block.getStamp());
     }
     blocks.updateBlock(updated.build());

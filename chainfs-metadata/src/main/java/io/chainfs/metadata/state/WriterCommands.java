@@ -127,7 +127,12 @@ final class WriterCommands {
   /** Seals the file's first open block with the replicas, stamp and length of {@code block}. */
   void sealBlock(OpenFile file, BlockRecord block) {
     BlockRecord sealed =
-        replicaCommands.escalateRepair(block.toBuilder().setSealed(true).clearCapacity().clearVisibleLength().clearRestartSettledStamp());
+        replicaCommands.escalateRepair(
+            block.toBuilder()
+                .setSealed(true)
+                .clearCapacity()
+                .clearVisibleLength()
+                .clearRestartSettledStamp());
     blocks.updateBlock(sealed);
     DirectoryEntry entry = tables.getEntry(file);
     tables.namespace.updateInode(entry, tables.fileBlocks.appendBlock(entry.inode(), sealed));

@@ -1,5 +1,6 @@
 package io.chainfs.simulation.bug;
 
+import io.chainfs.protocol.AckFrames;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Limits;
@@ -27,14 +28,18 @@ final class AckWithTwoMembers implements PlantedBug {
         tailsByStamp.put(request.getPipeline().getStamp(), frame.getDestination());
       }
     } else if (frame.getType() == FrameType.ACK) {
-      openStamps.add(ChainFrames.getStamp(Frames.wrap(frame)));
+      Frames.listAcks(frame).stream()
+          .filter(ack -> ack.length() >= 0)
+          .forEach(ack -> openStamps.add(ack.stamp()));
     } else if (frame.getType() == FrameType.PACKET) {
       ByteBuf packet = Frames.wrap(frame);
       long stamp = ChainFrames.getStamp(packet);
       if (openStamps.contains(stamp) && frame.getDestination().equals(tailsByStamp.get(stamp))) {
         ByteBuf ack = Unpooled.buffer();
-        ChainFrames.writeAck(
-            ack, 0, stamp, ChainFrames.getOffset(packet) + ChainFrames.getPayloadBytes(packet));
+        long length = ChainFrames.getOffset(packet) + ChainFrames.getPayloadBytes(packet);
+        int startIndex = AckFrames.startFrame(ack);
+        AckFrames.writeEntry(ack, stamp, length, length + Limits.MIN_BLOCK_BYTES, 0, 0);
+        AckFrames.finishFrame(ack, startIndex);
         frame.forgeReply(ByteBufUtil.getBytes(ack));
       }
     }

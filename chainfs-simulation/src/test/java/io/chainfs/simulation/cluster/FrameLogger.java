@@ -58,7 +58,7 @@ final class FrameLogger {
   private static String describeFrame(SimulatedFrame frame) {
     return switch (frame.getType()) {
       case FrameType.PACKET -> "Packet " + describeChainFrame(Frames.wrap(frame));
-      case FrameType.ACK -> "Ack " + describeChainFrame(Frames.wrap(frame));
+      case FrameType.ACK -> Frames.listAcks(frame).toString();
       case FrameType.OPEN_STREAM ->
           "OpenStream " + formatMessage(Frames.parseControlMessage(frame, OpenStream.parser()));
       case FrameType.STREAM_ERROR ->

@@ -2,16 +2,41 @@ package io.chainfs.simulation.cluster;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.chainfs.protocol.AckFrames;
+import io.chainfs.protocol.FrameType;
 import io.chainfs.transport.chain.ControlFrames;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Decodes intercepted chain frames. */
 public final class Frames {
+  /** One entry of an ACK frame. */
+  public record Ack(long stamp, long length, long sendLimit, int flags, long timings) {}
+
   private Frames() {}
+
+  /** Returns the entries of an ACK frame, and none for any other frame. */
+  public static List<Ack> listAcks(SimulatedFrame frame) {
+    ByteBuf bytes = wrap(frame);
+    int entryCount =
+        frame.getType() == FrameType.ACK ? bytes.readableBytes() / AckFrames.ENTRY_BYTES : 0;
+    return IntStream.range(0, entryCount)
+        .map(number -> AckFrames.getEntryIndex(bytes, number))
+        .mapToObj(
+            index ->
+                new Ack(
+                    AckFrames.getStamp(bytes, index),
+                    AckFrames.getAckedLength(bytes, index),
+                    AckFrames.getSendLimit(bytes, index),
+                    AckFrames.getFlags(bytes, index),
+                    AckFrames.getTimings(bytes, index)))
+        .toList();
+  }
 
   /** Returns a view for the accessors of {@link ChainFrames}. */
   public static ByteBuf wrap(SimulatedFrame frame) {

@@ -1,6 +1,5 @@
 package io.chainfs.simulation.invariant;
 
-import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.CommitRequest;
@@ -11,7 +10,6 @@ import io.chainfs.simulation.cluster.Frames;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import io.chainfs.transport.simulation.Simulation;
-import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,11 +55,12 @@ public final class PipelineTracker implements HistoryListener {
   @Override
   public void onFrameSent(SimulatedFrame frame) {
     if (frame.getType() == FrameType.ACK) {
-      ByteBuf ack = Frames.wrap(frame);
-      pipelinesByStamp
-          .get(ChainFrames.getStamp(ack))
-          .ackedLengthsByHost
-          .merge(frame.getSource(), ChainFrames.getOffset(ack), Math::max);
+      for (Frames.Ack ack : Frames.listAcks(frame)) {
+        pipelinesByStamp
+            .get(ack.stamp())
+            .ackedLengthsByHost
+            .merge(frame.getSource(), ack.length(), Math::max);
+      }
     } else if (frame.getType() == FrameType.OPEN_STREAM) {
       Pipeline pipeline = Frames.parseControlMessage(frame, OpenStream.parser()).getPipeline();
       pipelinesByStamp.putIfAbsent(pipeline.getStamp(), new ObservedPipeline(pipeline));

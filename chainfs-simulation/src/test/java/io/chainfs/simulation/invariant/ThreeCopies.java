@@ -1,7 +1,5 @@
 package io.chainfs.simulation.invariant;
 
-import io.chainfs.protocol.ChainFrames;
-import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.simulation.cluster.Frames;
@@ -12,7 +10,6 @@ import io.chainfs.simulation.invariant.PipelineTracker.ObservedPipeline;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.transport.simulation.SimulatedFrame;
-import io.netty.buffer.ByteBuf;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -50,22 +47,18 @@ public final class ThreeCopies implements HistoryListener {
 
   @Override
   public void onFrameSent(SimulatedFrame frame) {
-    if (frame.getType() != FrameType.ACK) {
-      return;
-    }
-    ByteBuf ack = Frames.wrap(frame);
+    Frames.listAcks(frame).forEach(ack -> checkAck(frame, ack));
+  }
+
+  private void checkAck(SimulatedFrame frame, Frames.Ack ack) {
     ReplicaStore store = cluster.getStorageHost(frame.getSource()).getStore();
-    for (ReplicaLocation member :
-        pipelines.getPipeline(ChainFrames.getStamp(ack)).getMembersList()) {
+    for (ReplicaLocation member : pipelines.getPipeline(ack.stamp()).getMembersList()) {
       Replica replica = store.getReplica(member.getReplicaId());
-      if (replica != null
-          && !replica.isSealed()
-          && replica.getDurableLength() < ChainFrames.getOffset(ack)) {
+      if (replica != null && !replica.isSealed() && replica.getDurableLength() < ack.length()) {
         throw new Violation(
             this,
             "replicaId=%d acked length=%d at durableLength=%d"
-                .formatted(
-                    member.getReplicaId(), ChainFrames.getOffset(ack), replica.getDurableLength()));
+                .formatted(member.getReplicaId(), ack.length(), replica.getDurableLength()));
       }
     }
   }

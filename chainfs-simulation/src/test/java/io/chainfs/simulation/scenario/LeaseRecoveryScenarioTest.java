@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.client.internal.write.FileWriter;
-import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
@@ -117,7 +116,8 @@ class LeaseRecoveryScenarioTest extends Scenario {
               case "ack" ->
                   frame.getType() == FrameType.ACK
                       && frame.getDestination().equals(file.getClient().getName())
-                      && ChainFrames.getOffset(Frames.wrap(frame)) == BLOCK_BYTES;
+                      && Frames.listAcks(frame).stream()
+                          .anyMatch(ack -> ack.length() == BLOCK_BYTES);
               case "replica seal" -> isSealPacket(frame) && frame.getSource().startsWith("storage");
               case "length commit" ->
                   frame.isResponse(NamespaceMethods.COMMIT)

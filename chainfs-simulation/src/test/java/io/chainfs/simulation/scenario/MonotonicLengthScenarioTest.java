@@ -1,18 +1,19 @@
 package io.chainfs.simulation.scenario;
 
-import io.chainfs.client.internal.async.AsyncClient;
-import io.chainfs.simulation.cluster.ClientHost;
-import java.time.Duration;
-import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.protocol.FrameType;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.chainfs.client.LengthMode;
-import java.util.List;
+import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.protocol.message.ReplicaLength;
+import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.StorageHost;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** While the writer keeps its lease, no reader gets a shorter length than an earlier reader. */
 class MonotonicLengthScenarioTest extends Scenario {
@@ -59,7 +60,8 @@ class MonotonicLengthScenarioTest extends Scenario {
   @Test
   void newMemberDoesNotShortenTheLengthThatTheOldHeadReported() {
     file.startFlush(50);
-    holdNextFrame(frame -> frame.getType() == FrameType.ACK && frame.getSource().equals(head.getName()));
+    holdNextFrame(
+        frame -> frame.getType() == FrameType.ACK && frame.getSource().equals(head.getName()));
     assertThat(getLengthWithout(middle, tail)).isEqualTo(150);
 
     head.crash();
@@ -83,29 +85,40 @@ class MonotonicLengthScenarioTest extends Scenario {
 
     long startNanos = simulation.nanoTime();
     assertThat(getLengthWithout()).isEqualTo(100);
-    assertThat(Duration.ofNanos(simulation.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(1));
+    assertThat(Duration.ofNanos(simulation.nanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(1));
   }
 
   @Test
   void lengthThatNoNodeSignedIsRefused() {
     ClientHost client = cluster.getDefaultClient();
-    RecordVisibleLengthRequest request = RecordVisibleLengthRequest.newBuilder()
-        .setBlockId(simulation.await(client.locateBlocks(file.getPath())).get(0).getBlockId())
-        .setAnswer(ReplicaLength.newBuilder().setLength(5000)).build();
+    RecordVisibleLengthRequest request =
+        RecordVisibleLengthRequest.newBuilder()
+            .setBlockId(simulation.await(client.locateBlocks(file.getPath())).get(0).getBlockId())
+            .setAnswer(ReplicaLength.newBuilder().setLength(5000))
+            .build();
 
-    assertThat(simulation.awaitFailure(client.getClient().call(NamespaceMethods.RECORD_VISIBLE_LENGTH, request)).getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(
+            simulation
+                .awaitFailure(
+                    client.getClient().call(NamespaceMethods.RECORD_VISIBLE_LENGTH, request))
+                .getCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(getLengthWithout()).isEqualTo(100);
   }
 
   /** Leaves the tail at length 150, the other members at 100, and the writer paused. */
   private void flushUntilTheTailAcks() {
     file.startFlush(50);
-    holdNextFrame(frame -> frame.getType() == FrameType.ACK && frame.getSource().equals(tail.getName()));
+    holdNextFrame(
+        frame -> frame.getType() == FrameType.ACK && frame.getSource().equals(tail.getName()));
     file.getClient().pause();
   }
 
   private long getLengthWithout(StorageHost... unreachableHosts) {
-    return simulation.await(startReaderWithout(unreachableHosts).getStatus(file.getPath(), LengthMode.FLUSHED)).length();
+    return simulation
+        .await(startReaderWithout(unreachableHosts).getStatus(file.getPath(), LengthMode.FLUSHED))
+        .length();
   }
 
   private AsyncClient startReaderWithout(StorageHost... unreachableHosts) {

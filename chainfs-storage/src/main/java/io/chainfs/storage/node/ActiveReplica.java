@@ -22,8 +22,8 @@ final class ActiveReplica {
   private List<CompletableFuture<Void>> followers = new ArrayList<>();
   private @Nullable Appender appender;
   private long visibleLength;
- private long replicatedStamp;
- private long replicatedLength;
+  private long replicatedStamp;
+  private long replicatedLength;
   private boolean restarted = true;
 
   ActiveReplica(Replica replica) {
@@ -49,16 +49,16 @@ final class ActiveReplica {
   }
 
   /** Records an ack of the head, which shows that every member has this visible length. */
-void confirmReplicated(long stamp, long length) {
-  replicatedStamp = stamp;
-  replicatedLength = length;
-}
+  void confirmReplicated(long stamp, long length) {
+    replicatedStamp = stamp;
+    replicatedLength = length;
+  }
 
-boolean isReplicated(long stamp) {
-  return stamp == replicatedStamp && visibleLength == replicatedLength;
-}
+  boolean isReplicated(long stamp) {
+    return stamp == replicatedStamp && visibleLength == replicatedLength;
+  }
 
-void raiseVisibleLength(long length) {
+  void raiseVisibleLength(long length) {
     if (length > visibleLength) {
       visibleLength = length;
       notifyFollowers();

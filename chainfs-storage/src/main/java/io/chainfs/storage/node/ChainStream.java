@@ -1,104 +1,118 @@
 package io.chainfs.storage.node;
 
+import io.chainfs.protocol.AckFrames;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.MemberTimings;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenStream;
+import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ProbeStreamResponse;
-import io.chainfs.protocol.message.StreamError;
 import io.chainfs.storage.replica.Replica;
-import io.chainfs.transport.Connection;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.chain.ChainLink;
-import io.chainfs.transport.chain.ControlFrames;
+import io.chainfs.transport.chain.ChainLinkPool;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One member's part of a stream: it verifies each packet, forwards it while it is written, and acks
- * the prefix that is both durable here and acked downstream.
+ * One member's part of a stream: it forwards each packet while it is written, acks the prefix that
+ * is both durable here and acked downstream, and grants the least credit of itself and downstream.
  */
 final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appender {
-  /** The node's services that all streams share. */
+  /** The services that all streams of a shard share. */
   record Context(
       EventLoop loop,
       ReplicaTable replicas,
-      Backpressure backpressure,
+      ChainLinkPool links,
+      FlowControl flowControl,
+      StreamTicker ticker,
       TrafficStatistics statistics,
       Consumer<ChainStream> endListener) {}
 
-  /** Smaller packets of a bulk stream are journaled, because that needs only one sync. */
-  private static final int MIN_DIRECT_PACKET_BYTES = 64 << 10;
-
-  private static final long NOT_ACKED = -1;
-
   private final Context context;
-  private final Connection upstream;
-  private final @Nullable ChainLink downstream;
   private final ActiveReplica active;
-  private final Replica replica;
+  private final StreamAppender appender;
   private final long stamp;
   private final long capacity;
+  private final Pipeline pipeline;
   private final int memberIndex;
-  private final boolean bulk;
-
-  private @Nullable ReplicaCopy prefixCopy;
-  private boolean prefixDurable;
+  private final boolean forwarding;
+  private UpstreamLink upstream;
+  private @Nullable ChainLink downstream;
+  private CreditAllocator.Window window;
+  private boolean bulk;
   private boolean ended;
-  private boolean lastPacketDirect;
+
+  private long ackedLength = AckFrames.NOT_ACKED;
+  private long windowStart;
+  private long highestSendLimit;
+  private int leavingMemberMask;
+  private boolean ackQueued;
+  private boolean ticking;
+  private boolean ackedSinceTick;
+  private boolean creditWithheld;
+  private long creditWaitStartNanos;
   private long receivedFrameCount = 1;
-  private long receivedLength;
+
+  // The latest ack from downstream.
   private long downstreamAckedLength;
-  private long ackedLength = NOT_ACKED;
-  private long unackedBytes;
-  private int unsentAckFlags;
+  private long downstreamSendLimit;
+  private int downstreamFlags;
+  private long downstreamTimings;
 
-  /** The length up to which a sync has been requested, and when the disk last made progress. */
-  private long syncLength;
-
-  private long diskWaitStartNanos;
-
-  /** One packet at a time is timed from its arrival to its ack; 0 if none is. */
+  /** The head times one packet at a time from its arrival to its ack; 0 if it times none. */
   private long sampledLength;
 
   private long sampleStartNanos;
 
-  ChainStream(
-      Context context,
-      OpenStream request,
-      ActiveReplica active,
-      Connection upstream,
-      @Nullable ChainLink downstream) {
+  ChainStream(Context context, OpenStream request, ActiveReplica active, UpstreamLink upstream) {
     this.context = context;
     this.upstream = upstream;
-    this.downstream = downstream;
     this.active = active;
-    replica = active.getReplica();
-    stamp = request.getPipeline().getStamp();
-    capacity = request.getPipeline().getCapacity();
+    pipeline = request.getPipeline();
+    stamp = pipeline.getStamp();
+    capacity = pipeline.getCapacity();
+
     memberIndex = request.getMemberIndex();
-    bulk = request.getBulk();
-    receivedLength = request.getStartLength();
-    downstreamAckedLength = downstream == null ? Long.MAX_VALUE : NOT_ACKED;
+    forwarding = !request.getFanOut() && memberIndex + 1 < pipeline.getMembersCount();
+    window = context.flowControl().createWindow(request);
+    windowStart = request.getStartLength();
+    highestSendLimit = windowStart + Limits.INITIAL_CREDIT_BYTES;
+    downstreamAckedLength = forwarding ? AckFrames.NOT_ACKED : Long.MAX_VALUE;
+    downstreamSendLimit = forwarding ? highestSendLimit : Long.MAX_VALUE;
+    appender = new StreamAppender(context.loop(), active, windowStart, this);
   }
 
-  /** Forwards the request, and makes the stamp and the prefix durable. */
   void start(OpenStream request, ReplicaCopier copier) {
     active.setAppender(this);
+    attachLinks(request);
+    appender.start(request.getPipeline(), copier);
+  }
+
+  /** Returns whether {@code request} comes from this stream's sender, at the stream's offset. */
+  boolean canResume(OpenStream request, UpstreamLink newUpstream) {
+    return newUpstream.getPeer().equals(upstream.getPeer())
+        && request.getPipeline().equals(pipeline)
+        && request.getMemberIndex() == memberIndex
+        && request.getStartLength() == appender.getReceivedLength();
+  }
+
+  /** Moves the stream to the connections and the budget of another class. */
+  void resume(OpenStream request, UpstreamLink newUpstream) {
+    upstream.sendAcks();
+    upstream.removeStream(this);
     if (downstream != null) {
-      downstream.openStream(request.toBuilder().setMemberIndex(memberIndex + 1).build(), this);
+      downstream.detachStream(stamp);
     }
-    if (replica.getLength() >= receivedLength) {
-      syncPrefix();
-      return;
-    }
-    prefixCopy = copier.copyPrefix(replica, request.getPipeline(), receivedLength);
-    continueAfter(prefixCopy.getResult(), this::syncPrefix);
+    upstream = newUpstream;
+    window.release();
+    window = context.flowControl().createWindow(request);
+    attachLinks(request);
+    requestAck();
   }
 
   /** Handles a packet whose checksum has been verified. */
@@ -106,37 +120,68 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     receivedFrameCount++;
     int flags = ChainFrames.getFlags(frame);
     if ((flags & ChainFrames.ABORT) != 0) {
-      end(ChainFrames.ABORT);
+      abort();
       return;
     }
+    int payloadBytes = ChainFrames.getPayloadBytes(frame);
     try {
-      checkPacketRange(ChainFrames.getOffset(frame), ChainFrames.getPayloadBytes(frame));
+      checkPacketRange(ChainFrames.getOffset(frame), payloadBytes);
       if ((flags & ChainFrames.SEAL) != 0) {
         sealReplica();
         return;
       }
-      forwardPacket(frame);
-      storePacket(frame, (flags & ChainFrames.FLUSH) != 0);
+      if (downstream != null) {
+        downstream.forwardPacket(frame);
+      }
+      appender.appendPacket(frame, (flags & ChainFrames.FLUSH) != 0, bulk);
     } catch (ChainFsException e) {
       cancel(e);
       return;
     }
-    // The bytes may be durable already: a survivor receives again what was not acked.
-    sendAck(downstream == null ? flags & ChainFrames.KEEPALIVE : 0);
-    context.backpressure().applyAfterPacket(this);
+    if (!forwarding && (flags & ChainFrames.KEEPALIVE) != 0) {
+      downstreamFlags = AckFrames.KEEPALIVE;
+      requestAck();
+    }
+    context.statistics().recordPacket(payloadBytes);
+    if (memberIndex == 0 && !bulk && sampledLength == 0 && getUnackedBytes() > 0) {
+      sampledLength = appender.getReceivedLength();
+      sampleStartNanos = context.loop().nanoTime();
+    }
+    if (window.recordUse(getUnackedBytes())) {
+      requestAck();
+    }
+    startTicking();
   }
 
   @Override
-  public void onAck(long length, int flags) {
+  public void onAck(long length, long sendLimit, int flags, long timings) {
+    // Without new bytes, the ack reports credit or a stall, which the writer must learn at once.
+    if (length == downstreamAckedLength || flags != downstreamFlags) {
+      requestAck();
+    }
     downstreamAckedLength = length;
-    sendAck(flags);
+    downstreamSendLimit = sendLimit;
+    downstreamFlags = flags | (downstreamFlags & AckFrames.KEEPALIVE);
+    downstreamTimings = timings;
+    updateAckedLength();
+  }
+
+  @Override
+  public boolean isAwaitingAck() {
+    return downstreamAckedLength < appender.getSyncLength()
+        || downstreamSendLimit <= appender.getReceivedLength();
+  }
+
+  @Override
+  public void onLivenessChanged() {
+    requestAck();
   }
 
   @Override
   public void onStreamError(int faultyMemberIndex, ChainFsException error) {
     if (!ended) {
-      sendError(upstream, stamp, faultyMemberIndex, error);
-      end(ChainFrames.ABORT);
+      upstream.sendError(stamp, faultyMemberIndex, error);
+      abort();
     }
   }
 
@@ -150,149 +195,166 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     onStreamError(memberIndex, cause);
   }
 
-  void onUpstreamClosed() {
+  void abort() {
     end(ChainFrames.ABORT);
   }
 
-  /**
-   * Returns the ack flag of this member if it is leaving, or of the next one behind a slow link.
-   */
-  int getLeavingMemberMask(boolean leaving, List<Long> slowPeerStorageIds) {
-    if (leaving) {
-      return 1 << memberIndex;
-    }
-    boolean slowLink =
-        downstream != null && slowPeerStorageIds.contains(downstream.getPeerStorageId());
-    return slowLink ? 1 << (memberIndex + 1) : 0;
-  }
-
-  void requestReplacement(int memberMask) {
-    sendAck(memberMask);
-  }
-
-  static void sendError(Connection upstream, long stamp, int memberIndex, ChainFsException error) {
-    // A fence, or a copy without a source, is not the fault of the member that reports it.
-    boolean memberAtFault =
-        error.getCode() != ErrorCode.STALE_STAMP && error.getCode() != ErrorCode.BLOCK_UNAVAILABLE;
-    ControlFrames.sendMessage(
-        upstream,
-        FrameType.STREAM_ERROR,
-        StreamError.newBuilder()
-            .setStamp(stamp)
-            .setMemberIndex(memberAtFault ? memberIndex : -1)
-            .setError(error.toResponse())
-            .build());
-  }
-
-  private void syncPrefix() {
-    prefixCopy = null;
-    diskWaitStartNanos = context.loop().nanoTime();
-    replica.setDurabilityListener(this::onDurableLengthGrown);
-    replica.expediteWrites();
-    continueAfter(
-        replica.sync(),
-        () -> {
-          prefixDurable = true;
-          active.raiseVisibleLength(receivedLength - unackedBytes);
-          active.confirmComplete();
-          sendAck(0);
-        });
-  }
-
-  private void checkPacketRange(long offset, int payloadBytes) throws ChainFsException {
-    if (offset != receivedLength || offset + payloadBytes > capacity || prefixCopy != null) {
-      throw new ChainFsException(
-          ErrorCode.INVALID_ARGUMENT,
-          "unexpected packet: offset=%d payloadBytes=%d receivedLength=%d capacity=%d"
-              .formatted(offset, payloadBytes, receivedLength, capacity));
-    }
-  }
-
-  private void forwardPacket(ByteBuf frame) {
-    if (downstream != null) {
-      Connection connection = downstream.getConnection();
-      connection.sendFrame(
-          Unpooled.EMPTY_BUFFER, frame, frame.readerIndex(), frame.readableBytes());
-      if (context.backpressure().isLinkOverflowing(connection.getQueuedBytes())) {
-        connection.close();
-      }
-    }
-  }
-
-  private void storePacket(ByteBuf frame, boolean flush) throws ChainFsException {
-    int payloadBytes = ChainFrames.getPayloadBytes(frame);
-    // All replicas are prefixes of one byte sequence, so bytes that are present need no rewrite.
-    int presentBytes = (int) Math.min(payloadBytes, replica.getLength() - receivedLength);
-    lastPacketDirect = bulk && payloadBytes >= MIN_DIRECT_PACKET_BYTES;
-    if (presentBytes < payloadBytes) {
-      replica.append(
-          frame,
-          ChainFrames.getPayloadIndex(frame) + presentBytes,
-          payloadBytes - presentBytes,
-          lastPacketDirect);
-    }
-    receivedLength += payloadBytes;
-    addUnackedBytes(payloadBytes);
-    context.statistics().recordPacket(payloadBytes);
-    if (flush) {
-      startWaitTimers();
-      boolean journaled = presentBytes < payloadBytes && !lastPacketDirect;
-      if (!journaled && replica.getDurableLength() < receivedLength) {
-        continueAfter(replica.sync(), this::onDurableLengthGrown);
-      }
-    }
-  }
-
-  private void startWaitTimers() {
-    long nowNanos = context.loop().nanoTime();
-    if (!isWaitingForDisk()) {
-      diskWaitStartNanos = nowNanos;
-    }
-    syncLength = receivedLength;
-    if (sampledLength == 0 && unackedBytes > 0 && isLowLatencyHead()) {
-      sampledLength = receivedLength;
-      sampleStartNanos = nowNanos;
-    }
-  }
-
-  private void onDurableLengthGrown() {
-    if (isWaitingForDisk()) {
-      diskWaitStartNanos = context.loop().nanoTime();
-    }
-    sendAck(0);
-  }
-
-  private void sendAck(int flags) {
-    unsentAckFlags |= flags;
-    long length =
-        Math.min(Math.min(receivedLength, replica.getDurableLength()), downstreamAckedLength);
-    if (ended
-        || !prefixDurable
-        || length == NOT_ACKED
-        || (length <= ackedLength && unsentAckFlags == 0)) {
+  /** The visible length must rise before the ack leaves, so that readers see every flush. */
+  void updateAckedLength() {
+    long length = Math.min(appender.getDurableLength(), downstreamAckedLength);
+    if (length <= ackedLength) {
       return;
     }
-    if (memberIndex == 0) { active.confirmReplicated(stamp, length); }
-active.raiseVisibleLength(length);
-    ChainFrames.writeAck(
-        upstream.appendFrame(ChainFrames.HEADER_BYTES), unsentAckFlags, stamp, length);
-    unsentAckFlags = 0;
     ackedLength = length;
-    addUnackedBytes(receivedLength - length - unackedBytes);
+    windowStart = length;
+    ackedSinceTick = true;
+    if (memberIndex == 0 && forwarding) {
+      active.confirmReplicated(stamp, length);
+    }
+    active.raiseVisibleLength(length);
+    requestAck();
     if (sampledLength != 0 && length >= sampledLength) {
       sampledLength = 0;
       context.statistics().recordFlushLatency(context.loop().nanoTime() - sampleStartNanos);
     }
   }
 
-  private void addUnackedBytes(long byteCount) {
-    unackedBytes += byteCount;
-    if (isLowLatencyHead()) {
-      context.backpressure().addUnackedBytes(byteCount);
+  void requestAck() {
+    if (!ackQueued && !ended) {
+      ackQueued = true;
+      upstream.queueAck(this);
+    }
+  }
+
+  void writeAck(ByteBuf frame) {
+    ackQueued = false;
+    setCreditWithheld(!ended && active.getReplica().isSaturated(bulk));
+    long sendLimit =
+        Math.min(windowStart + (creditWithheld ? 0 : window.grantBytes()), downstreamSendLimit);
+    highestSendLimit = Math.max(highestSendLimit, sendLimit);
+    int flags =
+        downstreamFlags | leavingMemberMask | (appender.isCopying() ? AckFrames.COPYING : 0);
+    downstreamFlags &= ~AckFrames.KEEPALIVE;
+    if (downstream != null && downstream.isSilent()) {
+      flags |= AckFrames.getSilentMemberFlag(memberIndex + 1);
+    }
+    long timings =
+        MemberTimings.prependMember(
+            downstreamTimings,
+            creditWithheld ? context.loop().nanoTime() - creditWaitStartNanos : 0,
+            appender.getDiskWaitNanos(),
+            downstream == null ? 0 : downstream.getRoundTripNanos());
+    AckFrames.writeEntry(frame, stamp, ackedLength, sendLimit, flags, timings);
+  }
+
+  /** Reports a stall, or a smaller window, upstream. Returns whether another tick is needed. */
+  boolean onTick() {
+    if (window.expireBacklog(getUnackedBytes()) || !ackedSinceTick) {
+      requestAck();
+    }
+    ackedSinceTick = false;
+    ticking =
+        !ended
+            && (ackedLength < appender.getSyncLength() || creditWithheld || window.isBacklogged());
+    return ticking;
+  }
+
+  /** Returns the mask of this member if it is leaving, or of the next one behind a slow link. */
+  int findLeavingMembers(boolean leaving, List<Long> slowPeerStorageIds) {
+    if (leaving) {
+      return 1 << memberIndex;
+    }
+    boolean slowLink =
+        downstream != null && slowPeerStorageIds.contains(downstream.getPeer().getStorageId());
+    return slowLink ? 1 << (memberIndex + 1) : 0;
+  }
+
+  /** A mask of 0 withdraws the request. */
+  void requestReplacement(int memberMask) {
+    leavingMemberMask = memberMask;
+    requestAck();
+  }
+
+  long getReceivedLength() {
+    return appender.getReceivedLength();
+  }
+
+  long getStamp() {
+    return stamp;
+  }
+
+  UpstreamLink getUpstream() {
+    return upstream;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  int getDiskWaitMillis() {
+    return ackedLength < appender.getSyncLength()
+            && appender.getDurableLength() < appender.getSyncLength()
+        ? (int) (appender.getDiskWaitNanos() / 1_000_000)
+        : 0;
+  }
+
+  void describeProgress(ProbeStreamResponse.Builder response) {
+    response
+        .setOpen(true)
+        .setReceivedFrameCount(receivedFrameCount)
+        .setAckedLength(ackedLength)
+        .setDiskWaitMillis(getDiskWaitMillis())
+        .setCopying(appender.isCopying());
+    if (downstream != null) {
+      response.setDownstreamSilenceMillis(downstream.isAnswering() ? 0 : Integer.MAX_VALUE);
+    }
+  }
+
+  private void attachLinks(OpenStream request) {
+    bulk = request.getBulk();
+    upstream.addStream(this);
+    if (forwarding) {
+      downstream = context.links().acquireLink(pipeline, memberIndex + 1, bulk);
+      downstream.openStream(request.toBuilder().setMemberIndex(memberIndex + 1).build(), this);
+    }
+    startTicking();
+  }
+
+  private void checkPacketRange(long offset, int payloadBytes) throws ChainFsException {
+    if (offset != appender.getReceivedLength()
+        || offset + payloadBytes > Math.min(capacity, highestSendLimit)
+        || appender.isCopying()) {
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT,
+          "unexpected packet: offset=%d payloadBytes=%d receivedLength=%d capacity=%d sendLimit=%d"
+              .formatted(
+                  offset, payloadBytes, appender.getReceivedLength(), capacity, highestSendLimit));
+    }
+  }
+
+  private long getUnackedBytes() {
+    return appender.getReceivedLength() - windowStart;
+  }
+
+  private void setCreditWithheld(boolean withheld) {
+    if (creditWithheld != withheld) {
+      creditWithheld = withheld;
+      creditWaitStartNanos = context.loop().nanoTime();
+      context.flowControl().setWaiting(this, withheld);
+      startTicking();
+    }
+  }
+
+  private void startTicking() {
+    if (!ticking) {
+      ticking = true;
+      ackedSinceTick = false;
+      context.ticker().addStream(this);
     }
   }
 
   private void sealReplica() throws ChainFsException {
+    Replica replica = active.getReplica();
     if (ackedLength != replica.getLength()) {
       throw new ChainFsException(
           ErrorCode.INVALID_ARGUMENT,
@@ -308,88 +370,16 @@ active.raiseVisibleLength(length);
       return;
     }
     ended = true;
-    replica.setDurabilityListener(null);
-    addUnackedBytes(-unackedBytes);
-    if (prefixCopy != null) {
-      prefixCopy.cancel(
-          new ChainFsException(ErrorCode.STALE_STAMP, "stamp=" + stamp + " has ended"));
-    }
+    appender.stop();
+    window.release();
+    setCreditWithheld(false);
+    upstream.removeStream(this);
     if (downstream != null) {
-      downstream.endStream(stamp, finalPacketFlags, receivedLength);
+      downstream.endStream(stamp, finalPacketFlags, appender.getReceivedLength());
     }
     context.endListener().accept(this);
     if (finalPacketFlags == ChainFrames.ABORT) {
       active.notifyFollowers();
     }
-  }
-
-  private void continueAfter(CompletableFuture<Void> operation, Runnable nextStep) {
-    operation.whenComplete(
-        context
-            .loop()
-            .guardCallback(
-                (result, error) -> {
-                  if (error != null) {
-                    cancel(ChainFsException.from(error));
-                  } else if (!ended) {
-                    nextStep.run();
-                  }
-                }));
-  }
-
-  private boolean isWaitingForDisk() {
-    return prefixCopy == null && (!prefixDurable || replica.getDurableLength() < syncLength);
-  }
-
-  int getDiskWaitMillis(long nowNanos) {
-    if (prefixCopy != null) {
-      return (int) (prefixCopy.getDiskWaitNanos() / 1_000_000);
-    }
-    return isWaitingForDisk() ? (int) ((nowNanos - diskWaitStartNanos) / 1_000_000) : 0;
-  }
-
-  void describeProgress(ProbeStreamResponse.Builder response) {
-    response
-        .setOpen(true)
-        .setReceivedFrameCount(receivedFrameCount)
-        .setAckedLength(ackedLength)
-        .setDiskWaitMillis(getDiskWaitMillis(context.loop().nanoTime()))
-        .setCopying(prefixCopy != null);
-    if (downstream != null) {
-      response.setDownstreamSilenceMillis(
-          (int) Math.min(Integer.MAX_VALUE, downstream.getSilenceNanos() / 1_000_000));
-    }
-  }
-
-  long getReceivedLength() {
-    return receivedLength;
-  }
-
-  long getStamp() {
-    return stamp;
-  }
-
-  Connection getUpstream() {
-    return upstream;
-  }
-
-  long getDownstreamQueuedBytes() {
-    return downstream == null ? 0 : downstream.getConnection().getQueuedBytes();
-  }
-
-  boolean isBulk() {
-    return bulk;
-  }
-
-  boolean isLowLatencyHead() {
-    return memberIndex == 0 && !bulk;
-  }
-
-  boolean wasLastPacketDirect() {
-    return lastPacketDirect;
-  }
-
-  boolean hasEnded() {
-    return ended;
   }
 }

@@ -1,12 +1,9 @@
 package io.chainfs.storage.node;
 
 import io.chainfs.protocol.message.HeartbeatResponse;
-import io.chainfs.protocol.message.LinkLatency;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.chain.ChainLink;
-import io.chainfs.transport.chain.ChainLinkPool;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,15 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** Measures what the leader compares between nodes: pauses, link round trips and disk latency. */
 final class LoadMonitor {
   private static final int SAMPLES_PER_HEARTBEAT = 5;
-  private static final long MIN_SILENCE_MILLIS = 250;
-
-  /** After a partition, TCP's retransmission backoff would keep the link unusable for minutes. */
-  private static final Duration LINK_TIMEOUT = Duration.ofSeconds(10);
 
   private final EventLoop loop;
   private final ReplicaStore store;
   private final StreamService streams;
-  private final ChainLinkPool links;
+  private final LinkMonitor links;
   private final TrafficStatistics statistics;
   private final PauseMeter pauses;
   private final AtomicInteger streamCount = new AtomicInteger();
@@ -37,7 +30,7 @@ final class LoadMonitor {
       EventLoop loop,
       ReplicaStore store,
       StreamService streams,
-      ChainLinkPool links,
+      LinkMonitor links,
       TrafficStatistics statistics,
       PauseMeter pauses,
       MeterRegistry meters) {
@@ -76,14 +69,7 @@ final class LoadMonitor {
         .setIntervalMicros((nowNanos - intervalStartNanos) / 1000)
         .setQueueMicros(pauses.collectQueueNanos(nowNanos - intervalStartNanos) / 1000)
         .setPauseMicros(pauses.collectPauseNanos() / 1000);
-    for (ChainLink link : links.listOpenLinks()) {
-      LinkLatency.Builder latency = link.getRoundTripMeter().collectLatency(nowNanos);
-      long pendingMillis = link.getRoundTripMeter().getPendingNanos(nowNanos) / 1_000_000;
-      latency.setSilentMillis(pendingMillis < MIN_SILENCE_MILLIS ? 0 : pendingMillis);
-      if (latency.getSampleCount() > 0) {
-        load.addLinks(latency.setPeerStorageId(link.getPeerStorageId()));
-      }
-    }
+    load.addAllLinks(LinkMonitor.mergeLinks(links.collectLinks()));
     intervalStartNanos = nowNanos;
     return load.build();
   }
@@ -100,7 +86,8 @@ final class LoadMonitor {
   }
 
   private void scheduleSample() {
-    if (sampleTimer == null && isSampling()) {
+    if (sampleTimer == null
+        && (isSampling() || links.hasFailures() || instructions.getProbePeersCount() > 0)) {
       int meanMillis = Math.max(10, instructions.getIntervalMillis() / SAMPLES_PER_HEARTBEAT);
       // With a fixed interval, every sample could fall between a peer's periodic pauses.
       int delayMillis = meanMillis / 2 + loop.getRandom().nextInt(meanMillis);
@@ -109,19 +96,11 @@ final class LoadMonitor {
   }
 
   private void takeSample() {
-    long nowNanos = loop.nanoTime();
     sampleTimer = null;
     if (instructions.getRunProbes()) {
-      instructions.getProbePeersList().forEach(peer -> links.acquireLink(peer, false));
       probeDisk();
     }
-    for (ChainLink link : links.listOpenLinks()) {
-      if (link.getRoundTripMeter().getPendingNanos(nowNanos) > LINK_TIMEOUT.toNanos()) {
-        link.closeIfSilent(LINK_TIMEOUT); // With acks, the ping only waits behind a backlog.
-      } else if (!link.isBulk()) {
-        link.sendPing();
-      }
-    }
+    links.sendPings(instructions.getProbePeersList());
     scheduleSample();
   }
 

@@ -106,7 +106,9 @@ final class ReadService {
     }
     ActiveReplica active = replicas.activate(replica);
     response.setLength(active.getVisibleLength()).setRestarted(active.isRestarted());
-return active.isReplicated(request.getStamp()) ? response.setReplicated(true).build() : access.checkServing().signLength(request.getBlockId(), response.build());
+    return active.isReplicated(request.getStamp())
+        ? response.setReplicated(true).build()
+        : access.checkServing().signLength(request.getBlockId(), response.build());
   }
 
   /** A token names a block, so it must not open a replica of another block. */

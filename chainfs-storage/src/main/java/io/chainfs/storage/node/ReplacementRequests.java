@@ -35,9 +35,14 @@ final class ReplacementRequests {
     leaving = newLeaving;
     slowPeerStorageIds = newSlowPeerStorageIds;
     waitingStreams.removeIf(stream -> getMemberMask(stream) == 0);
-    deadlineNanosByStream.keySet().removeIf(stream -> getMemberMask(stream) == 0);
-    deadlineNanosByStream.values().removeIf(deadlineNanos -> deadlineNanos - loop.nanoTime() < 0);
-    deadlineNanosByStream.keySet().forEach(this::sendRequest);
+    for (var entry : List.copyOf(deadlineNanosByStream.entrySet())) {
+      ChainStream stream = entry.getKey();
+      int memberMask = entry.getValue() - loop.nanoTime() < 0 ? 0 : getMemberMask(stream);
+      stream.requestReplacement(memberMask);
+      if (memberMask == 0) {
+        deadlineNanosByStream.remove(stream);
+      }
+    }
     if (leaving || !slowPeerStorageIds.isEmpty()) {
       streams.forEach(this::addStream);
     }
@@ -72,6 +77,6 @@ final class ReplacementRequests {
   }
 
   private int getMemberMask(ChainStream stream) {
-    return stream.getLeavingMemberMask(leaving, slowPeerStorageIds);
+    return stream.findLeavingMembers(leaving, slowPeerStorageIds);
   }
 }

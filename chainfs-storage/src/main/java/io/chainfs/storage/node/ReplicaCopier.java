@@ -4,7 +4,6 @@ import io.chainfs.config.Settings;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.storage.replica.Replica;
-import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.RpcClient;
 import io.micrometer.core.instrument.Counter;
@@ -27,7 +26,7 @@ final class ReplicaCopier {
 
   private final EventLoop loop;
   private final RpcClient rpc;
-  private final ReplicaStore store;
+
   private final long repairBytesPerSecond;
   private final CopyQueue recoveryQueue;
   private final CopyQueue precopyQueue;
@@ -35,11 +34,10 @@ final class ReplicaCopier {
   private final RecoveryBursts bursts;
   private long nextRepairNanos;
 
-  ReplicaCopier(
-      EventLoop loop, RpcClient rpc, ReplicaStore store, Settings settings, MeterRegistry meters) {
+  ReplicaCopier(EventLoop loop, RpcClient rpc, Settings settings, MeterRegistry meters) {
     this.loop = loop;
     this.rpc = rpc;
-    this.store = store;
+
     repairBytesPerSecond = settings.get(NodeSettings.REPAIR_RATE);
     long bufferBytes = settings.get(NodeSettings.TRANSFER_BUFFER_SIZE);
     recoveryQueue =
@@ -74,17 +72,17 @@ final class ReplicaCopier {
   /** The writer still flushes on its old chain, so few bytes are in flight beside its packets. */
   ReplicaCopy precopyPrefix(Replica replica, Pipeline pipeline, long length) {
     ReplicaCopy.Task task = createPrefixTask(replica, pipeline, length);
-    return precopyQueue.add(new ReplicaCopy(loop, rpc, store, task, PRECOPY_POLICY));
+    return precopyQueue.add(new ReplicaCopy(loop, rpc, task, PRECOPY_POLICY));
   }
 
   ReplicaCopy copyForRecovery(ReplicaCopy.Task task) {
-    return recoveryQueue.add(new ReplicaCopy(loop, rpc, store, task, RECOVERY_POLICY));
+    return recoveryQueue.add(new ReplicaCopy(loop, rpc, task, RECOVERY_POLICY));
   }
 
   ReplicaCopy copyForRepair(ReplicaCopy.Task task) {
     var policy =
         new ReplicaCopy.Policy(BACKGROUND_READ_TIMEOUT, this::reserveRepairBandwidth, false);
-    return repairQueue.add(new ReplicaCopy(loop, rpc, store, task, policy));
+    return repairQueue.add(new ReplicaCopy(loop, rpc, task, policy));
   }
 
   private static ReplicaCopy.Task createPrefixTask(

@@ -8,7 +8,6 @@ import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaResponse;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.storage.replica.Replica;
-import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.TrafficClass;
 import io.chainfs.transport.rpc.RpcClient;
@@ -63,7 +62,7 @@ final class ReplicaCopy implements ActiveReplica.Appender {
 
   private final EventLoop loop;
   private final RpcClient rpc;
-  private final ReplicaStore store;
+
   private final Task task;
   private final Policy policy;
   private final boolean bulk;
@@ -77,10 +76,10 @@ final class ReplicaCopy implements ActiveReplica.Appender {
   private long lastAppendNanos;
   private boolean pollScheduled;
 
-  ReplicaCopy(EventLoop loop, RpcClient rpc, ReplicaStore store, Task task, Policy policy) {
+  ReplicaCopy(EventLoop loop, RpcClient rpc, Task task, Policy policy) {
     this.loop = loop;
     this.rpc = rpc;
-    this.store = store;
+
     this.task = task;
     this.policy = policy;
     rangeBytes = policy.urgent() ? URGENT_RANGE_BYTES : RANGE_BYTES;
@@ -164,7 +163,7 @@ final class ReplicaCopy implements ActiveReplica.Appender {
   private boolean mustWaitForStore() {
     return isExpedited()
         ? requestedLength - task.replica().getDurableLength() >= getWindowBytes()
-        : store.isSaturated(bulk);
+        : task.replica().isSaturated(bulk);
   }
 
   private void awaitStore() {

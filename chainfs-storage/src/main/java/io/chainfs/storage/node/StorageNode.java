@@ -31,7 +31,7 @@ public final class StorageNode {
   private final MetadataChannel metadata;
   private final ChainLinkPool links;
   private final ReplicaTable replicas;
-  private final Backpressure backpressure;
+  private final FlowControl flowControl;
   private final StreamService streams;
   private final LoadMonitor monitor;
   private final Membership membership;
@@ -58,21 +58,23 @@ public final class StorageNode {
     rpcServer = new RpcServer(loop, settings.get(NodeSettings.READ_BUFFER_SIZE));
     metadata =
         new MetadataChannel(loop, rpcClient, settings.get(TransportSettings.METADATA_ADDRESSES));
-    links = new ChainLinkPool(network);
+    LinkMonitor linkMonitor = new LinkMonitor(network);
+    links = linkMonitor.getLinks();
     replicas = new ReplicaTable(store);
-    backpressure = new Backpressure(loop, store, settings.get(NodeSettings.TRANSFER_BUFFER_SIZE));
+    flowControl = new FlowControl(settings.get(NodeSettings.TRANSFER_BUFFER_SIZE));
     AccessControl access = new AccessControl(loop, store);
     rpcServer.setClusterUuid(() -> access.getCluster().uuid());
-    ReplicaCopier copier = new ReplicaCopier(loop, rpcClient, store, settings, meters);
+    ReplicaCopier copier = new ReplicaCopier(loop, rpcClient, settings, meters);
     TrafficStatistics statistics = new TrafficStatistics(meters);
     PauseMeter pauses = new PauseMeter(loop);
     streams =
-        new StreamService(loop, access, replicas, copier, links, backpressure, statistics, pauses);
-    monitor = new LoadMonitor(loop, store, streams, links, statistics, pauses, meters);
+        new StreamService(loop, access, replicas, copier, links, flowControl, statistics, pauses);
+    monitor = new LoadMonitor(loop, store, streams, linkMonitor, statistics, pauses, meters);
     Registration registration = new Registration(metadata, store, replicas, access, settings);
     membership =
         new Membership(
             loop, metadata, registration, store, replicas, access, streams, monitor, this::fail);
+
     streams.registerHandlers(rpcServer);
     new ReadService(loop, access, replicas, meters).registerHandlers(rpcServer);
     new CommandService(access, store, replicas, copier).registerHandlers(rpcServer);
@@ -89,7 +91,7 @@ public final class StorageNode {
 
           @Override
           public void onSaturationEnded() {
-            backpressure.resumeConnections();
+            flowControl.resumeStreams();
           }
 
           @Override

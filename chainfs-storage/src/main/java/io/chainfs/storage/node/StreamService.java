@@ -3,7 +3,6 @@ package io.chainfs.storage.node;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
-import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Empty;
@@ -30,8 +29,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Opens the node's streams and routes incoming chain frames to them. */
 final class StreamService {
-  /** With fewer streams, a thread handoff takes longer than the system calls that it saves. */
-  private static final int MIN_OFFLOAD_STREAM_COUNT = 256;
 
   private final ChainStream.Context context;
   private final AccessControl access;
@@ -50,7 +47,7 @@ final class StreamService {
       ReplicaTable replicas,
       ReplicaCopier copier,
       ChainLinkPool links,
-      Backpressure backpressure,
+      FlowControl flowControl,
       TrafficStatistics statistics,
       PauseMeter pauses) {
     this.access = access;
@@ -60,7 +57,15 @@ final class StreamService {
     lastPingNanos = loop.nanoTime();
     this.pauses = pauses;
     replacements = new ReplacementRequests(loop);
-    context = new ChainStream.Context(loop, replicas, backpressure, statistics, this::removeStream);
+    context =
+        new ChainStream.Context(
+            loop,
+            replicas,
+            links,
+            flowControl,
+            new StreamTicker(loop),
+            statistics,
+            this::removeStream);
   }
 
   void registerHandlers(RpcServer server) {
@@ -72,29 +77,23 @@ final class StreamService {
 
   /** Returns a handler that passes all frames but those of streams to {@code rpcHandler}. */
   ConnectionHandler accept(Connection connection, ConnectionHandler rpcHandler) {
+    UpstreamLink upstream = new UpstreamLink(context.loop(), connection);
     return new ConnectionHandler() {
-      private boolean carriedStreams;
 
       @Override
       public void onFrame(ByteBuf frame) throws IOException {
         switch (frame.getByte(frame.readerIndex())) {
-          case FrameType.PACKET -> routePacket(connection, frame);
-          case FrameType.PING -> answerPing(connection);
-          case FrameType.OPEN_STREAM -> {
-            carriedStreams = true;
-            openStream(connection, ControlFrames.parseMessage(frame, OpenStream.parser()));
-          }
+          case FrameType.PACKET -> routePacket(upstream, frame);
+          case FrameType.PING -> answerPing(upstream);
+          case FrameType.OPEN_STREAM ->
+              openStream(upstream, ControlFrames.parseMessage(frame, OpenStream.parser()));
           default -> rpcHandler.onFrame(frame);
         }
       }
 
       @Override
       public void onClosed(ChainFsException cause) {
-        if (carriedStreams) {
-          listStreams().stream()
-              .filter(stream -> stream.getUpstream().equals(connection))
-              .forEach(ChainStream::onUpstreamClosed);
-        }
+        upstream.abortStreams();
         rpcHandler.onClosed(cause);
       }
     };
@@ -125,10 +124,10 @@ final class StreamService {
     replacements.removeStream(stream);
   }
 
-  private void routePacket(Connection connection, ByteBuf frame) throws ChainFsException {
+  private void routePacket(UpstreamLink upstream, ByteBuf frame) throws ChainFsException {
     ChainFrames.checkHeaderLength(frame);
     ChainStream stream = streamsByStamp.get(ChainFrames.getStamp(frame));
-    if (stream != null && !stream.getUpstream().equals(connection)) {
+    if (stream != null && !stream.getUpstream().equals(upstream)) {
       stream = null;
     }
     if (!ChainFrames.isIntact(frame)) {
@@ -145,56 +144,62 @@ final class StreamService {
     } else if (stream != null) {
       // Without a stream, the packet was in flight when its stream ended with an error.
       stream.onPacket(frame);
-      if (stream.isLowLatencyHead() && streamsByStamp.size() >= MIN_OFFLOAD_STREAM_COUNT) {
-        connection.offloadSocket();
-      }
-    }
-    closeIfNotReading(connection);
-  }
-
-  private void answerPing(Connection connection) {
-    lastPingNanos = context.loop().nanoTime();
-    connection.appendFrame(1).writeByte(FrameType.PONG);
-    closeIfNotReading(connection);
-  }
-
-  /** Bounds the replies that are queued for a peer that sends without reading. */
-  private static void closeIfNotReading(Connection connection) {
-    if (connection.getQueuedBytes() > Limits.MAX_FRAME_BYTES) {
-      connection.close();
     }
   }
 
-  private void openStream(Connection connection, OpenStream request) throws IOException {
+  private void answerPing(UpstreamLink upstream) {
+    if (!upstream.fromWriter) {
+      lastPingNanos = context.loop().nanoTime();
+    }
+    upstream.sendPong();
+  }
+
+  private void openStream(UpstreamLink upstream, OpenStream request) throws IOException {
     Pipeline pipeline = request.getPipeline();
     int memberIndex = request.getMemberIndex();
-    if (memberIndex != 0 && connection.getPeer().role() != Role.NODE) {
+    if (memberIndex != 0 && !request.getFanOut() && upstream.getPeer().role() != Role.NODE) {
       throw new IOException("a client opened a stream at memberIndex=" + memberIndex);
+    }
+    upstream.fromWriter = memberIndex == 0;
+    if (request.getResume()) {
+      resumeStream(upstream, request);
+      return;
     }
     Replica replica;
     try {
-      access.checkWrite(connection.getPeer(), pipeline, memberIndex, request.getStartLength());
+      access.checkWrite(upstream.getPeer(), pipeline, memberIndex, request.getStartLength());
       if (streamsByStamp.containsKey(pipeline.getStamp())) {
         throw new ChainFsException(
             ErrorCode.STALE_STAMP, "stamp=" + pipeline.getStamp() + " is already open");
       }
       replica = prepareReplica(pipeline, pipeline.getMembers(memberIndex).getReplicaId());
     } catch (ChainFsException e) {
-      ChainStream.sendError(connection, pipeline.getStamp(), memberIndex, e);
-      closeIfNotReading(connection);
+      upstream.sendError(pipeline.getStamp(), memberIndex, e);
       return;
     }
-    ChainLink downstream =
-        memberIndex + 1 < pipeline.getMembersCount()
-            ? links.acquireLink(pipeline.getMembers(memberIndex + 1), request.getBulk())
-            : null;
-    ChainStream stream =
-        new ChainStream(context, request, replicas.activate(replica), connection, downstream);
+    ChainStream stream = new ChainStream(context, request, replicas.activate(replica), upstream);
     streamsByStamp.put(pipeline.getStamp(), stream);
     stream.start(request, copier);
     replacements.addStream(stream);
     if (streamsByStamp.size() == 1) {
       firstStreamListener.run();
+    }
+  }
+
+  /** The pipeline's token is not checked again, because it may expire while its stream runs. */
+  private void resumeStream(UpstreamLink upstream, OpenStream request) {
+    long stamp = request.getPipeline().getStamp();
+    ChainStream stream = streamsByStamp.get(stamp);
+    if (stream != null && stream.canResume(request, upstream)) {
+      stream.resume(request, upstream);
+    } else {
+      upstream.sendError(
+          stamp,
+          -1,
+          new ChainFsException(
+              ErrorCode.STALE_STAMP,
+              "stamp=%d cannot resume at startLength=%d"
+                  .formatted(stamp, request.getStartLength())));
     }
   }
 
@@ -219,7 +224,10 @@ final class StreamService {
     Replica replica =
         replicas.getOrCreate(replicaId, pipeline.getBlockId(), pipeline.getCommittedStamp());
     replicas.supersede(replica, pipeline.getStamp());
-    ReplicaCopy copy = copier.precopyPrefix(replica, pipeline, request.getLength());
+    ReplicaCopy copy =
+        request.getUrgent()
+            ? copier.copyPrefix(replica, pipeline, request.getLength())
+            : copier.precopyPrefix(replica, pipeline, request.getLength());
     replicas.activate(replica).setAppender(copy);
     return copy.getResult()
         .thenCompose(copied -> replica.sync())
@@ -230,7 +238,7 @@ final class StreamService {
     long nowNanos = context.loop().nanoTime();
     int longestDiskWaitMillis = 0;
     for (ChainStream stream : streamsByStamp.values()) {
-      longestDiskWaitMillis = Math.max(longestDiskWaitMillis, stream.getDiskWaitMillis(nowNanos));
+      longestDiskWaitMillis = Math.max(longestDiskWaitMillis, stream.getDiskWaitMillis());
     }
     ProbeStreamResponse.Builder response =
         ProbeStreamResponse.newBuilder()
@@ -238,8 +246,7 @@ final class StreamService {
             .setPeerSilenceMillis(getPeerSilenceMillis(nowNanos))
             .setNodeDiskWaitMillis(longestDiskWaitMillis)
             .setRecentPauseMillis(pauses.getRecentPauseMillis())
-            .addAllBurstCauseStorageIds(copier.listBurstCauses())
-            .setThrottled(context.backpressure().wasRecentlyPaused());
+            .addAllBurstCauseStorageIds(copier.listBurstCauses());
     ChainStream stream = streamsByStamp.get(stamp);
     if (stream != null) {
       stream.describeProgress(response);
@@ -250,7 +257,7 @@ final class StreamService {
   private int getPeerSilenceMillis(long nowNanos) {
     long silenceNanos = nowNanos - lastPingNanos;
     for (ChainLink link : links.listOpenLinks()) {
-      silenceNanos = Math.min(silenceNanos, link.getRoundTripMeter().getSilenceNanos(nowNanos));
+      silenceNanos = Math.min(silenceNanos, link.getPongAgeNanos());
     }
     return (int) Math.min(Integer.MAX_VALUE, silenceNanos / 1_000_000);
   }

@@ -54,8 +54,7 @@ class ReplicaCopierTest {
                 meters));
     simulation.await(store.completeRegistration("cluster", store.getDurableSequence() + 1));
     var copier =
-        new ReplicaCopier(
-            target.getEventLoop(), new RpcClient(target), store, Settings.empty(), meters);
+        new ReplicaCopier(target.getEventLoop(), new RpcClient(target), Settings.empty(), meters);
     Pipeline pipeline =
         Pipeline.newBuilder()
             .addSources(ReplicaLocation.newBuilder().setAddress(SOURCE_ADDRESS))

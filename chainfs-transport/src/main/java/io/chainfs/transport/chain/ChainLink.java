@@ -1,10 +1,12 @@
 package io.chainfs.transport.chain;
 
+import io.chainfs.protocol.AckFrames;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Limits;
-import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.LinkLatency;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.StreamError;
@@ -14,16 +16,27 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TrafficClass;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** A connection from a writer or a member to the next member, with the streams that use it. */
 public final class ChainLink implements ConnectionHandler {
   /** The upstream end of a stream. */
   public interface StreamListener {
-    void onAck(long ackedLength, int flags);
+    /** Receives the fields of an entry of {@link AckFrames}. The latest values hold. */
+    void onAck(long ackedLength, long sendLimit, int flags, long timings);
+
+    /**
+     * Returns whether the stream waits for an ack or for credit. Polled while the link is quiet.
+     */
+    boolean isAwaitingAck();
+
+    /** The result of {@link ChainLink#isSilent} has changed. */
+    void onLivenessChanged();
 
     /** The stream has ended downstream. {@code memberIndex} is the member at fault, or -1. */
     void onStreamError(int memberIndex, ChainFsException error);
@@ -35,24 +48,58 @@ public final class ChainLink implements ConnectionHandler {
   private final ReplicaLocation peer;
   private final boolean bulk;
   private final LongObjectHashMap<StreamListener> streams = new LongObjectHashMap<>();
-  private final RoundTripMeter roundTripMeter = new RoundTripMeter();
+  private final Consumer<ChainLink> livenessListener;
+  private final LinkLiveness liveness;
   private final Connection connection;
   private long lastUseNanos;
-  private boolean acked;
-  private long lastAckNanos;
+  private boolean reportedSilent;
 
-  ChainLink(Network network, ReplicaLocation peer, boolean bulk) {
+  ChainLink(
+      Network network,
+      ReplicaLocation peer,
+      String address,
+      boolean bulk,
+      Consumer<ChainLink> livenessListener) {
     this.loop = network.getEventLoop();
     this.peer = peer;
     this.bulk = bulk;
+    this.livenessListener = livenessListener;
+    liveness = new LinkLiveness(loop, new WatchedLink());
     connection =
-        network.connect(
-            peer.getAddress(), bulk ? TrafficClass.BULK : TrafficClass.LOW_LATENCY, this);
+        network.connect(address, bulk ? TrafficClass.BULK : TrafficClass.LOW_LATENCY, this);
   }
 
   public void openStream(OpenStream request, StreamListener listener) {
     streams.put(request.getPipeline().getStamp(), listener);
     ControlFrames.sendMessage(connection, FrameType.OPEN_STREAM, request);
+    liveness.startWatching();
+  }
+
+  /** Forgets a stream without ending it, so that it can resume on another link. */
+  public void detachStream(long stamp) {
+    removeStream(stamp);
+  }
+
+  /** Sends a range of {@code payload}, under the rules of {@link Connection#sendFrame}. */
+  public void sendPacket(
+      long stamp, int flags, long offset, ByteBuf payload, int payloadIndex, int payloadBytes) {
+    int checksum = Checksums.compute(payload, payloadIndex, payloadBytes);
+    if (payloadBytes <= Connection.MAX_COPIED_PAYLOAD_BYTES) {
+      ByteBuf frame = connection.appendFrame(ChainFrames.HEADER_BYTES + payloadBytes);
+      ChainFrames.writePacketHeader(frame, flags, stamp, offset, checksum);
+      frame.writeBytes(payload, payloadIndex, payloadBytes);
+    } else {
+      ByteBuf header = Unpooled.wrappedBuffer(new byte[ChainFrames.HEADER_BYTES]).clear();
+      ChainFrames.writePacketHeader(header, flags, stamp, offset, checksum);
+      connection.sendFrame(header, payload, payloadIndex, payloadBytes);
+    }
+    liveness.startWatching();
+  }
+
+  /** Sends a received packet unchanged. */
+  public void forwardPacket(ByteBuf frame) {
+    connection.sendFrame(Unpooled.EMPTY_BUFFER, frame, frame.readerIndex(), frame.readableBytes());
+    liveness.startWatching();
   }
 
   /** Ends a stream with a {@code SEAL} or {@code ABORT} packet, unless it has ended downstream. */
@@ -65,49 +112,57 @@ public final class ChainLink implements ConnectionHandler {
   public void sendEmptyPacket(long stamp, int flags, long offset) {
     ChainFrames.writePacketHeader(
         connection.appendFrame(ChainFrames.HEADER_BYTES), flags, stamp, offset, 0);
+    liveness.startWatching();
   }
 
   /** Sends a ping unless one is unanswered. */
   public void sendPing() {
-    if (roundTripMeter.startSample(loop.nanoTime())) {
-      connection.appendFrame(1).writeByte(FrameType.PING);
-    }
+    liveness.sendPing();
   }
 
-  /**
-   * Closes the connection, which fails all its streams, unless an ack arrived in {@code period}.
-   */
-  public void closeIfSilent(Duration period) {
-    if (!acked || loop.nanoTime() - lastAckNanos >= period.toNanos()) {
-      connection.close();
-    }
+  /** Returns whether the peer has sent nothing within the timeout of a ping. */
+  public boolean isSilent() {
+    return liveness.isSilent();
   }
 
-  /** Returns the time since the last ack or pong, or {@code Long.MAX_VALUE} before the first. */
-  public long getSilenceNanos() {
-    long nowNanos = loop.nanoTime();
-    return Math.min(
-        roundTripMeter.getSilenceNanos(nowNanos), acked ? nowNanos - lastAckNanos : Long.MAX_VALUE);
+  /** Returns whether the link is open, has received a frame, and is not silent. */
+  public boolean isAnswering() {
+    return liveness.isAnswering();
   }
 
-  public Connection getConnection() {
-    return connection;
+  /** Returns the duration of the last ping, or 0 before the first. */
+  public long getRoundTripNanos() {
+    return liveness.getRoundTripNanos();
   }
 
-  public RoundTripMeter getRoundTripMeter() {
-    return roundTripMeter;
+  /** Returns the round trips since the previous call. */
+  public LinkLatency.Builder collectLatency() {
+    return liveness.collectLatency().setPeerStorageId(peer.getStorageId());
   }
 
-  public long getPeerStorageId() {
-    return peer.getStorageId();
+  /** Closes the connection, which fails all its streams. */
+  public void close() {
+    connection.close();
+  }
+
+  public long getPongAgeNanos() {
+    return loop.nanoTime() - liveness.pongNanos;
+  }
+
+  public boolean isOpen() {
+    return connection.isOpen();
+  }
+
+  public ReplicaLocation getPeer() {
+    return peer;
   }
 
   public boolean isBulk() {
     return bulk;
   }
 
-  boolean hasStreams() {
-    return !streams.isEmpty();
+  boolean isInUse() {
+    return !streams.isEmpty() || liveness.isPingPending();
   }
 
   long getLastUseNanos() {
@@ -121,11 +176,12 @@ public final class ChainLink implements ConnectionHandler {
   @Override
   public void onFrame(ByteBuf frame) throws IOException {
     byte frameType = frame.getByte(frame.readerIndex());
+    liveness.recordFrame();
     switch (frameType) {
-      case FrameType.ACK -> handleAck(frame);
+      case FrameType.ACK -> handleAcks(frame);
       case FrameType.STREAM_ERROR ->
           handleError(ControlFrames.parseMessage(frame, StreamError.parser()));
-      case FrameType.PONG -> roundTripMeter.finishSample(loop.nanoTime());
+      case FrameType.PONG -> liveness.recordPong();
       default -> throw new IOException("unexpected frameType=" + frameType + " on a chain link");
     }
   }
@@ -134,20 +190,25 @@ public final class ChainLink implements ConnectionHandler {
   public void onClosed(ChainFsException cause) {
     var listeners = new ArrayList<>(streams.values());
     streams.clear();
+    liveness.stop();
+    if (!listeners.isEmpty() || liveness.isPingPending()) {
+      livenessListener.accept(this);
+    }
     listeners.forEach(listener -> listener.onLinkClosed(cause));
   }
 
-  private void handleAck(ByteBuf frame) throws ChainFsException {
-    ChainFrames.checkHeaderLength(frame);
-    if (!ChainFrames.isIntact(frame)) {
-      throw new ChainFsException(
-          ErrorCode.CHECKSUM_MISMATCH, "corrupt ack from " + peer.getAddress());
-    }
-    acked = true;
-    lastAckNanos = loop.nanoTime();
-    StreamListener listener = streams.get(ChainFrames.getStamp(frame));
-    if (listener != null) {
-      listener.onAck(ChainFrames.getOffset(frame), ChainFrames.getFlags(frame));
+  private void handleAcks(ByteBuf frame) throws ChainFsException {
+    int entryCount = AckFrames.verifyFrame(frame);
+    for (int entryNumber = 0; entryNumber < entryCount; entryNumber++) {
+      int index = AckFrames.getEntryIndex(frame, entryNumber);
+      StreamListener listener = streams.get(AckFrames.getStamp(frame, index));
+      if (listener != null) {
+        listener.onAck(
+            AckFrames.getAckedLength(frame, index),
+            AckFrames.getSendLimit(frame, index),
+            AckFrames.getFlags(frame, index),
+            AckFrames.getTimings(frame, index));
+      }
     }
   }
 
@@ -165,5 +226,36 @@ public final class ChainLink implements ConnectionHandler {
   private boolean removeStream(long stamp) {
     markUsed();
     return streams.remove(stamp) != null;
+  }
+
+  private final class WatchedLink implements LinkLiveness.Link {
+    @Override
+    public boolean isAwaitingAck() {
+      return streams.values().stream().anyMatch(StreamListener::isAwaitingAck);
+    }
+
+    @Override
+    public void writePing() {
+      connection.appendFrame(1).writeByte(FrameType.PING);
+    }
+
+    @Override
+    public void onLivenessChanged() {
+      livenessListener.accept(ChainLink.this);
+      if (reportedSilent != isSilent()) {
+        reportedSilent = isSilent();
+        for (long stamp : List.copyOf(streams.keySet())) {
+          StreamListener listener = streams.get(stamp);
+          if (listener != null) {
+            listener.onLivenessChanged();
+          }
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      connection.close();
+    }
   }
 }

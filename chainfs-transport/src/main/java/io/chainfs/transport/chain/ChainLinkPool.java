@@ -1,5 +1,6 @@
 package io.chainfs.transport.chain;
 
+import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.transport.Network;
 import java.time.Duration;
@@ -7,10 +8,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * The outgoing links of one client or node. Low-latency streams to one peer share a link, so their
- * frames share system calls. A bulk stream has a link to itself, so TCP is its flow control.
+ * frames share system calls. A bulk stream has a link to itself, so no flush queues behind it.
  */
 public final class ChainLinkPool {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
@@ -19,24 +21,41 @@ public final class ChainLinkPool {
 
   private final Network network;
   private final Map<Key, List<ChainLink>> linksByPeer = new LinkedHashMap<>();
+  private final Consumer<ChainLink> livenessListener;
   private boolean cleanupScheduled;
 
   public ChainLinkPool(Network network) {
-    this.network = network;
+    this(network, link -> {});
   }
 
-  public ChainLink acquireLink(ReplicaLocation peer, boolean bulk) {
+  /** {@code livenessListener} runs when a link starts to answer, turns silent or fails. */
+  public ChainLinkPool(Network network, Consumer<ChainLink> livenessListener) {
+    this.network = network;
+    this.livenessListener = livenessListener;
+  }
+
+  public ChainLink acquireLink(Pipeline pipeline, int memberIndex, boolean bulk) {
+    ReplicaLocation member = pipeline.getMembers(memberIndex);
+    return acquireLink(member, member.getAddress(), bulk);
+  }
+
+  /** Returns a link for pings. */
+  public ChainLink acquireLink(ReplicaLocation peer) {
+    return acquireLink(peer, peer.getAddress(), /* bulk= */ false);
+  }
+
+  private ChainLink acquireLink(ReplicaLocation peer, String address, boolean bulk) {
     List<ChainLink> links =
         linksByPeer.computeIfAbsent(
-            new Key(peer.getStorageId(), peer.getAddress(), bulk), key -> new ArrayList<>());
+            new Key(peer.getStorageId(), address, bulk), key -> new ArrayList<>());
     ChainLink link =
         links.stream()
-            .filter(candidate -> candidate.getConnection().isOpen())
-            .filter(candidate -> !bulk || !candidate.hasStreams())
+            .filter(ChainLink::isOpen)
+            .filter(candidate -> !bulk || !candidate.isInUse())
             .findFirst()
             .orElse(null);
     if (link == null) {
-      link = new ChainLink(network, peer, bulk);
+      link = new ChainLink(network, peer, address, bulk, livenessListener);
       links.add(link);
       scheduleCleanup();
     }
@@ -45,14 +64,11 @@ public final class ChainLinkPool {
   }
 
   public List<ChainLink> listOpenLinks() {
-    return linksByPeer.values().stream()
-        .flatMap(List::stream)
-        .filter(link -> link.getConnection().isOpen())
-        .toList();
+    return linksByPeer.values().stream().flatMap(List::stream).filter(ChainLink::isOpen).toList();
   }
 
   public void close() {
-    listOpenLinks().forEach(link -> link.getConnection().close());
+    listOpenLinks().forEach(ChainLink::close);
     linksByPeer.clear();
   }
 
@@ -67,11 +83,11 @@ public final class ChainLinkPool {
     cleanupScheduled = false;
     long nowNanos = network.getEventLoop().nanoTime();
     for (ChainLink link : listOpenLinks()) {
-      if (!link.hasStreams() && nowNanos - link.getLastUseNanos() >= IDLE_TIMEOUT.toNanos()) {
-        link.getConnection().close();
+      if (!link.isInUse() && nowNanos - link.getLastUseNanos() >= IDLE_TIMEOUT.toNanos()) {
+        link.close();
       }
     }
-    linksByPeer.values().forEach(links -> links.removeIf(link -> !link.getConnection().isOpen()));
+    linksByPeer.values().forEach(links -> links.removeIf(link -> !link.isOpen()));
     linksByPeer.values().removeIf(List::isEmpty);
     scheduleCleanup();
   }

@@ -2,39 +2,125 @@ package io.chainfs.transport.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.protocol.ChainFrames;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.ReplicaLocation;
-import io.chainfs.transport.rpc.RpcServer;
+import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ChainLinkTest {
   private static final String ADDRESS = "head:1";
-  private static final Duration PERIOD = Duration.ofMillis(250);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedProcess head = simulation.startProcess("head");
+  private final SimulatedProcess writer = simulation.startProcess("writer");
+  private final List<Boolean> silenceChanges = new ArrayList<>();
+  private final ChainLink link;
+  private boolean awaitingAck = true;
+  private int pingCount;
+
+  ChainLinkTest() {
+    head.listen(
+        ADDRESS,
+        connection ->
+            new ConnectionHandler() {
+              @Override
+              public void onFrame(ByteBuf frame) {
+                if (frame.readByte() == FrameType.PING) {
+                  pingCount++;
+                  connection.appendFrame(1).writeByte(FrameType.PONG);
+                }
+              }
+
+              @Override
+              public void onClosed(ChainFsException cause) {}
+            });
+    link =
+        new ChainLinkPool(writer)
+            .acquireLink(ReplicaLocation.newBuilder().setAddress(ADDRESS).build());
+    link.openStream(OpenStream.getDefaultInstance(), new Listener());
+    simulation.runFor(Duration.ofSeconds(1));
+  }
 
   @Test
-  void linkIsClosedOnlyAfterPeriodWithoutAcks() throws IOException {
-    Simulation simulation = new Simulation(1);
-    SimulatedProcess head = simulation.startProcess("head");
-    head.listen(ADDRESS, new RpcServer(head.getEventLoop())::accept);
-    SimulatedProcess writer = simulation.startProcess("writer");
-    var link =
-        new ChainLink(writer, ReplicaLocation.newBuilder().setAddress(ADDRESS).build(), false);
-    ByteBuf ack = Unpooled.buffer();
-    ChainFrames.writeAck(ack, 0, 1, 0);
-    link.onFrame(ack);
+  void peerThatAnswersPingsIsNeverSilent() {
+    simulation.runFor(Duration.ofMinutes(1));
 
-    link.closeIfSilent(PERIOD);
-    simulation.runFor(PERIOD);
-    assertThat(writer.getConnectionCount()).isOne();
+    assertThat(silenceChanges).isEmpty();
+    assertThat(link.getRoundTripNanos()).isBetween(1L, 1_000_000L);
+  }
 
-    link.closeIfSilent(PERIOD);
-    simulation.runFor(PERIOD);
-    assertThat(writer.getConnectionCount()).isZero();
+  @Test
+  void pausedPeerIsSilentUntilItResumes() {
+    head.pause();
+    simulation.runFor(Duration.ofMillis(170));
+    assertThat(silenceChanges).containsExactly(true);
+
+    head.resume();
+    simulation.runFor(Duration.ofMillis(5));
+    assertThat(silenceChanges).containsExactly(true, false);
+  }
+
+  @Test
+  void ownPauseIsNotThePeersSilence() {
+    link.sendPing();
+    head.pause();
+    writer.pause();
+    simulation.runFor(Duration.ofSeconds(20));
+    writer.resume();
+    simulation.schedule(Duration.ofMillis(10), head::resume);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(silenceChanges).isEmpty();
+  }
+
+  @Test
+  void timeoutFollowsALongRoundTrip() {
+    simulation.getNetwork().setDelay("writer", "head", Duration.ofMillis(300));
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(silenceChanges).containsExactly(true, false);
+  }
+
+  @Test
+  void idleLinkIsPingedRarelyAndClosedAfterALongSilence() {
+    awaitingAck = false;
+    pingCount = 0;
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(pingCount).isBetween(4, 5);
+
+    head.pause();
+    simulation.runFor(Duration.ofSeconds(9));
+    assertThat(link.isOpen()).isTrue();
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(link.isOpen()).isFalse();
+  }
+
+  private final class Listener implements ChainLink.StreamListener {
+    @Override
+    public void onAck(long ackedLength, long sendLimit, int flags, long timings) {}
+
+    @Override
+    public boolean isAwaitingAck() {
+      return awaitingAck;
+    }
+
+    @Override
+    public void onLivenessChanged() {
+      silenceChanges.add(link.isSilent());
+    }
+
+    @Override
+    public void onStreamError(int memberIndex, ChainFsException error) {}
+
+    @Override
+    public void onLinkClosed(ChainFsException cause) {}
   }
 }

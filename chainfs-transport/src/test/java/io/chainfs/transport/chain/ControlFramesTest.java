@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.message.OpenStream;
-import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.transport.Connection;
+import io.chainfs.transport.TrafficClass;
 import io.chainfs.transport.simulation.SimulatedFrame;
+import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -40,10 +42,9 @@ class ControlFramesTest {
     Simulation simulation = new Simulation(1);
     CompletableFuture<SimulatedFrame> sent = new CompletableFuture<>();
     simulation.getNetwork().addInterceptor(sent::complete);
-    ChainLink link =
-        new ChainLinkPool(simulation.startProcess("client"))
-            .acquireLink(ReplicaLocation.newBuilder().setAddress("storage:1").build(), false);
-    ControlFrames.sendMessage(link.getConnection(), FrameType.OPEN_STREAM, message);
+    SimulatedProcess sender = simulation.startProcess("sender");
+    Connection connection = sender.connect("absent:1", TrafficClass.LOW_LATENCY, null);
+    ControlFrames.sendMessage(connection, FrameType.OPEN_STREAM, message);
     return simulation.await(sent).getBytes();
   }
 }

@@ -91,7 +91,8 @@ final class Follower {
     // A follower reports no EOF, so the bytes of a restarted member are as useful as any.
     return query
         .start()
-        .exceptionally(error -> query.getLongestRestartedAnswer()).thenCompose(answer -> query.publishLength(answer, /* restartSettled= */ false))
+        .exceptionally(error -> query.getLongestRestartedAnswer())
+        .thenCompose(answer -> query.publishLength(answer, /* restartSettled= */ false))
         .thenCompose(
             replicaLength -> {
               blocks.raiseLength(block, replicaLength);

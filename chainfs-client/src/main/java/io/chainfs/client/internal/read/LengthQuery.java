@@ -1,15 +1,15 @@
 package io.chainfs.client.internal.read;
 
-import io.chainfs.protocol.NamespaceMethods;
-import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.transport.TrafficClass;
@@ -53,19 +53,29 @@ final class LengthQuery implements HedgedCall.Operation<ReplicaLength> {
     return restartedAnswerCount;
   }
 
-  ReplicaLength getLongestRestartedAnswer() { return longestRestartedAnswer; }
-
-/** Completes with the length for {@code answer}, once no later reader can get a shorter one. */
-CompletableFuture<Long> publishLength(ReplicaLength answer, boolean restartSettled) {
-  long minimumLength = Math.max(block.getLength(), block.getVisibleLength());
-  long length = Math.max(minimumLength, answer.getLength());
-  boolean published = answer.getReplicated() || length <= Math.max(minimumLength, knownLength);
-  if (published && (!restartSettled || block.getRestartSettled())) {
-    return completedFuture(length);
+  ReplicaLength getLongestRestartedAnswer() {
+    return longestRestartedAnswer;
   }
-  RecordVisibleLengthRequest request = RecordVisibleLengthRequest.newBuilder().setBlockId(block.getBlockId()).setAnswer(answer).setRestartSettled(restartSettled).build();
-  return context.metadata().call(NamespaceMethods.RECORD_VISIBLE_LENGTH, request, context.readTimeout()).thenApply(recorded -> length);
-}
+
+  /** Completes with the length for {@code answer}, once no later reader can get a shorter one. */
+  CompletableFuture<Long> publishLength(ReplicaLength answer, boolean restartSettled) {
+    long minimumLength = Math.max(block.getLength(), block.getVisibleLength());
+    long length = Math.max(minimumLength, answer.getLength());
+    boolean published = answer.getReplicated() || length <= Math.max(minimumLength, knownLength);
+    if (published && (!restartSettled || block.getRestartSettled())) {
+      return completedFuture(length);
+    }
+    RecordVisibleLengthRequest request =
+        RecordVisibleLengthRequest.newBuilder()
+            .setBlockId(block.getBlockId())
+            .setAnswer(answer)
+            .setRestartSettled(restartSettled)
+            .build();
+    return context
+        .metadata()
+        .call(NamespaceMethods.RECORD_VISIBLE_LENGTH, request, context.readTimeout())
+        .thenApply(recorded -> length);
+  }
 
   @Override
   public CompletableFuture<ReplicaLength> callReplica(ReplicaLocation replica) {
@@ -103,7 +113,9 @@ CompletableFuture<Long> publishLength(ReplicaLength answer, boolean restartSettl
       reason = "is below committedLength=" + block.getLength();
     } else if (answer.getRestarted() && !answer.getSealed()) {
       restartedAnswerCount++;
-      if (answer.getLength() >= longestRestartedAnswer.getLength()) { longestRestartedAnswer = answer; }
+      if (answer.getLength() >= longestRestartedAnswer.getLength()) {
+        longestRestartedAnswer = answer;
+      }
       reason = "comes from a restarted node";
     } else {
       return completedFuture(answer);

@@ -1,12 +1,12 @@
 package io.chainfs.client.internal.read;
 
-import org.jspecify.annotations.Nullable;
-import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.ReplicaLength;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Raises a reader's length to cover every flush that preceded its last metadata read. It visits the
@@ -67,12 +67,17 @@ final class LengthResolution {
   }
 
   private void acceptLength(LocatedBlock block, CompletableFuture<Long> publishedLength) {
- publishedLength.whenComplete((length, error) -> {
-   if (error == null) { finishBlock(block, length); } else { result.completeExceptionally(error); }
- });
-}
+    publishedLength.whenComplete(
+        (length, error) -> {
+          if (error == null) {
+            finishBlock(block, length);
+          } else {
+            result.completeExceptionally(error);
+          }
+        });
+  }
 
-private void finishBlock(LocatedBlock block, long length) {
+  private void finishBlock(LocatedBlock block, long length) {
     blocks.raiseLength(block, length);
     offset = blocks.getCapacityEndOffset(block);
     if (block.getFileOffset() + length < offset) {
@@ -85,10 +90,12 @@ private void finishBlock(LocatedBlock block, long length) {
   private void handleFailedRound(
       LocatedBlock block, LengthQuery query, boolean delayElapsed, ChainFsException error) {
     ReplicaLength answer = query.getLongestRestartedAnswer();
-if (answer.getRestarted() && (longestRestartedAnswer == null || answer.getLength() >= longestRestartedAnswer.getLength())) {
- longestRestartedAnswer = answer;
-}
-if (longestRestartedAnswer != null
+    if (answer.getRestarted()
+        && (longestRestartedAnswer == null
+            || answer.getLength() >= longestRestartedAnswer.getLength())) {
+      longestRestartedAnswer = answer;
+    }
+    if (longestRestartedAnswer != null
         && (delayElapsed || query.getRestartedAnswerCount() == block.getReplicasCount())) {
       acceptLength(block, query.publishLength(longestRestartedAnswer, /* restartSettled= */ true));
     } else if (retries.hasElapsed(context.readTimeout())) {

@@ -56,8 +56,11 @@ final class BlockWriter implements PipelineStream.Listener {
   /** Bytes that all members of the committed pipeline have acked. Only these count as flushed. */
   private long ackedLength;
 
-/** Bytes sent on earlier streams. Readers may have seen them, so a new pipeline acks them before its commit. */
-private long resendLength;
+  /**
+   * Bytes sent on earlier streams. Readers may have seen them, so a new pipeline acks them before
+   * its commit.
+   */
+  private long resendLength;
 
   /** A metadata call or a retry delay is running. */
   private boolean busy;
@@ -130,7 +133,9 @@ private long resendLength;
       nextPipeline = null;
     }
     if (stream != null) {
-      stream.sendPackets(length, lengthFinal ? length : Math.max(resendLength, range.toBlockLength(demand.syncLength())));
+      stream.sendPackets(
+          length,
+          lengthFinal ? length : Math.max(resendLength, range.toBlockLength(demand.syncLength())));
     }
     if (busy || (recoveryDeferred && length == 0 && !maySeal)) {
       return;
@@ -169,7 +174,8 @@ private long resendLength;
   }
 
   @Override
-  public void onFailure(PipelineStream failedStream, ChainFault fault) { releaseStream(failedStream);
+  public void onFailure(PipelineStream failedStream, ChainFault fault) {
+    releaseStream(failedStream);
     Pipeline pipeline = failedStream.getPipeline();
     List<ReplicaLocation> blamedMembers =
         fault.memberIndexes().stream().map(pipeline::getMembers).toList();
@@ -403,12 +409,15 @@ private long resendLength;
 
   private void endStream(int finalPacketFlags) {
     if (stream != null) {
-      stream.end(finalPacketFlags); releaseStream(stream); } }
+      stream.end(finalPacketFlags);
+      releaseStream(stream);
+    }
+  }
 
-private void releaseStream(PipelineStream endedStream) {
- stream = null;
- resendLength = Math.max(resendLength, endedStream.getSentLength());
-}
+  private void releaseStream(PipelineStream endedStream) {
+    stream = null;
+    resendLength = Math.max(resendLength, endedStream.getSentLength());
+  }
 
   private void enterPhase(RecoveryTimeline.Phase phase) {
     if (recovery != null) {

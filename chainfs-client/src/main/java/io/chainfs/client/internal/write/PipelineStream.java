@@ -1,15 +1,14 @@
 package io.chainfs.client.internal.write;
 
+import io.chainfs.protocol.AckFrames;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.Checksums;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
-import io.chainfs.transport.Connection;
 import io.chainfs.transport.chain.ChainLink;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -22,13 +21,9 @@ final class PipelineStream implements ChainLink.StreamListener {
     void onFailure(PipelineStream stream, ChainFault fault);
   }
 
-  /** Limits what one stream queues ahead of others on shared links and in the journal. */
-  private static final long LOW_LATENCY_WINDOW_BYTES = 1 << 20;
-
   private static final int LOW_LATENCY_PACKET_BYTES = 64 << 10;
   private static final long BULK_SYNC_STEP_BYTES = 4 << 20;
 
-  private final WriteContext context;
   private final BlockRange range;
   private final Pipeline pipeline;
   private final long stamp;
@@ -38,6 +33,8 @@ final class PipelineStream implements ChainLink.StreamListener {
   private final ChainLink link;
   private final StallDetector stallDetector;
   private long sentLength;
+  private long sendLimit;
+  private boolean awaitingCredit;
 
   /** The end of the last packet that requested a sync. */
   private long awaitedLength;
@@ -58,7 +55,7 @@ final class PipelineStream implements ChainLink.StreamListener {
       long startLength,
       boolean bulk,
       Listener listener) {
-    this.context = context;
+
     this.range = range;
     this.pipeline = pipeline;
     this.startLength = startLength;
@@ -67,7 +64,8 @@ final class PipelineStream implements ChainLink.StreamListener {
     stamp = pipeline.getStamp();
     sentLength = startLength;
     awaitedLength = startLength;
-    link = context.links().acquireLink(pipeline.getMembers(0), bulk);
+    link = context.links().acquireLink(pipeline, 0, bulk);
+    sendLimit = startLength + Limits.INITIAL_CREDIT_BYTES;
     stallDetector = new StallDetector(context, this);
     link.openStream(
         OpenStream.newBuilder()
@@ -84,10 +82,14 @@ final class PipelineStream implements ChainLink.StreamListener {
     if (startLength > 0 && ackedLength < 0) {
       return; // A member may still be copying the prefix.
     }
-    while (sentLength < length && (bulk || sentLength - ackedLength < LOW_LATENCY_WINDOW_BYTES)) {
-      sendPacket(length, syncLength);
+    while (sentLength < Math.min(length, sendLimit)) {
+      sendPacket(Math.min(length, sendLimit), syncLength);
     }
-    if (awaitedLength < Math.min(syncLength, sentLength)) {
+    awaitingCredit = sentLength < length;
+    if (awaitingCredit) {
+      stallDetector.startWaiting();
+    }
+    if (awaitedLength < (awaitingCredit ? sentLength : Math.min(syncLength, sentLength))) {
       sendEmptyPacket(ChainFrames.FLUSH);
     }
   }
@@ -107,7 +109,7 @@ final class PipelineStream implements ChainLink.StreamListener {
     stallDetector.stop();
     link.endStream(stamp, finalPacketFlags, sentLength);
     if (bulk && finalPacketFlags == ChainFrames.ABORT && ackedLength < sentLength) {
-      link.getConnection().close(); // The next stream must not queue behind obsolete packets.
+      link.close(); // The next stream must not queue behind obsolete packets.
     }
   }
 
@@ -120,14 +122,18 @@ final class PipelineStream implements ChainLink.StreamListener {
 
   /** Fails the stream after a stall, and drops a connection that may be stuck. */
   void failStalled(ChainFault fault) {
-    if (fault.memberIndexes().isEmpty() || fault.memberIndexes().contains(0)) {
-      link.closeIfSilent(context.ackTimeout());
+    if (link.isSilent()) {
+      link.close();
     }
     fail(fault);
   }
 
   @Override
-  public void onAck(long length, int flags) {
+  public void onAck(long length, long newSendLimit, int flags, long timings) {
+    sendLimit = newSendLimit;
+    if (length < 0 && ackedLength < 0) {
+      return;
+    }
     if (length > sentLength || length < Math.max(startLength, ackedLength)) {
       fail(
           ChainFault.blameMember(
@@ -141,7 +147,7 @@ final class PipelineStream implements ChainLink.StreamListener {
     boolean progressed = keepalive || length > ackedLength;
     ackedLength = length;
     keepalivePending &= !keepalive;
-    leavingMemberMask |= flags & ChainFrames.LEAVING_MEMBERS;
+    leavingMemberMask |= AckFrames.getLeavingMembers(flags);
     if (progressed) {
       stallDetector.recordProgress(isAwaitingAck());
     }
@@ -168,6 +174,9 @@ final class PipelineStream implements ChainLink.StreamListener {
     onStreamError(0, cause);
   }
 
+  @Override
+  public void onLivenessChanged() {}
+
   Pipeline getPipeline() {
     return pipeline;
   }
@@ -180,9 +189,11 @@ final class PipelineStream implements ChainLink.StreamListener {
     return ackedLength;
   }
 
-  long getSentLength() { return sentLength; }
+  long getSentLength() {
+    return sentLength;
+  }
 
-long getSentFrameCount() {
+  long getSentFrameCount() {
     return sentFrameCount;
   }
 
@@ -219,19 +230,11 @@ long getSentFrameCount() {
     long endLength = sentLength + payloadBytes;
     boolean flush =
         !bulk
-            || endLength - awaitedLength >= BULK_SYNC_STEP_BYTES
+            || endLength - awaitedLength
+                >= Math.min(BULK_SYNC_STEP_BYTES, (sendLimit - ackedLength) / 4)
             || (awaitedLength < syncLength && endLength >= syncLength);
     int flags = flush ? ChainFrames.FLUSH : 0;
-    int checksum = Checksums.compute(segment.data(), payloadIndex, payloadBytes);
-    if (payloadBytes <= Connection.MAX_COPIED_PAYLOAD_BYTES) {
-      ByteBuf frame = link.getConnection().appendFrame(ChainFrames.HEADER_BYTES + payloadBytes);
-      ChainFrames.writePacketHeader(frame, flags, stamp, sentLength, checksum);
-      frame.writeBytes(segment.data(), payloadIndex, payloadBytes);
-    } else {
-      ByteBuf header = context.headerBuffer().clear();
-      ChainFrames.writePacketHeader(header, flags, stamp, sentLength, checksum);
-      link.getConnection().sendFrame(header, segment.data(), payloadIndex, payloadBytes);
-    }
+    link.sendPacket(stamp, flags, sentLength, segment.data(), payloadIndex, payloadBytes);
     sentLength = endLength;
     sentFrameCount++;
     if (flush) {
@@ -252,7 +255,8 @@ long getSentFrameCount() {
     }
   }
 
-  private boolean isAwaitingAck() {
-    return keepalivePending || ackedLength < awaitedLength;
+  @Override
+  public boolean isAwaitingAck() {
+    return awaitingCredit || keepalivePending || ackedLength < awaitedLength;
   }
 }

@@ -106,9 +106,11 @@ final class FakeCluster {
         GroupMethods.GET_MEMBER_STATUS,
         (peer, request) ->
             completedFuture(MemberStatus.newBuilder().setClusterUuid(CLUSTER_UUID).build()));
-    
-    server.register(NamespaceMethods.RECORD_VISIBLE_LENGTH, (peer, request) -> completedFuture(Empty.getDefaultInstance()));
-metadata.listen("metadata:1", server::accept);
+
+    server.register(
+        NamespaceMethods.RECORD_VISIBLE_LENGTH,
+        (peer, request) -> completedFuture(Empty.getDefaultInstance()));
+    metadata.listen("metadata:1", server::accept);
     client =
         new AsyncClient(
             new PinnedNetwork(process, ClusterLocator.of(List.of("metadata:1"))),

@@ -110,7 +110,8 @@ final class FakeNode {
             nextChange,
             unused ->
                 replicasByBlockId.get(request.getBlockId()).toBuilder()
-                    .setRestarted(restarted).setReplicated(storageId % 3 == 0 && !restarted)
+                    .setRestarted(restarted)
+                    .setReplicated(storageId % 3 == 0 && !restarted)
                     .build());
   }
 

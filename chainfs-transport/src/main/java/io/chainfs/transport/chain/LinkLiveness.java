@@ -1,0 +1,180 @@
+package io.chainfs.transport.chain;
+
+import io.chainfs.protocol.message.LinkLatency;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the peer of one connection answers, and measures its round trips. It counts timer
+ * ticks instead of elapsed time, so a pause of this process is not taken for the peer's silence.
+ */
+final class LinkLiveness {
+  /** The connection that is watched. */
+  interface Link {
+    boolean isAwaitingAck();
+
+    void writePing();
+
+    void onLivenessChanged();
+
+    void close();
+  }
+
+  private static final long TICK_NANOS = Duration.ofMillis(40).toNanos();
+  private static final long IDLE_PING_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MIN_TIMEOUT_NANOS = 2 * TICK_NANOS;
+  private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int ROUND_TRIP_FACTOR = 4;
+  private static final long TIMEOUT_HALF_LIFE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Covers the TCP and TLS handshakes. */
+  private static final long FIRST_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** After a partition, TCP's retransmission backoff would keep the link unusable for minutes. */
+  private static final long CLOSE_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final EventLoop loop;
+  private final Link link;
+  private final Runnable tickTask = this::runTick;
+  private EventLoop.@Nullable Timer timer;
+  private boolean ticking;
+  private boolean stopped;
+  private boolean answered;
+  private boolean silent;
+
+  /** The ticks since the last frame, or since the start of the wait for one. */
+  private int quietTickCount;
+
+  private boolean pingPending;
+  private long pingNanos;
+  long pongNanos;
+  private long roundTripNanos;
+  private long peakTimeoutNanos;
+  private long peakNanos;
+  private long totalRoundTripNanos;
+  private int sampleCount;
+
+  LinkLiveness(EventLoop loop, Link link) {
+    this.loop = loop;
+    this.link = link;
+  }
+
+  /** Called after sending a frame that may need an answer. */
+  void startWatching() {
+    if (!ticking && !stopped) {
+      ticking = true;
+      quietTickCount = 0;
+      cancelTimer();
+      scheduleTick();
+    }
+  }
+
+  /** Sends a ping unless one is unanswered. */
+  void sendPing() {
+    if (!pingPending) {
+      pingPending = true;
+      pingNanos = loop.nanoTime();
+      link.writePing();
+    }
+    startWatching();
+  }
+
+  void recordFrame() {
+    quietTickCount = 0;
+    if (silent || !answered) {
+      silent = false;
+      answered = true;
+      link.onLivenessChanged();
+    }
+  }
+
+  void recordPong() {
+    if (!pingPending) {
+      return;
+    }
+    long nowNanos = loop.nanoTime();
+    pingPending = false;
+    pongNanos = nowNanos;
+    roundTripNanos = nowNanos - pingNanos;
+    totalRoundTripNanos += roundTripNanos;
+    sampleCount++;
+    if (ROUND_TRIP_FACTOR * roundTripNanos > getTimeoutNanos()) {
+      peakTimeoutNanos = Math.min(MAX_TIMEOUT_NANOS, ROUND_TRIP_FACTOR * roundTripNanos);
+      peakNanos = nowNanos;
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    cancelTimer();
+  }
+
+  boolean isSilent() {
+    return silent;
+  }
+
+  boolean isAnswering() {
+    return answered && !silent && !stopped;
+  }
+
+  boolean isPingPending() {
+    return pingPending;
+  }
+
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** Returns the latency since the previous call. */
+  LinkLatency.Builder collectLatency() {
+    long meanNanos = totalRoundTripNanos / Math.max(1, sampleCount);
+    long pendingNanos = pingPending ? loop.nanoTime() - pingNanos : 0;
+    LinkLatency.Builder latency =
+        LinkLatency.newBuilder()
+            .setRoundTripMicros(Math.max(meanNanos, pendingNanos) / 1000)
+            .setSampleCount(Math.max(sampleCount, pingPending ? 1 : 0));
+    totalRoundTripNanos = 0;
+    sampleCount = 0;
+    return latency;
+  }
+
+  private void runTick() {
+    long unansweredNanos = (quietTickCount++ - 1) * TICK_NANOS;
+    if (unansweredNanos >= 0 && !pingPending && !link.isAwaitingAck()) {
+      ticking = false;
+      timer = loop.schedule(Duration.ofNanos(IDLE_PING_NANOS), this::sendPing);
+      return;
+    }
+    scheduleTick();
+    if (unansweredNanos == 0) {
+      sendPing();
+    } else if (unansweredNanos >= CLOSE_TIMEOUT_NANOS) {
+      link.close();
+    } else if (unansweredNanos > 0 && !silent && unansweredNanos >= getTimeoutNanos()) {
+      silent = true;
+      link.onLivenessChanged();
+    }
+  }
+
+  private long getTimeoutNanos() {
+    if (!answered) {
+      return FIRST_TIMEOUT_NANOS;
+    }
+    long halfLifeCount = (loop.nanoTime() - peakNanos) / TIMEOUT_HALF_LIFE_NANOS;
+    return Math.max(MIN_TIMEOUT_NANOS, peakTimeoutNanos >> Math.min(Long.SIZE - 1, halfLifeCount));
+  }
+
+  /** Ticks fall on multiples of their interval, so all links of a loop share one wake-up. */
+  private void scheduleTick() {
+    long delayNanos =
+        TICK_NANOS * 3 / 2 - Math.floorMod(loop.nanoTime() + TICK_NANOS / 2, TICK_NANOS);
+    timer = loop.schedule(Duration.ofNanos(delayNanos), tickTask);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+}
