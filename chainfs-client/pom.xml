@@ -73,9 +73,29 @@
                     <exclude>META-INF/INDEX.LIST</exclude>
                     <exclude>META-INF/MANIFEST.MF</exclude>
                     <exclude>META-INF/io.netty.versions.properties</exclude>
+                    <exclude>META-INF/maven/**</exclude>
                     <exclude>META-INF/native-image/**</exclude>
                     <exclude>META-INF/services/reactor.*</exclude>
                   </excludes>
+                </filter>
+                <!-- These repeat the licenses of the jar for linux-x86_64. -->
+                <filter>
+                  <artifact>io.netty:netty-tcnative-boringssl-static:*:linux-aarch_64</artifact>
+                  <includes>
+                    <include>META-INF/native/*</include>
+                  </includes>
+                </filter>
+                <filter>
+                  <artifact>io.netty:netty-tcnative-boringssl-static:*:osx-*</artifact>
+                  <includes>
+                    <include>META-INF/native/*</include>
+                  </includes>
+                </filter>
+                <filter>
+                  <artifact>io.netty:netty-tcnative-boringssl-static:*:windows-*</artifact>
+                  <includes>
+                    <include>META-INF/native/*</include>
+                  </includes>
                 </filter>
               </filters>
               <relocations>

@@ -15,24 +15,25 @@
 
   <properties>
     <hadoop.version>3.5.0</hadoop.version>
+    <oldest.hadoop.version>3.3.4</oldest.hadoop.version>
   </properties>
 
   <dependencies>
-    <!-- First, so that the tests' cluster launcher finds the unshaded classes. -->
     <dependency>
       <groupId>io.chainfs</groupId>
       <artifactId>chainfs-cli</artifactId>
       <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.chainfs</groupId>
-      <artifactId>chainfs-client</artifactId>
     </dependency>
     <!-- For builds that end before the client is shaded. -->
     <dependency>
       <groupId>io.chainfs</groupId>
       <artifactId>chainfs-transport</artifactId>
       <scope>provided</scope>
+    </dependency>
+    <!-- After those two, so that the tests' servers find the unshaded classes. -->
+    <dependency>
+      <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-client</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.hadoop</groupId>
@@ -50,6 +51,10 @@
         </exclusion>
         <exclusion>
           <groupId>org.apache.zookeeper</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.bouncycastle</groupId>
           <artifactId>*</artifactId>
         </exclusion>
         <exclusion>
@@ -113,6 +118,43 @@
                   <rawString>true</rawString>
                 </relocation>
               </relocations>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- The class path of OldestHadoopIT. -->
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/oldest-hadoop</outputDirectory>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.apache.hadoop</groupId>
+                  <artifactId>hadoop-client-api</artifactId>
+                  <version>${oldest.hadoop.version}</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.hadoop</groupId>
+                  <artifactId>hadoop-client-runtime</artifactId>
+                  <version>${oldest.hadoop.version}</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.slf4j</groupId>
+                  <artifactId>slf4j-api</artifactId>
+                  <version>1.7.36</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>commons-logging</groupId>
+                  <artifactId>commons-logging</artifactId>
+                  <version>1.1.3</version>
+                </artifactItem>
+              </artifactItems>
             </configuration>
           </execution>
         </executions>

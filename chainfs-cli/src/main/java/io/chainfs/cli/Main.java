@@ -14,6 +14,7 @@ import io.chainfs.cli.file.AppendCommand;
 import io.chainfs.cli.file.CatCommand;
 import io.chainfs.cli.file.ChangeModeCommand;
 import io.chainfs.cli.file.ChangeOwnerCommand;
+import io.chainfs.cli.file.ChecksumCommand;
 import io.chainfs.cli.file.DiskFreeCommand;
 import io.chainfs.cli.file.DiskUsageCommand;
 import io.chainfs.cli.file.GetCommand;
@@ -129,6 +130,7 @@ public final class Main {
     factories.put("tail", TailCommand::new);
     factories.put("ls", ListCommand::new);
     factories.put("stat", StatCommand::new);
+    factories.put("checksum", ChecksumCommand::new);
     factories.put("du", DiskUsageCommand::new);
     factories.put("df", DiskFreeCommand::new);
     factories.put("mkdir", MakeDirectoryCommand::new);

@@ -237,6 +237,23 @@ public final class ChainFsClient implements Closeable {
     return LoopCalls.call(loop, () -> client.recoverLease(path, LoopCalls.clampTimeout(timeout)));
   }
 
+  /**
+   * Returns the CRC32C of a file. The storage nodes read and verify it; no content is transferred.
+   */
+  public FileChecksum getChecksum(String path) throws IOException {
+    return getChecksum(path, Long.MAX_VALUE);
+  }
+
+  /** Returns the CRC32C of the first {@code maxLength} bytes, or of all if there are fewer. */
+  public FileChecksum getChecksum(String path, long maxLength) throws IOException {
+    if (maxLength < 0) {
+      throw new IllegalArgumentException("maxLength=%d must not be negative".formatted(maxLength));
+    }
+    try (ChainFsInputStream input = open(path)) {
+      return input.computeChecksum(maxLength);
+    }
+  }
+
   /** Sets a listener for this client's pipeline recoveries. It runs on the event loop. */
   public void setRecoveryListener(Consumer<PipelineRecovery> listener) {
     client.getWriteSession().setRecoveryListener(listener);

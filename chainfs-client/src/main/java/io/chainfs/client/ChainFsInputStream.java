@@ -32,7 +32,20 @@ public final class ChainFsInputStream extends InputStream {
 
   /** The bytes from the stream's position. The cleaner releases them if the stream is leaked. */
   private static final class BufferHolder {
+    final ReentrantLock lock = new ReentrantLock();
     volatile ByteBuf data = Unpooled.EMPTY_BUFFER;
+
+    boolean tryRelease() {
+      if (!lock.tryLock()) {
+        return false;
+      }
+      try {
+        release();
+        return true;
+      } finally {
+        lock.unlock();
+      }
+    }
 
     void release() {
       data.release();
@@ -43,8 +56,8 @@ public final class ChainFsInputStream extends InputStream {
   private final EventLoop loop;
   private final FileReader reader;
   private final ReadCursor cursor;
-  private final ReentrantLock positionLock = new ReentrantLock();
   private final BufferHolder buffer = new BufferHolder();
+  private final ReentrantLock positionLock = buffer.lock;
   private final Cleaner.Cleanable bufferCleanup;
   private final AtomicLong position = new AtomicLong();
   private volatile boolean closed;
@@ -53,6 +66,7 @@ public final class ChainFsInputStream extends InputStream {
     this.loop = loop;
     this.reader = reader;
     cursor = reader.createCursor(Long.MAX_VALUE);
+    cursor.setDeliveryReleaser(buffer::tryRelease);
     bufferCleanup = cleaner.register(this, buffer::release);
   }
 
@@ -243,6 +257,10 @@ public final class ChainFsInputStream extends InputStream {
     } finally {
       unlockPosition();
     }
+  }
+
+  FileChecksum computeChecksum(long maxLength) throws IOException {
+    return LoopCalls.call(loop, () -> reader.computeChecksum(maxLength));
   }
 
   private ReadCursor createRangeCursor(long fileOffset, ByteBuffer target) throws IOException {

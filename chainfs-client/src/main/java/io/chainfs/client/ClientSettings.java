@@ -37,7 +37,8 @@ public final class ClientSettings {
                   METADATA_TIMEOUT,
                   TransportSettings.METADATA_ADDRESSES,
                   TransportSettings.TLS_DIRECTORY,
-                  TransportSettings.USER_NAME),
+                  TransportSettings.USER_NAME,
+                  TransportSettings.DELEGATED_SUBJECT),
               ReadSettings.ALL,
               WriteSettings.ALL)
           .flatMap(List::stream)

@@ -9,23 +9,27 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.DelegateToFileSystem;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.Progressable;
 
 /** The binding for {@code FileContext}, which {@code fs.AbstractFileSystem.chainfs.impl} names. */
 public final class ChainFs extends DelegateToFileSystem {
-  private final ChainFileSystem fileSystem;
+  private final BaseChainFileSystem fileSystem;
 
   public ChainFs(URI uri, Configuration configuration) throws IOException, URISyntaxException {
     super(
         uri,
-        new ChainFileSystem(),
+        new BaseChainFileSystem(),
         configuration,
-        ChainFileSystem.SCHEME,
+        BaseChainFileSystem.SCHEME,
         /* authorityRequired= */ false);
-    fileSystem = (ChainFileSystem) fsImpl;
+    fileSystem = (BaseChainFileSystem) fsImpl;
   }
 
   /** {@code FileContext} has already applied its own umask to {@code permission}. */
@@ -54,6 +58,21 @@ public final class ChainFs extends DelegateToFileSystem {
   public void renameInternal(Path source, Path destination, boolean overwrite) throws IOException {
     fileSystem.rename(
         source, destination, overwrite ? Options.Rename.OVERWRITE : Options.Rename.NONE);
+  }
+
+  @Override
+  public void access(Path path, FsAction action) throws IOException {
+    fileSystem.access(path, action);
+  }
+
+  @Override
+  public RemoteIterator<FileStatus> listStatusIterator(Path path) throws IOException {
+    return fileSystem.listStatusIterator(path);
+  }
+
+  @Override
+  public RemoteIterator<LocatedFileStatus> listLocatedStatus(Path path) throws IOException {
+    return fileSystem.listLocatedStatus(path);
   }
 
   /** Does nothing, because every read is linearizable. */

@@ -4,14 +4,22 @@ import io.chainfs.protocol.Limits;
 import java.net.URI;
 import java.time.Instant;
 import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.CompositeCrcFileChecksum;
+import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.net.NetworkTopology;
+import org.apache.hadoop.util.DataChecksum;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the client's value types and Hadoop's. */
 final class Conversions {
+  /**
+   * The chunk size that DistCp's {@code -pc} gives a copy on HDFS. It does not affect the value.
+   */
+  private static final int HDFS_BYTES_PER_CHECKSUM = 512;
+
   private Conversions() {}
 
   static FileStatus convertStatus(URI fileSystemUri, io.chainfs.client.FileStatus status) {
@@ -37,6 +45,11 @@ final class Conversions {
       topologyPaths[index] = convertRack(block.racks().get(index)) + "/" + names[index];
     }
     return new BlockLocation(names, hosts, topologyPaths, block.offset(), block.length());
+  }
+
+  static FileChecksum convertChecksum(io.chainfs.client.FileChecksum checksum) {
+    return new CompositeCrcFileChecksum(
+        checksum.crc32c(), DataChecksum.Type.CRC32C, HDFS_BYTES_PER_CHECKSUM);
   }
 
   /** In Hadoop, a negative time leaves the attribute unchanged. */

@@ -23,6 +23,7 @@ import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileRange;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LeaseRecoverable;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
@@ -162,14 +163,77 @@ class ChainFileSystemIT {
   }
 
   @Test
-  void logicalNameUsesTheConfiguredMembers() throws IOException {
-    configuration.set("chainfs.metadata.addresses", fileSystem.getUri().getAuthority());
+  void declaredLogicalNameUsesItsMembers() throws IOException {
+    configuration.set("chainfs.clusters.production.addresses", fileSystem.getUri().getAuthority());
 
     try (FileSystem named =
         FileSystem.newInstance(URI.create("chainfs://production"), configuration)) {
       named.mkdirs(path);
       assertThat(named.getFileStatus(path).getPath()).hasToString("chainfs://production" + path);
     }
+  }
+
+  @Test
+  void undeclaredLogicalNameMustBeTheClusterId() throws IOException {
+    configuration.set("chainfs.metadata.addresses", fileSystem.getUri().getAuthority());
+    String clusterId =
+        SharedCluster.CLUSTER.getNode("metadata-0").getSettings().asMap().get("cluster.id");
+    Path otherClusterPath = new Path("chainfs://backup" + path);
+    fileSystem.mkdirs(path);
+
+    try (FileSystem other = FileSystem.newInstance(otherClusterPath.toUri(), configuration)) {
+      assertThatThrownBy(() -> other.delete(otherClusterPath, true))
+          .hasMessageContaining("WRONG_CLUSTER");
+    }
+    assertThatThrownBy(
+            () -> FileContext.getFileContext(configuration).delete(otherClusterPath, true))
+        .hasMessageContaining("WRONG_CLUSTER");
+    try (FileSystem named =
+        FileSystem.newInstance(URI.create("chainfs://" + clusterId), configuration)) {
+      assertThatThrownBy(() -> named.delete(otherClusterPath, true))
+          .hasMessageContaining("Wrong FS");
+      assertThat(named.exists(path)).isTrue();
+    }
+  }
+
+  @Test
+  void serviceLoaderProvidesLeaseRecoverableWithoutDefaultResources() throws IOException {
+    try (FileSystem loaded =
+        FileSystem.newInstance(fileSystem.getUri(), new Configuration(false))) {
+      assertThat(loaded).isInstanceOf(LeaseRecoverable.class);
+    }
+  }
+
+  @Test
+  void checksumIsTheCompositeCrcOfAPrefix() throws IOException {
+    try (FSDataOutputStream output = fileSystem.create(path)) {
+      output.writeBytes("123456789 and a suffix");
+    }
+
+    assertThat(fileSystem.getFileChecksum(path, 9))
+        .hasToString("COMPOSITE-CRC32C:0xe3069283")
+        .isNotEqualTo(fileSystem.getFileChecksum(path));
+  }
+
+  @Test
+  void fileContextAppliesOnlyItsOwnUmaskToDirectories() throws IOException {
+    FileContext context = FileContext.getFileContext(configuration);
+    context.setUMask(new FsPermission("000"));
+
+    assertThatThrownBy(() -> context.mkdir(path, new FsPermission("777"), false))
+        .isInstanceOf(FileNotFoundException.class);
+    context.mkdir(path, new FsPermission("777"), true);
+
+    assertThat(context.getFileStatus(path).getPermission()).hasToString("rwxrwxrwx");
+  }
+
+  @Test
+  void missingParentsOfAFileFollowTheUmask() throws IOException {
+    FsPermission.setUMask(configuration, new FsPermission("077"));
+
+    fileSystem.createNewFile(path);
+
+    assertThat(fileSystem.getFileStatus(path.getParent()).getPermission()).hasToString("rwx------");
   }
 
   @Test
@@ -183,7 +247,6 @@ class ChainFileSystemIT {
 
   @Test
   void fileContextCreatesAndReplacesFiles() throws IOException {
-    configuration.set("fs.AbstractFileSystem.chainfs.impl", ChainFs.class.getName());
     FileContext context = FileContext.getFileContext(configuration);
     Path temporaryPath = path.suffix(".tmp");
     fileSystem.createNewFile(path);

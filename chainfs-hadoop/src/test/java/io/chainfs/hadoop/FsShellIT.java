@@ -32,6 +32,9 @@ class FsShellIT {
         .contains("/shell/a b/données")
         .containsPattern("-rw------- +3 ingest +logs +14 ");
     assertThat(runShell("-du", "-s", "/shell")).startsWith("28 ");
+    runShell("-put", source, "/shell/log-10:30");
+    assertThat(runShell("-cat", "/shell/log-*")).isEqualTo("record\n");
+    assertThat(runShell("-ls", "/shell")).contains("/shell/log-10:30");
     assertThat(runShell("-df", "/")).contains("chainfs://");
 
     runShell("-rm", "-r", "/shell/*");

@@ -1,6 +1,7 @@
 package io.chainfs.protocol;
 
 import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.ChecksumReplicaResponse;
 import io.chainfs.protocol.message.CopyReplicaRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.FenceReplicaRequest;
@@ -52,6 +53,13 @@ public final class StorageMethods {
       new RpcMethod<>(508, "GetWitnessedHistory", Role.NODE, Empty.parser(), Authority.parser());
   public static final RpcMethod<Authority, Empty> CHECK_READY =
       new RpcMethod<>(509, "CheckReady", Role.NODE, Authority.parser(), Empty.parser());
+  public static final RpcMethod<ReadReplicaRequest, ChecksumReplicaResponse> CHECKSUM_REPLICA =
+      new RpcMethod<>(
+          520,
+          "ChecksumReplica",
+          Role.USER,
+          ReadReplicaRequest.parser(),
+          ChecksumReplicaResponse.parser());
 
   private StorageMethods() {}
 }

@@ -36,6 +36,12 @@ final class ReadService {
   void registerHandlers(RpcServer server) {
     server.registerWithAttachment(
         StorageMethods.READ_REPLICA, ReadReplicaRequest::getLength, this::readReplica);
+    server.registerWithAttachment(
+        StorageMethods.CHECKSUM_REPLICA,
+        ReadReplicaRequest::getLength,
+        (peer, request) ->
+            readReplica(peer, request)
+                .thenApply(chunks -> RangeChecksum.createReply(request, chunks)));
     server.register(StorageMethods.GET_REPLICA_LENGTH, this::awaitLength);
   }
 

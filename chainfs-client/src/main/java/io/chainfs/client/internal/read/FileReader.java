@@ -2,6 +2,7 @@ package io.chainfs.client.internal.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.chainfs.client.FileChecksum;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
@@ -64,6 +65,11 @@ public final class FileReader {
   public <T> CompletableFuture<List<T>> listBlocks(
       long startOffset, long endOffset, Function<LocatedBlock, T> converter) {
     return collectBlocks(startOffset, endOffset, converter, new ArrayList<>());
+  }
+
+  /** Returns the checksum of the first {@code maxLength} bytes, or of all if there are fewer. */
+  public CompletableFuture<FileChecksum> computeChecksum(long maxLength) {
+    return new ChecksumReader(context, blocks, maxLength).start();
   }
 
   /** Ends retries and following. The owner of each cursor resets it. */

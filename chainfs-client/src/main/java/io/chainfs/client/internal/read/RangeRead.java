@@ -5,192 +5,34 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
-import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
-import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaResponse;
-import io.chainfs.protocol.message.ReplicaLocation;
-import io.chainfs.protocol.message.ReportCorruptReplicaRequest;
-import io.chainfs.transport.TrafficClass;
 import io.chainfs.transport.rpc.RpcReply;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Reads and verifies one range of one block. When every replica has failed, it locates the block
- * again and repeats, until the read timeout.
- */
-final class RangeRead implements HedgedCall.Operation<ByteBuf> {
-  /** Larger reads use bulk connections and are verified outside the event loop. */
-  private static final int MAX_SMALL_READ_BYTES = 128 << 10;
-
-  /**
-   * Consecutive stripes of a block come from different replicas. A node's kernel reads ahead beyond
-   * the end of each stripe in vain, so short stripes waste disk bandwidth.
-   */
-  private static final int STRIPE_BYTES = 16 << 20;
-
-  /** Corruption in transit does not repeat this often. */
-  private static final int MAX_CORRUPT_ROUND_COUNT = 3;
-
-  private static final Logger logger = LoggerFactory.getLogger(RangeRead.class);
-
-  private final ReadContext context;
-  private final BlockMap blocks;
-  private final long fileOffset;
-  private final long blockOffset;
-  private final int truncationCount;
-  private final RetrySchedule retries;
-  private final CompletableFuture<ByteBuf> result = new CompletableFuture<>();
-  private final List<Long> reportedReplicaIds = new ArrayList<>();
-  private LocatedBlock block;
-  private int length;
-  private int corruptAnswerCount;
-  private int corruptRoundCount;
-
+/** Reads and verifies one range of one block. */
+final class RangeRead extends RangeCall<ByteBuf> {
   RangeRead(ReadContext context, BlockMap blocks, LocatedBlock block, long fileOffset, int length) {
-    this.context = context;
-    this.blocks = blocks;
-    this.block = block;
-    this.fileOffset = fileOffset;
-    this.length = length;
-    blockOffset = fileOffset - block.getFileOffset();
-    truncationCount = blocks.getTruncationCount();
-    retries = new RetrySchedule(context.loop());
-  }
-
-  /**
-   * Completes with the range, or with a prefix if no single replica has all of it intact. The
-   * caller releases the buffer, unless it cancels the future.
-   */
-  CompletableFuture<ByteBuf> start() {
-    startRound();
-    return result;
+    super(context, blocks, block, fileOffset, length);
   }
 
   @Override
-  public CompletableFuture<ByteBuf> callReplica(ReplicaLocation replica) {
-    if (result.isDone()) {
-      return failedFuture(new CancellationException());
-    }
-    ReadReplicaRequest request =
-        ReadReplicaRequest.newBuilder()
-            .setBlockId(block.getBlockId())
-            .setReplicaId(replica.getReplicaId())
-            .setStamp(block.getStamp())
-            .setToken(block.getToken())
-            .setOffset(blockOffset)
-            .setLength(length)
-            .build();
-    long startNanos = context.loop().nanoTime();
+  CompletableFuture<ByteBuf> sendRequest(
+      String address, ReadReplicaRequest request, Duration timeout) {
     return context
         .rpc()
         .callWithAttachment(
-            replica.getAddress(),
-            getTrafficClass(),
-            StorageMethods.READ_REPLICA,
-            request,
-            retries.getCallTimeout(getHedgeDelay()))
-        .thenCompose(reply -> scheduleVerification(request, reply))
-        .whenComplete(
-            (data, error) -> {
-              if (error == null && !result.isDone()) {
-                context
-                    .selector()
-                    .recordLatency(getTrafficClass(), context.loop().nanoTime() - startNanos);
-              } else if (error != null
-                  && ChainFsException.from(error).getCode() == ErrorCode.CHECKSUM_MISMATCH) {
-                reportCorruption(replica);
-              }
-            });
-  }
-
-  @Override
-  public Duration getHedgeDelay() {
-    return context.selector().getHedgeDelay(getTrafficClass());
+            address, getTrafficClass(), StorageMethods.READ_REPLICA, request, timeout)
+        .thenCompose(reply -> scheduleVerification(request, reply));
   }
 
   @Override
   public void discardResult(ByteBuf data) {
     data.release();
-  }
-
-  private TrafficClass getTrafficClass() {
-    return length > MAX_SMALL_READ_BYTES ? TrafficClass.BULK : TrafficClass.LOW_LATENCY;
-  }
-
-  private void startRound() {
-    corruptAnswerCount = 0;
-    // A follower reads over the connection on which it learned the length.
-    List<ReplicaLocation> replicas =
-        block.getSealed() || getTrafficClass() == TrafficClass.BULK
-            ? context.selector().orderReplicas(block, blockOffset / STRIPE_BYTES)
-            : context.selector().orderReplicas(block);
-    HedgedCall.start(context, replicas, this)
-        .whenComplete(
-            (data, error) -> {
-              if (error == null && !result.complete(data)) {
-                data.release();
-              } else if (error != null && !result.isDone()) {
-                handleFailedRound(ChainFsException.from(error));
-              }
-            });
-  }
-
-  private void handleFailedRound(ChainFsException error) {
-    int firstChunkBytes = (int) (Checksums.CHUNK_BYTES - blockOffset % Checksums.CHUNK_BYTES);
-    if (corruptAnswerCount > 0 && length > firstChunkBytes) {
-      // The replicas may be corrupt in different chunks.
-      length = Math.max(firstChunkBytes, length / 2);
-      startRound();
-    } else if (corruptAnswerCount > 0
-        && corruptAnswerCount == block.getReplicasCount()
-        && ++corruptRoundCount == MAX_CORRUPT_ROUND_COUNT) {
-      fail(ErrorCode.CHECKSUM_MISMATCH, "every replica is corrupt: " + error.getMessage());
-    } else if (retries.hasElapsed(context.readTimeout())) {
-      fail(
-          ErrorCode.BLOCK_UNAVAILABLE,
-          "no replica was usable within %d ms: %s"
-              .formatted(context.readTimeout().toMillis(), error.getMessage()));
-    } else {
-      retries
-          .awaitBackoff()
-          .thenCompose(elapsed -> blocks.locateBlock(fileOffset, block))
-          .whenComplete(
-              (located, locateError) -> {
-                if (locateError == null) {
-                  retryAtCurrentLocations();
-                } else {
-                  result.completeExceptionally(locateError);
-                }
-              });
-    }
-  }
-
-  private void retryAtCurrentLocations() {
-    if (truncationCount == blocks.getTruncationCount()) {
-      block = Objects.requireNonNullElse(blocks.findBlock(fileOffset), block);
-      startRound();
-    } else {
-      fail(ErrorCode.STALE_STAMP, "lease recovery discarded unflushed bytes");
-    }
-  }
-
-  private void fail(ErrorCode code, String reason) {
-    result.completeExceptionally(
-        new ChainFsException(
-            code,
-            "cannot read offset=%d of %s in blockId=%d: %s"
-                .formatted(fileOffset, blocks.getFile().getPath(), block.getBlockId(), reason)));
   }
 
   private CompletableFuture<ByteBuf> scheduleVerification(
@@ -219,28 +61,5 @@ final class RangeRead implements HedgedCall.Operation<ByteBuf> {
       reply.attachment().release();
       return failedFuture(e);
     }
-  }
-
-  private void reportCorruption(ReplicaLocation replica) {
-    corruptAnswerCount++;
-    if (reportedReplicaIds.contains(replica.getReplicaId())) {
-      return;
-    }
-    reportedReplicaIds.add(replica.getReplicaId());
-    logger.warn(
-        "Checksum mismatch in replicaId={} of blockId={} on {}",
-        replica.getReplicaId(),
-        block.getBlockId(),
-        replica.getAddress());
-    // A lost report needs no handling, because the node's scrubber finds the damage too.
-    context
-        .metadata()
-        .call(
-            NamespaceMethods.REPORT_CORRUPT_REPLICA,
-            ReportCorruptReplicaRequest.newBuilder()
-                .setBlockId(block.getBlockId())
-                .setReplicaId(replica.getReplicaId())
-                .build(),
-            context.readTimeout());
   }
 }

@@ -14,7 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReadCursor {
   private static final int MIN_WINDOW_BYTES = 64 << 10;
   private static final int MAX_RANGE_BYTES = 1 << 20;
+
+  /** Without a share of the budget, a cursor reads this much, or what its caller requests. */
+  static final int MIN_RANGE_BYTES = 32 << 10;
 
   /** Bounds the calls in flight for a file that consists of many short appends. */
   private static final int MAX_RANGE_COUNT = 256;
@@ -42,7 +45,7 @@ public final class ReadCursor {
 
   private final ReadContext context;
   private final BlockMap blocks;
-  private final Semaphore budget;
+  private final ReadAheadBudget budget;
   private final long endOffset;
 
   /** Contiguous from {@link #position}. */
@@ -58,13 +61,23 @@ public final class ReadCursor {
   private int deliveredPermitCount;
 
   private boolean locating;
+  private ReadAheadBudget.@Nullable Account account;
   private EventLoop.@Nullable Timer idleTimer;
+  private BooleanSupplier deliveryReleaser = () -> true;
 
   ReadCursor(ReadContext context, BlockMap blocks, long endOffset) {
     this.context = context;
     this.blocks = blocks;
     this.endOffset = endOffset;
     budget = context.resources().readAheadBudget();
+  }
+
+  /**
+   * Sets the callback with which an idle cursor frees its last delivery. It returns false while the
+   * buffer is in use. Call this before the first read.
+   */
+  public void setDeliveryReleaser(BooleanSupplier releaser) {
+    deliveryReleaser = releaser;
   }
 
   /**
@@ -123,7 +136,6 @@ public final class ReadCursor {
       discardRanges();
     }
     long windowBytes = computeWindowBytes();
-    long rangeBytes = Math.min(windowBytes, MAX_RANGE_BYTES);
     long offset = ranges.isEmpty() ? position : ranges.getLast().endOffset();
     while (ranges.size() < MAX_RANGE_COUNT
         && offset - position < windowBytes
@@ -133,21 +145,26 @@ public final class ReadCursor {
         locateBlock(offset);
         return;
       }
-      // Ends at a chunk boundary, so that no chunk is transferred twice.
-      long alignedEndOffset = offset + rangeBytes;
-      alignedEndOffset +=
-          Math.floorMod(block.getFileOffset() - alignedEndOffset, Checksums.CHUNK_BYTES);
-      int length =
-          (int)
-              (Math.min(alignedEndOffset, Math.min(endOffset, blocks.getEndOffset(block)))
-                  - offset);
-      int permitCount = ranges.isEmpty() && pendingRead != null ? 0 : length;
+      long rangeEndOffset =
+          Math.min(
+              alignOffset(block, offset + computeRangeBytes(offset, windowBytes)),
+              Math.min(endOffset, blocks.getEndOffset(block)));
+      // The caller copies the bytes that it waits for at once, so they need no permits.
+      long exemptEndOffset =
+          ranges.isEmpty() && pendingRead != null
+              ? Math.max(requestedEndOffset, alignOffset(block, offset + MIN_RANGE_BYTES))
+              : offset;
+      int permitCount = rangeEndOffset <= exemptEndOffset ? 0 : (int) (rangeEndOffset - offset);
       if (permitCount > 0 && !acquirePermits(permitCount)) {
-        return;
+        if (exemptEndOffset == offset) {
+          return;
+        }
+        rangeEndOffset = exemptEndOffset;
+        permitCount = 0;
       }
       CompletableFuture<ByteBuf> data =
-          new RangeRead(context, blocks, block, offset, length).start();
-      offset += length;
+          new RangeRead(context, blocks, block, offset, (int) (rangeEndOffset - offset)).start();
+      offset = rangeEndOffset;
       ranges.addLast(new Range(offset, permitCount, data));
       data.whenComplete(
           (buffer, error) -> {
@@ -156,6 +173,20 @@ public final class ReadCursor {
             }
           });
     }
+  }
+
+  /** A share of the budget holds the last delivery and at least one range in flight. */
+  private long computeRangeBytes(long offset, long windowBytes) {
+    long speculativeBytes =
+        Math.max(MIN_RANGE_BYTES, Integer.highestOneBit(budget.getShareBytes() / 2));
+    return Math.min(
+        Math.max(requestedEndOffset - offset, speculativeBytes),
+        Math.min(windowBytes, MAX_RANGE_BYTES));
+  }
+
+  /** Rounds up to a chunk boundary, so that no chunk is transferred twice. */
+  private static long alignOffset(LocatedBlock block, long offset) {
+    return offset + Math.floorMod(block.getFileOffset() - offset, Checksums.CHUNK_BYTES);
   }
 
   private long computeWindowBytes() {
@@ -204,7 +235,7 @@ public final class ReadCursor {
         discardRanges();
       }
     }
-    if (position >= getReadableEndOffset()) {
+    if (position >= getReadableEndOffset() && position <= requestedEndOffset) {
       releaseResources();
     } else if (startOffset > sequentialStartOffset) {
       // One read after a seek is no evidence of sequential access.
@@ -229,10 +260,17 @@ public final class ReadCursor {
   }
 
   private boolean acquirePermits(int permitCount) {
-    if (idleTimer == null) {
+    if (account == null) {
+      account = budget.openAccount();
       scheduleIdleCheck();
     }
-    return budget.tryAcquire(permitCount);
+    return account.tryAcquire(permitCount);
+  }
+
+  private void releasePermits(int permitCount) {
+    if (permitCount > 0) {
+      requireNonNull(account).release(permitCount);
+    }
   }
 
   private void scheduleIdleCheck() {
@@ -243,7 +281,9 @@ public final class ReadCursor {
             .schedule(
                 IDLE_CHECK_INTERVAL,
                 () -> {
-                  if (position == previousPosition && pendingRead == null) {
+                  if (position == previousPosition
+                      && pendingRead == null
+                      && deliveryReleaser.getAsBoolean()) {
                     releaseResources();
                   } else {
                     scheduleIdleCheck();
@@ -254,25 +294,24 @@ public final class ReadCursor {
   private void releaseResources() {
     discardRanges();
     releaseDeliveredPermits();
-    if (idleTimer != null) {
-      idleTimer.cancel();
-      idleTimer = null;
+    if (account != null) {
+      account.close();
+      account = null;
+      requireNonNull(idleTimer).cancel();
     }
   }
 
   private void discardRanges() {
     sequentialStartOffset = position;
     for (Range range; (range = ranges.pollFirst()) != null; ) {
-      budget.release(range.permitCount());
+      releasePermits(range.permitCount());
       range.data().cancel(false);
       range.data().thenAccept(ByteBuf::release);
     }
   }
 
   private void releaseDeliveredPermits() {
-    if (deliveredPermitCount > 0) {
-      budget.release(deliveredPermitCount);
-      deliveredPermitCount = 0;
-    }
+    releasePermits(deliveredPermitCount);
+    deliveredPermitCount = 0;
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.ChecksumReplicaResponse;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.ReadReplicaRequest;
@@ -51,6 +52,9 @@ final class FakeNode {
         StorageMethods.READ_REPLICA,
         ReadReplicaRequest::getLength,
         (peer, request) -> completedFuture(readReplica(request)));
+    server.register(
+        StorageMethods.CHECKSUM_REPLICA,
+        (peer, request) -> completedFuture(computeChecksum(request)));
     server.register(StorageMethods.GET_REPLICA_LENGTH, (peer, request) -> awaitLength(request));
     process.listen(process.getName() + ":1", server::accept);
   }
@@ -113,6 +117,15 @@ final class FakeNode {
                     .setRestarted(restarted)
                     .setReplicated(storageId % 3 == 0 && !restarted)
                     .build());
+  }
+
+  private ChecksumReplicaResponse computeChecksum(ReadReplicaRequest request)
+      throws ChainFsException {
+    RpcReply<ReadReplicaResponse> reply = readReplica(request);
+    ByteBuf range = Checksums.verifyRead(request, reply.message(), reply.attachment());
+    return ChecksumReplicaResponse.newBuilder()
+        .setChecksum(Checksums.compute(range, 0, request.getLength()))
+        .build();
   }
 
   private RpcReply<ReadReplicaResponse> readReplica(ReadReplicaRequest request)

@@ -7,7 +7,9 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.transport.simulation.SimulatedNetwork;
 import io.chainfs.transport.simulation.Simulation;
+import io.netty.buffer.ByteBuf;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -70,6 +72,35 @@ class ReadCursorTest {
         .isBetween(FakeCluster.BUDGET_BYTES / 2L, (long) FakeCluster.BUDGET_BYTES);
     cluster.checkNoLeaks();
     assertThat(cluster.verifyNextRead(cursor, offset)).isPositive();
+  }
+
+  @Test
+  void manyCursorsShareTheBudgetAndFreeTheirDeliveriesWhenIdle() {
+    int cursorCount = 40;
+    cluster.addSealedBlocks(1, 2 << 20);
+    FileReader reader = cluster.openReader();
+    long consumedBytes = 0;
+    List<Integer> heldByteCounts = new ArrayList<>();
+    for (int index = 0; index < cursorCount; index++) {
+      ReadCursor cursor = reader.createCursor(Long.MAX_VALUE);
+      long offset = 0;
+      while (offset < 512 << 10) {
+        offset += cluster.verifyNextRead(cursor, offset);
+      }
+      ByteBuf delivery = simulation.await(cursor.read(offset, 1));
+      cursor.setDeliveryReleaser(
+          () -> {
+            delivery.release();
+            return true;
+          });
+      consumedBytes += offset;
+      heldByteCounts.add(delivery.readableBytes());
+    }
+
+    assertThat(heldByteCounts).allMatch(byteCount -> byteCount > 0);
+    assertThat(countRequestedBytes() - consumedBytes)
+        .isLessThanOrEqualTo(
+            FakeCluster.BUDGET_BYTES + (long) cursorCount * ReadCursor.MIN_RANGE_BYTES);
   }
 
   @Test

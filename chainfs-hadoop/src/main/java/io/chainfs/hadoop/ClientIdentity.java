@@ -1,0 +1,115 @@
+package io.chainfs.hadoop;
+
+import io.chainfs.client.FileStatus;
+import io.chainfs.config.Settings;
+import io.chainfs.protocol.Role;
+import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.netty.TlsContext;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Map;
+import javax.naming.ldap.Rdn;
+import org.apache.hadoop.fs.permission.FsAction;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.security.AccessControlException;
+import org.apache.hadoop.security.UserGroupInformation;
+
+/** The user that the cluster sees: the certificate's subject, or without TLS the claimed name. */
+final class ClientIdentity {
+  private final PeerIdentity identity;
+
+  private ClientIdentity(PeerIdentity identity) {
+    this.identity = identity;
+  }
+
+  /**
+   * Returns the identity under which {@code user} acts, and completes {@code settings} for it. The
+   * login user acts as the configured identity. Another user, as in {@code doAs}, needs a
+   * certificate with that name, or one that may delegate.
+   */
+  static ClientIdentity selectIdentity(UserGroupInformation user, Map<String, String> settings)
+      throws IOException {
+    String userName = user.getShortUserName();
+    settings.putIfAbsent(TransportSettings.USER_NAME.key(), userName);
+    PeerIdentity configured = readIdentity(Settings.of(settings));
+    boolean loginUser =
+        user.getRealUser() == null
+            && userName.equals(UserGroupInformation.getLoginUser().getShortUserName());
+    if (loginUser || userName.equals(configured.name())) {
+      return new ClientIdentity(configured);
+    }
+    if (!configured.role().includes(Role.ADMIN)) {
+      throw new AccessControlException(
+          "cannot act as user=%s with the certificate of user=%s; set chainfs.tls.directory to that user's certificate or an admin's"
+              .formatted(userName, configured.name()));
+    }
+    settings.put(TransportSettings.USER_NAME.key(), userName);
+    if (configured.authenticated()) {
+      settings.put(TransportSettings.DELEGATED_SUBJECT.key(), createSubject(user));
+    }
+    return new ClientIdentity(readIdentity(Settings.of(settings)));
+  }
+
+  String getName() {
+    return identity.name();
+  }
+
+  /** Like the cluster, restricts only certificates of the role {@code user}. */
+  void checkAccess(FileStatus status, FsAction action) throws AccessControlException {
+    if (!identity.authenticated() || identity.role().includes(Role.ADMIN)) {
+      return;
+    }
+    FsPermission permission = new FsPermission((short) status.mode());
+    FsAction granted = permission.getOtherAction();
+    if (status.owner().equals(getName())) {
+      granted = permission.getUserAction();
+    } else if (identity.groups().contains(status.group())) {
+      granted = permission.getGroupAction();
+    }
+    if (!granted.implies(action)) {
+      throw new AccessControlException(
+          "permission denied for %s: user=%s needs access=%s with owner=%s group=%s mode=%04o"
+              .formatted(
+                  status.path(), getName(), action, status.owner(), status.group(), status.mode()));
+    }
+  }
+
+  private static String createSubject(UserGroupInformation user) {
+    StringBuilder subject =
+        new StringBuilder("OU=user,CN=").append(Rdn.escapeValue(user.getShortUserName()));
+    for (String group : user.getGroupNames()) {
+      subject.append(",O=").append(Rdn.escapeValue(group));
+    }
+    return subject.toString();
+  }
+
+  private static PeerIdentity readIdentity(Settings settings) throws IOException {
+    String tlsDirectory = settings.get(TransportSettings.TLS_DIRECTORY);
+    if (tlsDirectory.isEmpty()) {
+      return PeerIdentity.createUnauthenticated(TransportSettings.getUserName(settings));
+    }
+    String delegatedSubject = settings.get(TransportSettings.DELEGATED_SUBJECT);
+    return TlsContext.parseSubject(
+        delegatedSubject.isEmpty() ? readSubject(tlsDirectory) : delegatedSubject);
+  }
+
+  private static String readSubject(String tlsDirectory) throws IOException {
+    try (InputStream input =
+        Files.newInputStream(Path.of(tlsDirectory, TlsContext.CERTIFICATE_FILE))) {
+      var certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      return certificate.getSubjectX500Principal().getName();
+    } catch (IOException | CertificateException e) {
+      throw new IOException(
+          "chainfs.tls.directory=%s has no readable and valid %s"
+              .formatted(tlsDirectory, TlsContext.CERTIFICATE_FILE),
+          e);
+    }
+  }
+}
