@@ -1,5 +1,6 @@
 package io.chainfs.metadata.kv;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public interface KeyValueStore {
    * skip lookups, and ignores their failures.
    */
   default void prefetch(List<Runnable> lookups) {}
+
+/** Reads the keys into the store's cache on other threads. The result completes on any thread. */
+default CompletableFuture<Void> loadKeys(List<byte[]> keys) { return CompletableFuture.completedFuture(null); }
 
   /** Atomically applies the mutations in order and records {@code appliedIndex}. */
   void write(List<Mutation> mutations, long appliedIndex);

@@ -1,5 +1,7 @@
 package io.chainfs.metadata.kv;
 
+import java.util.concurrent.CompletableFuture;
+import io.chainfs.metadata.kv.KeyValueStore.Mutation;
 import static java.util.Objects.requireNonNullElse;
 
 import io.chainfs.protocol.message.CheckpointFile;
@@ -12,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.Map;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +46,14 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   /** The tables of the last checkpoint, by name, so that each is checksummed only once. */
   private final Map<String, CheckpointFile> knownTables = new HashMap<>();
 
-  private RocksDB database;
+  /** Keeps the database open during reads for which the event loop does not wait. */
+private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+
+private RocksDB database;
   private long digest;
   private volatile long appliedIndex;
   private volatile @Nullable IOException failure;
-  private boolean closed;
+  private volatile boolean closed;
 
   private RocksDbStore(Path workingDirectory, RocksDbOptions options, RocksDB database) {
     this.workingDirectory = workingDirectory;
@@ -97,6 +104,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   public void prefetch(List<Runnable> lookups) {
     prefetchPool.runLookups(lookups);
   }
+
+@Override
+public CompletableFuture<Void> loadKeys(List<byte[]> keys) { return prefetchPool.startLookups(keys.stream().<Runnable>map(key -> () -> loadKey(key)).toList()); }
 
   @Override
   public void write(List<Mutation> mutations, long appliedIndex) {
@@ -188,9 +198,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
       throws IOException {
     CheckpointFiles.verifyFiles(checkpointDirectory, files);
     setKnownTables(files);
-    closed = true;
-    database.close();
-    clearDirectory(workingDirectory);
+    closeDatabase(); clearDirectory(workingDirectory);
     for (CheckpointFile entry : files) {
       Path file = checkpointDirectory.resolve(entry.getName());
       Path target = workingDirectory.resolve(entry.getName());
@@ -227,14 +235,23 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public synchronized void close() {
-    closed = true;
-    database.close();
+    closeDatabase();
     prefetchPool.close();
     writeOptions.close();
     options.close();
   }
 
-  /** A call on a closed handle would crash the JVM. */
+  private void loadKey(byte[] key) {
+ closeLock.readLock().lock();
+ try { get(key); } finally { closeLock.readLock().unlock(); }
+}
+
+private void closeDatabase() {
+ closeLock.writeLock().lock();
+ try { closed = true; database.close(); } finally { closeLock.writeLock().unlock(); }
+}
+
+/** A call on a closed handle would crash the JVM. */
   private RocksDB getDatabase() {
     if (closed) {
       throw new IllegalStateException("the store in " + workingDirectory + " is closed");

@@ -75,7 +75,7 @@ public final class LeaderSettings {
       Setting.ofInt(
               "repair.copies.per.node",
               "4",
-              "Concurrent copies of large blocks from or to one node. Blocks with one replica may use twice as many.")
+              "Concurrent copies of large blocks from one node, and also to one node. Blocks with one replica may use twice as many.")
           .withRange("1", "64");
   public static final Setting<Duration> INVENTORY_INTERVAL =
       Setting.ofDuration(

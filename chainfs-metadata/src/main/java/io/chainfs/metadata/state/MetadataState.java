@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.chainfs.metadata.kv.KeyValueStore;
@@ -161,9 +162,7 @@ public final class MetadataState implements StateView {
   }
 
   @Override
-  public void prefetchBlocks(List<Long> blockIds) {
-    prefetcher.prefetchBlocks(blockIds);
-  }
+  public CompletableFuture<Void> loadBlocks(List<Long> blockIds) { return prefetcher.loadBlocks(blockIds); }
 
   @Override
   public List<BlockRecord> listFileBlocks(

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state;
 
+import java.util.concurrent.CompletableFuture;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
@@ -37,13 +38,8 @@ public final class Prefetcher {
     tables.records.readInParallel(queries);
   }
 
-  void prefetchBlocks(List<Long> blockIds) {
-    if (isEnabled()) {
-      List<Runnable> lookups = new ArrayList<>();
-      blockIds.forEach(blockId -> addBlockLookup(lookups, blockId));
-      tables.records.loadInParallel(lookups);
-    }
-  }
+  CompletableFuture<Void> loadBlocks(List<Long> blockIds) {
+ return isEnabled() ? tables.records.loadKeys(blockIds.stream().map(Table.BLOCKS::createKey).toList()) : CompletableFuture.completedFuture(null); }
 
   /** Followers need this as much as the leader, because they apply the same commands. */
   void prefetchEntry(LogEntry entry) {

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.kv.KeyValueStore;
@@ -151,7 +152,9 @@ final class RecordStore {
     }
   }
 
-  boolean isCached(Key key) {
+  CompletableFuture<Void> loadKeys(List<Key> keys) { return store.loadKeys(keys.stream().filter(key -> !isCached(key)).map(Key::getBytes).toList()); }
+
+boolean isCached(Key key) {
     return cache.containsKey(key);
   }
 

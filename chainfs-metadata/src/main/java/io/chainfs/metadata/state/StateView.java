@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state;
 
+import java.util.concurrent.CompletableFuture;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.NodeRecord;
@@ -43,8 +44,8 @@ public interface StateView {
 
   @Nullable BlockRecord getBlock(long blockId);
 
-  /** Speeds up the {@link #getBlock} calls that follow. */
-  void prefetchBlocks(List<Long> blockIds);
+  /** Reads the blocks from the disk on other threads. The result completes on any thread. */
+CompletableFuture<Void> loadBlocks(List<Long> blockIds);
 
   /** Returns the sealed and then the open blocks of a file that the caller may read. */
   List<BlockRecord> listFileBlocks(Caller caller, String path, int startBlockIndex, int limit)

@@ -57,7 +57,8 @@ final class FakeStorageNode {
   boolean heartbeatsEnabled = true;
   boolean failCopies;
   Duration copyDuration = Duration.ZERO;
-  Duration listingDuration = Duration.ZERO;
+  boolean serialCopies;
+Duration listingDuration = Duration.ZERO;
   LongSupplier syncLatencyMicros = () -> NORMAL_LATENCY_MICROS;
   final Set<FakeStorageNode> unreachablePeers = new HashSet<>();
   LongSupplier queueMicros = () -> 0;
@@ -73,7 +74,8 @@ final class FakeStorageNode {
   private final LeaderFixture cluster;
   private final Set<Long> unreportedDamage = new TreeSet<>();
   private final Set<Long> deletedReplicaIds = new TreeSet<>();
-  private MetadataChannel channel;
+  private CompletableFuture<Void> lastCopy = CompletableFuture.completedFuture(null);
+private MetadataChannel channel;
 
   FakeStorageNode(LeaderFixture cluster, long storageId) {
     this.cluster = cluster;
@@ -246,9 +248,8 @@ final class FakeStorageNode {
       throw new ChainFsException(ErrorCode.BLOCK_UNAVAILABLE, "no source has the data");
     }
     maxRunningCopyCount = Math.max(maxRunningCopyCount, ++runningCopyCount);
-    return process
-        .getEventLoop()
-        .sleep(copyDuration)
+    lastCopy = serialCopies ? lastCopy.thenCompose(finished -> process.getEventLoop().sleep(copyDuration)) : process.getEventLoop().sleep(copyDuration);
+return lastCopy
         .thenApply(
             elapsed -> {
               runningCopyCount--;

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader;
 
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -250,20 +251,13 @@ final class LeaderFixture {
   /** Writes a file of one full block. */
   Pipeline writeClosedFile(String path) {
     OpenWriterResponse writer = createFile(path);
-    Pipeline pipeline = writer.getPipeline();
-    storeReplicas(pipeline, true, BLOCK_SIZE, BLOCK_SIZE, BLOCK_SIZE);
-    commit(
-        CommitRequest.newBuilder()
-            .setHandle(writer.getHandle())
-            .setCloseFile(true)
-            .setFileLength(BLOCK_SIZE)
-            .setBlock(
-                BlockCommit.newBuilder()
-                    .setStamp(pipeline.getStamp())
-                    .setLength(BLOCK_SIZE)
-                    .setSeal(true)));
-    return pipeline;
-  }
+simulation.await(closeFile(writer.getHandle(), writer.getPipeline()));
+return writer.getPipeline(); }
+
+/** Writes a file of one full block with the placement of a bulk stream. */
+CompletableFuture<Empty> writeBulkFile(String path) {
+ return startCreate(path).thenCompose(writer -> allocatePipeline(AllocatePipelineRequest.newBuilder().setHandle(writer.getHandle()).setBulk(true)).thenCompose(pipeline -> closeFile(writer.getHandle(), pipeline)));
+}
 
   /** Writes the files /0, /1 and so on. */
   List<Pipeline> writeClosedFiles(int fileCount) {
@@ -357,9 +351,12 @@ final class LeaderFixture {
     }
   }
 
-  private void commit(CommitRequest.Builder request) {
-    simulation.await(
-        channel.mutate(
-            NamespaceMethods.COMMIT, call -> request.setCall(call).build(), CALL_TIMEOUT));
-  }
+  private CompletableFuture<Empty> closeFile(WriterHandle handle, Pipeline pipeline) {
+ storeReplicas(pipeline, true, BLOCK_SIZE, BLOCK_SIZE, BLOCK_SIZE);
+ return startCommit(CommitRequest.newBuilder().setHandle(handle).setCloseFile(true).setFileLength(BLOCK_SIZE).setBlock(BlockCommit.newBuilder().setStamp(pipeline.getStamp()).setLength(BLOCK_SIZE).setSeal(true)));
+}
+
+private void commit(CommitRequest.Builder request) { simulation.await(startCommit(request)); }
+
+private CompletableFuture<Empty> startCommit(CommitRequest.Builder request) { return channel.mutate(NamespaceMethods.COMMIT, call -> request.setCall(call).build(), CALL_TIMEOUT); }
 }

@@ -1,5 +1,7 @@
 package io.chainfs.metadata.state;
 
+import io.chainfs.metadata.kv.KeyValueStore.Mutation;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.kv.KeyValueStore;
@@ -17,8 +19,10 @@ class PrefetcherTest {
   private final Set<Key> prefetchedKeys = new TreeSet<>();
   private final Set<Key> readKeys = new TreeSet<>();
 
-  @Test
-  void prefetchedBlocksAreNotReadAgain() {
+  private int backgroundKeyCount;
+
+@Test
+  void onlyUncachedBlocksAreLoadedInTheBackground() {
     fixture.applyCommand(Commands.createDirectories("/a"));
     OpenWriterResponse writer = fixture.createFile("/a/file");
     fixture.applyCommand(Commands.sealBlock(writer.getHandle(), 0, writer.getPipeline(), 10));
@@ -26,10 +30,12 @@ class PrefetcherTest {
     fixture.applyCommand(Commands.sealBlock(writer.getHandle(), 1, second, 10));
     reloadWithFileCount(50_000_000);
 
-    fixture.state.prefetchBlocks(List.of(writer.getPipeline().getBlockId(), second.getBlockId()));
+    fixture.state.getBlock(second.getBlockId());
+readKeys.clear();
 
-    assertThat(fixture.state.getBlock(second.getBlockId()).getLength()).isEqualTo(10);
-    assertThat(prefetchedKeys).hasSize(2);
+fixture.state.loadBlocks(List.of(writer.getPipeline().getBlockId(), second.getBlockId()));
+
+    assertThat(backgroundKeyCount).isEqualTo(1);
     assertThat(readKeys).isEmpty();
   }
 
@@ -92,6 +98,8 @@ class PrefetcherTest {
   }
 
   private final class RecordingStore implements KeyValueStore {
+@Override public CompletableFuture<Void> loadKeys(List<byte[]> keys) { backgroundKeyCount += keys.size(); return CompletableFuture.completedFuture(null); }
+
     private Set<Key> recordedKeys = readKeys;
 
     @Override

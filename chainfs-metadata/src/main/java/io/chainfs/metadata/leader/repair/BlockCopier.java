@@ -32,12 +32,17 @@ final class BlockCopier {
   private static final long BYTES_PER_SLOT = 512 << 10;
   private static final int MAX_SLOTS_PER_COPY = 16;
 
-  private final LeaderRuntime runtime;
+  /** A node has separate slots for each direction. */
+enum Role { SOURCE, TARGET }
+
+private record SlotOwner(long storageId, Role role) {}
+
+private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final NodeClient nodeClient;
   private final BlockUpdateBatcher batcher;
   private final int slotsPerNode;
-  private final Map<Long, Integer> usedSlots = new HashMap<>();
+  private final Map<SlotOwner, Integer> usedSlots = new HashMap<>();
   private final Set<Long> activeBlockIds = new HashSet<>();
 
   BlockCopier(
@@ -58,8 +63,7 @@ final class BlockCopier {
   }
 
   /** Urgent copies have twice the budget, so they start at once and then displace the others. */
-  boolean hasFreeSlot(Node node, boolean urgent) {
-    return getUsedSlots(node) < (urgent ? 2 : 1) * slotsPerNode;
+  boolean hasFreeSlot(Node node, Role role, boolean urgent) { return getUsedSlots(node, role) < (urgent ? 2 : 1) * slotsPerNode;
   }
 
   /** Returns the reachable replicas, best first. Invalid ones may still have intact chunks. */
@@ -73,7 +77,7 @@ final class BlockCopier {
             Comparator.comparing(
                     (ReplicaRecord replica) -> replica.getState() != ReplicaState.REPLICA_VALID)
                 .thenComparing(replica -> registry.getNode(replica).isDegraded())
-                .thenComparingInt(replica -> getUsedSlots(registry.getNode(replica))))
+                .thenComparingInt(replica -> getUsedSlots(registry.getNode(replica), Role.SOURCE)))
         .toList();
   }
 
@@ -87,7 +91,7 @@ final class BlockCopier {
       BlockRecord block, List<ReplicaRecord> sources, Node target, List<Long> vacatedStorageIds) {
     long blockId = block.getBlockId();
     int slotCount = (int) Math.min(MAX_SLOTS_PER_COPY, 1 + block.getLength() / BYTES_PER_SLOT);
-    List<Long> chargedStorageIds = List.of(sources.get(0).getStorageId(), target.getStorageId());
+    List<SlotOwner> owners = List.of(new SlotOwner(sources.get(0).getStorageId(), Role.SOURCE), new SlotOwner(target.getStorageId(), Role.TARGET));
     CopyReplicaRequest.Builder request =
         CopyReplicaRequest.newBuilder()
             .setBlockId(blockId)
@@ -96,7 +100,7 @@ final class BlockCopier {
             .setRepair(true);
     sources.forEach(source -> request.addSources(runtime.getView().getLocation(source)));
     activeBlockIds.add(blockId);
-    addUsedSlots(chargedStorageIds, slotCount);
+    addUsedSlots(owners, slotCount);
     return batcher
         .submitUpdate(
             BlockUpdate.newBuilder().setBlockId(blockId).addTargetStorageIds(target.getStorageId()),
@@ -105,7 +109,7 @@ final class BlockCopier {
         .whenComplete(
             (copied, error) -> {
               activeBlockIds.remove(blockId);
-              addUsedSlots(chargedStorageIds, -slotCount);
+              addUsedSlots(owners, -slotCount);
             });
   }
 
@@ -148,14 +152,9 @@ final class BlockCopier {
                 batcher.submitUpdate(outcome.addCompletedReplicaIds(replicaId), vacatedStorageIds));
   }
 
-  private int getUsedSlots(Node node) {
-    return usedSlots.getOrDefault(node.getStorageId(), 0);
-  }
+  int getUsedSlots(Node node, Role role) { return usedSlots.getOrDefault(new SlotOwner(node.getStorageId(), role), 0); }
 
-  private void addUsedSlots(List<Long> storageIds, int slotCount) {
-    for (long storageId : storageIds) {
-      usedSlots.merge(storageId, slotCount, Integer::sum);
-      usedSlots.remove(storageId, 0);
+private void addUsedSlots(List<SlotOwner> owners, int slotCount) { for (SlotOwner owner : owners) { usedSlots.merge(owner, slotCount, Integer::sum); usedSlots.remove(owner, 0);
     }
   }
 }

@@ -63,7 +63,7 @@ final class InventoryComparison {
 
   /** Completes with whether the comparison has finished. A page that fails can be repeated. */
   CompletableFuture<Boolean> compareNextPage() {
-    return comparePage()
+    return runtime.loadBlocksOfNode(node.getStorageId(), cursor, PAGE_SIZE).thenCompose(loaded -> comparePage())
         .thenCompose(this::excludeDeletedReplicas)
         .thenCompose(
             page ->
@@ -100,7 +100,7 @@ final class InventoryComparison {
   private CompletableFuture<Page> comparePage() {
     List<StateView.IndexedReplica> indexPage =
         view.listReplicas(node.getStorageId(), cursor, PAGE_SIZE);
-    view.prefetchBlocks(indexPage.stream().map(StateView.IndexedReplica::blockId).toList());
+    
     NavigableMap<Long, BlockRecord> blocks = new TreeMap<>();
     indexPage.forEach(
         indexed ->

@@ -83,7 +83,10 @@ final class Rebalancer {
     // The host and rack rules may forbid all moves within one fixed pair.
     runtime.shuffle(targets);
     for (int index = 0; index < sources.size(); index++) {
-      moveReplicas(sources.get(index), targets.get(index));
+      Node source = sources.get(index);
+Node target = targets.get(index);
+long cursor = cursors.getOrDefault(source.getStorageId(), 0L);
+runtime.runAfter(runtime.loadBlocksOfNode(source.getStorageId(), cursor, REPLICAS_PER_PAIR), () -> moveReplicas(source, target));
     }
   }
 
@@ -109,7 +112,7 @@ final class Rebalancer {
     }
     long movedBytes = 0;
     for (StateView.IndexedReplica replica : page) {
-      if (movedBytes >= bytesPerSecond || !copier.hasFreeSlot(target, false)) {
+      if (movedBytes >= bytesPerSecond || !copier.hasFreeSlot(target, BlockCopier.Role.TARGET, false)) {
         break;
       }
       cursors.put(storageId, replica.replicaId());

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader.repair;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.leader.health.Node;
@@ -68,7 +69,7 @@ final class RepairScheduler {
     this.selector = selector;
     this.batcher = batcher;
     this.copier = copier;
-    runtime.schedulePeriodic(IDLE_INTERVAL, this::runStep);
+    runtime.schedulePeriodic(IDLE_INTERVAL, this::scheduleStep);
   }
 
   boolean isRepairing() {
@@ -76,20 +77,18 @@ final class RepairScheduler {
   }
 
   void scheduleStep() {
-    if (!stepScheduled) {
-      stepScheduled = true;
-      runtime.schedule(
-          STEP_DELAY,
-          () -> {
-            stepScheduled = false;
-            runStep();
-          });
-    }
-  }
+    if (!stepScheduled && runtime.getView().getRepairBacklog() > 0) {
+ stepScheduled = true;
+ runtime.schedule(STEP_DELAY, () -> runtime.runAfter(loadPages(), this::runStep));
+} }
 
-  private void runStep() {
+private CompletableFuture<Void> loadPages() { return runtime.loadBlocks(IntStream.range(0, cursors.length).mapToObj(this::listPage).flatMap(List::stream).toList()); }
+
+private List<Long> listPage(int priority) { return runtime.getView().listRepairs(priority, cursors[priority], BLOCKS_PER_STEP); }
+
+  private void runStep() { stepScheduled = false;
     // A new leader presumes dead nodes alive, and would discard other replicas in their favor.
-    if (runtime.getView().getRepairBacklog() == 0 || !registry.isLivenessKnown()) {
+    if ( !registry.isLivenessKnown()) {
       return;
     }
     if (batcher.isSaturated()) {
@@ -103,8 +102,7 @@ final class RepairScheduler {
 
   private void examinePage(int priority) {
     StateView view = runtime.getView();
-    List<Long> blockIds = view.listRepairs(priority, cursors[priority], BLOCKS_PER_STEP);
-    view.prefetchBlocks(blockIds);
+    List<Long> blockIds = listPage(priority);
     int busyCount = 0;
     for (long blockId : blockIds) {
       cursors[priority] = blockId;
@@ -139,10 +137,10 @@ final class RepairScheduler {
     if (targetFilter == null) {
       return Outcome.WAITING;
     }
-    Predicate<Node> hasFreeSlot = node -> copier.hasFreeSlot(node, health.isUrgent());
+    Predicate<Node> hasFreeSlot = node -> copier.hasFreeSlot(node, BlockCopier.Role.TARGET, health.isUrgent());
     Node target =
-        hasFreeSlot.test(registry.getNode(sources.get(0)))
-            ? selector.findLightlyLoadedNode(targetFilter.and(hasFreeSlot))
+        copier.hasFreeSlot(registry.getNode(sources.get(0)), BlockCopier.Role.SOURCE, health.isUrgent())
+            ? chooseTarget(targetFilter.and(hasFreeSlot))
             : null;
     if (target == null) {
       return Outcome.BUSY;
@@ -151,7 +149,13 @@ final class RepairScheduler {
     return Outcome.PROGRESS;
   }
 
-  /** Updates the block's priority or, if it has three replicas, removes the excess ones. */
+  /** A target limits its own copy rate, so a repair is fastest if none is idle. */
+private @Nullable Node chooseTarget(Predicate<Node> filter) {
+ Node idleNode = selector.findLightlyLoadedNode(node -> copier.getUsedSlots(node, BlockCopier.Role.TARGET) == 0 && filter.test(node));
+ return idleNode == null ? selector.findLightlyLoadedNode(filter) : idleNode;
+}
+
+/** Updates the block's priority or, if it has three replicas, removes the excess ones. */
   private void evaluateBlock(long blockId, List<Long> abandonedReplicaIds) {
     runtime.countEvents(LeaderEvent.COPY_TARGET_ABANDONED, abandonedReplicaIds.size());
     backoffs.remove(blockId);
