@@ -1,7 +1,7 @@
 package io.chainfs.metadata.kv;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +31,10 @@ public interface KeyValueStore {
    */
   default void prefetch(List<Runnable> lookups) {}
 
-/** Reads the keys into the store's cache on other threads. The result completes on any thread. */
-default CompletableFuture<Void> loadKeys(List<byte[]> keys) { return CompletableFuture.completedFuture(null); }
+  /** Reads the keys into the store's cache on other threads. The result completes on any thread. */
+  default CompletableFuture<Void> loadKeys(List<byte[]> keys) {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** Atomically applies the mutations in order and records {@code appliedIndex}. */
   void write(List<Mutation> mutations, long appliedIndex);

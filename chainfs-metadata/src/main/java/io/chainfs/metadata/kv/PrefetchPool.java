@@ -18,19 +18,24 @@ final class PrefetchPool implements AutoCloseable {
   /** The queue depth that the disk sees. */
   private static final int THREAD_COUNT = 32;
 
-/** Fewer, so that background reads leave the disk to those that a client awaits. */
-private static final int BACKGROUND_THREAD_COUNT = 8;
+  /** Fewer, so that background reads leave the disk to those that a client awaits. */
+  private static final int BACKGROUND_THREAD_COUNT = 8;
 
   private final ExecutorService executor =
       Executors.newFixedThreadPool(THREAD_COUNT, new DefaultThreadFactory("prefetch", true));
 
-  private final ExecutorService backgroundExecutor = Executors.newFixedThreadPool(BACKGROUND_THREAD_COUNT, new DefaultThreadFactory("background-read", true));
+  private final ExecutorService backgroundExecutor =
+      Executors.newFixedThreadPool(
+          BACKGROUND_THREAD_COUNT, new DefaultThreadFactory("background-read", true));
 
-CompletableFuture<Void> startLookups(List<Runnable> lookups) {
- return CompletableFuture.allOf(lookups.stream().map(lookup -> CompletableFuture.runAsync(lookup, backgroundExecutor)).toArray(CompletableFuture<?>[]::new));
-}
+  CompletableFuture<Void> startLookups(List<Runnable> lookups) {
+    return CompletableFuture.allOf(
+        lookups.stream()
+            .map(lookup -> CompletableFuture.runAsync(lookup, backgroundExecutor))
+            .toArray(CompletableFuture<?>[]::new));
+  }
 
-void runLookups(List<Runnable> lookups) {
+  void runLookups(List<Runnable> lookups) {
     if (lookups.size() > 1) {
       Batch batch = new Batch(lookups);
       batch.run();
@@ -40,7 +45,8 @@ void runLookups(List<Runnable> lookups) {
 
   @Override
   public void close() {
-    executor.shutdown(); backgroundExecutor.shutdown();
+    executor.shutdown();
+    backgroundExecutor.shutdown();
   }
 
   /**

@@ -1,9 +1,8 @@
 package io.chainfs.metadata.kv;
 
-import java.util.concurrent.CompletableFuture;
-import io.chainfs.metadata.kv.KeyValueStore.Mutation;
 import static java.util.Objects.requireNonNullElse;
 
+import io.chainfs.metadata.kv.KeyValueStore.Mutation;
 import io.chainfs.protocol.message.CheckpointFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,9 +13,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.Map;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -47,9 +47,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private final Map<String, CheckpointFile> knownTables = new HashMap<>();
 
   /** Keeps the database open during reads for which the event loop does not wait. */
-private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
 
-private RocksDB database;
+  private RocksDB database;
   private long digest;
   private volatile long appliedIndex;
   private volatile @Nullable IOException failure;
@@ -105,8 +105,11 @@ private RocksDB database;
     prefetchPool.runLookups(lookups);
   }
 
-@Override
-public CompletableFuture<Void> loadKeys(List<byte[]> keys) { return prefetchPool.startLookups(keys.stream().<Runnable>map(key -> () -> loadKey(key)).toList()); }
+  @Override
+  public CompletableFuture<Void> loadKeys(List<byte[]> keys) {
+    return prefetchPool.startLookups(
+        keys.stream().<Runnable>map(key -> () -> loadKey(key)).toList());
+  }
 
   @Override
   public void write(List<Mutation> mutations, long appliedIndex) {
@@ -198,7 +201,8 @@ public CompletableFuture<Void> loadKeys(List<byte[]> keys) { return prefetchPool
       throws IOException {
     CheckpointFiles.verifyFiles(checkpointDirectory, files);
     setKnownTables(files);
-    closeDatabase(); clearDirectory(workingDirectory);
+    closeDatabase();
+    clearDirectory(workingDirectory);
     for (CheckpointFile entry : files) {
       Path file = checkpointDirectory.resolve(entry.getName());
       Path target = workingDirectory.resolve(entry.getName());
@@ -242,16 +246,25 @@ public CompletableFuture<Void> loadKeys(List<byte[]> keys) { return prefetchPool
   }
 
   private void loadKey(byte[] key) {
- closeLock.readLock().lock();
- try { get(key); } finally { closeLock.readLock().unlock(); }
-}
+    closeLock.readLock().lock();
+    try {
+      get(key);
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
 
-private void closeDatabase() {
- closeLock.writeLock().lock();
- try { closed = true; database.close(); } finally { closeLock.writeLock().unlock(); }
-}
+  private void closeDatabase() {
+    closeLock.writeLock().lock();
+    try {
+      closed = true;
+      database.close();
+    } finally {
+      closeLock.writeLock().unlock();
+    }
+  }
 
-/** A call on a closed handle would crash the JVM. */
+  /** A call on a closed handle would crash the JVM. */
   private RocksDB getDatabase() {
     if (closed) {
       throw new IllegalStateException("the store in " + workingDirectory + " is closed");

@@ -1,6 +1,5 @@
 package io.chainfs.metadata.state;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.chainfs.metadata.kv.KeyValueStore;
@@ -19,6 +18,7 @@ import io.chainfs.protocol.message.WriterHandle;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,7 +162,9 @@ public final class MetadataState implements StateView {
   }
 
   @Override
-  public CompletableFuture<Void> loadBlocks(List<Long> blockIds) { return prefetcher.loadBlocks(blockIds); }
+  public CompletableFuture<Void> loadBlocks(List<Long> blockIds) {
+    return prefetcher.loadBlocks(blockIds);
+  }
 
   @Override
   public List<BlockRecord> listFileBlocks(

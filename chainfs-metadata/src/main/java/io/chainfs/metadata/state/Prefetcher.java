@@ -1,6 +1,5 @@
 package io.chainfs.metadata.state;
 
-import java.util.concurrent.CompletableFuture;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
@@ -9,6 +8,7 @@ import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.protocol.ChainFsException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads in parallel the records that the event loop is about to read one by one, so that their
@@ -39,7 +39,10 @@ public final class Prefetcher {
   }
 
   CompletableFuture<Void> loadBlocks(List<Long> blockIds) {
- return isEnabled() ? tables.records.loadKeys(blockIds.stream().map(Table.BLOCKS::createKey).toList()) : CompletableFuture.completedFuture(null); }
+    return isEnabled()
+        ? tables.records.loadKeys(blockIds.stream().map(Table.BLOCKS::createKey).toList())
+        : CompletableFuture.completedFuture(null);
+  }
 
   /** Followers need this as much as the leader, because they apply the same commands. */
   void prefetchEntry(LogEntry entry) {

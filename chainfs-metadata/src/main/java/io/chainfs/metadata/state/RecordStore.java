@@ -1,6 +1,5 @@
 package io.chainfs.metadata.state;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.kv.KeyValueStore;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -152,9 +152,11 @@ final class RecordStore {
     }
   }
 
-  CompletableFuture<Void> loadKeys(List<Key> keys) { return store.loadKeys(keys.stream().filter(key -> !isCached(key)).map(Key::getBytes).toList()); }
+  CompletableFuture<Void> loadKeys(List<Key> keys) {
+    return store.loadKeys(keys.stream().filter(key -> !isCached(key)).map(Key::getBytes).toList());
+  }
 
-boolean isCached(Key key) {
+  boolean isCached(Key key) {
     return cache.containsKey(key);
   }
 

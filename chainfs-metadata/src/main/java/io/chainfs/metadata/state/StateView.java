@@ -1,6 +1,5 @@
 package io.chainfs.metadata.state;
 
-import java.util.concurrent.CompletableFuture;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.NodeRecord;
@@ -13,6 +12,7 @@ import io.chainfs.protocol.message.ReplicaLocation;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to the applied state, on the event loop. A read is linearizable after a barrier. */
@@ -45,7 +45,7 @@ public interface StateView {
   @Nullable BlockRecord getBlock(long blockId);
 
   /** Reads the blocks from the disk on other threads. The result completes on any thread. */
-CompletableFuture<Void> loadBlocks(List<Long> blockIds);
+  CompletableFuture<Void> loadBlocks(List<Long> blockIds);
 
   /** Returns the sealed and then the open blocks of a file that the caller may read. */
   List<BlockRecord> listFileBlocks(Caller caller, String path, int startBlockIndex, int limit)

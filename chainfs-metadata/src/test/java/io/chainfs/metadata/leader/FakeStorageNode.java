@@ -58,7 +58,7 @@ final class FakeStorageNode {
   boolean failCopies;
   Duration copyDuration = Duration.ZERO;
   boolean serialCopies;
-Duration listingDuration = Duration.ZERO;
+  Duration listingDuration = Duration.ZERO;
   LongSupplier syncLatencyMicros = () -> NORMAL_LATENCY_MICROS;
   final Set<FakeStorageNode> unreachablePeers = new HashSet<>();
   LongSupplier queueMicros = () -> 0;
@@ -75,7 +75,7 @@ Duration listingDuration = Duration.ZERO;
   private final Set<Long> unreportedDamage = new TreeSet<>();
   private final Set<Long> deletedReplicaIds = new TreeSet<>();
   private CompletableFuture<Void> lastCopy = CompletableFuture.completedFuture(null);
-private MetadataChannel channel;
+  private MetadataChannel channel;
 
   FakeStorageNode(LeaderFixture cluster, long storageId) {
     this.cluster = cluster;
@@ -248,23 +248,24 @@ private MetadataChannel channel;
       throw new ChainFsException(ErrorCode.BLOCK_UNAVAILABLE, "no source has the data");
     }
     maxRunningCopyCount = Math.max(maxRunningCopyCount, ++runningCopyCount);
-    lastCopy = serialCopies ? lastCopy.thenCompose(finished -> process.getEventLoop().sleep(copyDuration)) : process.getEventLoop().sleep(copyDuration);
-return lastCopy
-        .thenApply(
-            elapsed -> {
-              runningCopyCount--;
-              if (deletedReplicaIds.contains(request.getReplicaId())) {
-                throw new CompletionException(
-                    new ChainFsException(ErrorCode.STALE_STAMP, "deleted"));
-              }
-              storeReplica(
-                  request.getReplicaId(),
-                  request.getBlockId(),
-                  request.getStamp(),
-                  request.getLength(),
-                  request.getRepair());
-              return Empty.getDefaultInstance();
-            });
+    lastCopy =
+        serialCopies
+            ? lastCopy.thenCompose(finished -> process.getEventLoop().sleep(copyDuration))
+            : process.getEventLoop().sleep(copyDuration);
+    return lastCopy.thenApply(
+        elapsed -> {
+          runningCopyCount--;
+          if (deletedReplicaIds.contains(request.getReplicaId())) {
+            throw new CompletionException(new ChainFsException(ErrorCode.STALE_STAMP, "deleted"));
+          }
+          storeReplica(
+              request.getReplicaId(),
+              request.getBlockId(),
+              request.getStamp(),
+              request.getLength(),
+              request.getRepair());
+          return Empty.getDefaultInstance();
+        });
   }
 
   private boolean canServe(long replicaId, CopyReplicaRequest request) {

@@ -83,20 +83,20 @@ class InventoryTest {
   }
 
   @Test
-void periodicComparisonFindsDifferencesBetweenMatchingPages() {
- cluster.writeClosedFiles(1300);
- cluster.runForSeconds(5);
- List<Long> replicaIds = List.copyOf(node.replicas.keySet());
- node.replicas.remove(replicaIds.get(250));
- node.updateReplica(replicaIds.get(999), replica -> replica.setDamaged(true));
+  void periodicComparisonFindsDifferencesBetweenMatchingPages() {
+    cluster.writeClosedFiles(1300);
+    cluster.runForSeconds(5);
+    List<Long> replicaIds = List.copyOf(node.replicas.keySet());
+    node.replicas.remove(replicaIds.get(250));
+    node.updateReplica(replicaIds.get(999), replica -> replica.setDamaged(true));
 
- cluster.runForSeconds(25);
+    cluster.runForSeconds(25);
 
- assertThat(cluster.getEventCount(LeaderEvent.REPLICA_REPAIRED)).isEqualTo(2);
- cluster.assertFilesReplicated(1300);
-}
+    assertThat(cluster.getEventCount(LeaderEvent.REPLICA_REPAIRED)).isEqualTo(2);
+    cluster.assertFilesReplicated(1300);
+  }
 
-@Test
+  @Test
   void sealsReplicaWhoseFinalPacketWasLost() {
     cluster.runForSeconds(10);
     cluster.writeClosedFile("/file");

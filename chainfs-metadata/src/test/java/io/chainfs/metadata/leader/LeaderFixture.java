@@ -1,6 +1,5 @@
 package io.chainfs.metadata.leader;
 
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -251,13 +250,21 @@ final class LeaderFixture {
   /** Writes a file of one full block. */
   Pipeline writeClosedFile(String path) {
     OpenWriterResponse writer = createFile(path);
-simulation.await(closeFile(writer.getHandle(), writer.getPipeline()));
-return writer.getPipeline(); }
+    simulation.await(closeFile(writer.getHandle(), writer.getPipeline()));
+    return writer.getPipeline();
+  }
 
-/** Writes a file of one full block with the placement of a bulk stream. */
-CompletableFuture<Empty> writeBulkFile(String path) {
- return startCreate(path).thenCompose(writer -> allocatePipeline(AllocatePipelineRequest.newBuilder().setHandle(writer.getHandle()).setBulk(true)).thenCompose(pipeline -> closeFile(writer.getHandle(), pipeline)));
-}
+  /** Writes a file of one full block with the placement of a bulk stream. */
+  CompletableFuture<Empty> writeBulkFile(String path) {
+    return startCreate(path)
+        .thenCompose(
+            writer ->
+                allocatePipeline(
+                        AllocatePipelineRequest.newBuilder()
+                            .setHandle(writer.getHandle())
+                            .setBulk(true))
+                    .thenCompose(pipeline -> closeFile(writer.getHandle(), pipeline)));
+  }
 
   /** Writes the files /0, /1 and so on. */
   List<Pipeline> writeClosedFiles(int fileCount) {
@@ -352,11 +359,25 @@ CompletableFuture<Empty> writeBulkFile(String path) {
   }
 
   private CompletableFuture<Empty> closeFile(WriterHandle handle, Pipeline pipeline) {
- storeReplicas(pipeline, true, BLOCK_SIZE, BLOCK_SIZE, BLOCK_SIZE);
- return startCommit(CommitRequest.newBuilder().setHandle(handle).setCloseFile(true).setFileLength(BLOCK_SIZE).setBlock(BlockCommit.newBuilder().setStamp(pipeline.getStamp()).setLength(BLOCK_SIZE).setSeal(true)));
-}
+    storeReplicas(pipeline, true, BLOCK_SIZE, BLOCK_SIZE, BLOCK_SIZE);
+    return startCommit(
+        CommitRequest.newBuilder()
+            .setHandle(handle)
+            .setCloseFile(true)
+            .setFileLength(BLOCK_SIZE)
+            .setBlock(
+                BlockCommit.newBuilder()
+                    .setStamp(pipeline.getStamp())
+                    .setLength(BLOCK_SIZE)
+                    .setSeal(true)));
+  }
 
-private void commit(CommitRequest.Builder request) { simulation.await(startCommit(request)); }
+  private void commit(CommitRequest.Builder request) {
+    simulation.await(startCommit(request));
+  }
 
-private CompletableFuture<Empty> startCommit(CommitRequest.Builder request) { return channel.mutate(NamespaceMethods.COMMIT, call -> request.setCall(call).build(), CALL_TIMEOUT); }
+  private CompletableFuture<Empty> startCommit(CommitRequest.Builder request) {
+    return channel.mutate(
+        NamespaceMethods.COMMIT, call -> request.setCall(call).build(), CALL_TIMEOUT);
+  }
 }

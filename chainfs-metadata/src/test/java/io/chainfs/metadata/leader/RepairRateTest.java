@@ -1,13 +1,14 @@
 package io.chainfs.metadata.leader;
 
-import org.slf4j.Logger;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
-import org.junit.jupiter.api.Test;
-import org.slf4j.LoggerFactory;
-import java.util.stream.IntStream;
-import static org.awaitility.Awaitility.await;
 import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Checks in virtual time that the leader's schedule lets a repair use the whole cluster. */
 class RepairRateTest {
   private static final Logger logger = LoggerFactory.getLogger(RepairRateTest.class);
@@ -21,9 +22,17 @@ class RepairRateTest {
   @Test
   void repairOfBulkBlocksKeepsMostTargetsBusy() {
     LeaderFixture cluster = new LeaderFixture(0);
-    cluster.addNodes(NODE_COUNT, node -> { node.copyDuration = COPY_DURATION; node.serialCopies = true; });
+    cluster.addNodes(
+        NODE_COUNT,
+        node -> {
+          node.copyDuration = COPY_DURATION;
+          node.serialCopies = true;
+        });
     for (int start = 0; start < BLOCK_COUNT; start += BATCH_SIZE) {
-      IntStream.range(start, start + BATCH_SIZE).mapToObj(index -> cluster.writeBulkFile("/" + index)).toList().forEach(cluster.simulation::await);
+      IntStream.range(start, start + BATCH_SIZE)
+          .mapToObj(index -> cluster.writeBulkFile("/" + index))
+          .toList()
+          .forEach(cluster.simulation::await);
     }
     FakeStorageNode failed = cluster.nodes.get(0);
     failed.process.crash();
@@ -31,8 +40,17 @@ class RepairRateTest {
 
     int repairSeconds = waitUntil(cluster, LeaderEvent.REPLICA_REPAIRED, failed.replicas.size());
 
-    long sourceCount = cluster.nodes.stream().flatMap(node -> node.copyRequests.stream()).map(request -> request.getSources(0).getStorageId()).distinct().count();
-    logger.info("blockCount={} repairSeconds={} sourceCount={}", failed.replicas.size(), repairSeconds, sourceCount);
+    long sourceCount =
+        cluster.nodes.stream()
+            .flatMap(node -> node.copyRequests.stream())
+            .map(request -> request.getSources(0).getStorageId())
+            .distinct()
+            .count();
+    logger.info(
+        "blockCount={} repairSeconds={} sourceCount={}",
+        failed.replicas.size(),
+        repairSeconds,
+        sourceCount);
     double busySeconds = (double) failed.replicas.size() * COPY_DURATION.toSeconds();
     assertThat(busySeconds / repairSeconds / (NODE_COUNT - 1)).isGreaterThan(0.8);
   }

@@ -1,10 +1,9 @@
 package io.chainfs.metadata.state;
 
-import io.chainfs.metadata.kv.KeyValueStore.Mutation;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.kv.KeyValueStore;
+import io.chainfs.metadata.kv.KeyValueStore.Mutation;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenWriterResponse;
@@ -12,6 +11,7 @@ import io.chainfs.protocol.message.Pipeline;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class PrefetcherTest {
@@ -21,7 +21,7 @@ class PrefetcherTest {
 
   private int backgroundKeyCount;
 
-@Test
+  @Test
   void onlyUncachedBlocksAreLoadedInTheBackground() {
     fixture.applyCommand(Commands.createDirectories("/a"));
     OpenWriterResponse writer = fixture.createFile("/a/file");
@@ -31,9 +31,9 @@ class PrefetcherTest {
     reloadWithFileCount(50_000_000);
 
     fixture.state.getBlock(second.getBlockId());
-readKeys.clear();
+    readKeys.clear();
 
-fixture.state.loadBlocks(List.of(writer.getPipeline().getBlockId(), second.getBlockId()));
+    fixture.state.loadBlocks(List.of(writer.getPipeline().getBlockId(), second.getBlockId()));
 
     assertThat(backgroundKeyCount).isEqualTo(1);
     assertThat(readKeys).isEmpty();
@@ -98,7 +98,11 @@ fixture.state.loadBlocks(List.of(writer.getPipeline().getBlockId(), second.getBl
   }
 
   private final class RecordingStore implements KeyValueStore {
-@Override public CompletableFuture<Void> loadKeys(List<byte[]> keys) { backgroundKeyCount += keys.size(); return CompletableFuture.completedFuture(null); }
+    @Override
+    public CompletableFuture<Void> loadKeys(List<byte[]> keys) {
+      backgroundKeyCount += keys.size();
+      return CompletableFuture.completedFuture(null);
+    }
 
     private Set<Key> recordedKeys = readKeys;
 

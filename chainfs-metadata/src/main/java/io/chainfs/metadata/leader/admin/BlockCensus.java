@@ -49,7 +49,9 @@ final class BlockCensus {
   BlockCensus(LeaderRuntime runtime, NodeRegistry registry) {
     this.registry = registry;
     view = runtime.getView();
-    runtime.schedulePeriodic(Duration.ofMillis(250), () -> runtime.runAfter(runtime.loadBlocks(listUncountedPage()), this::countPages));
+    runtime.schedulePeriodic(
+        Duration.ofMillis(250),
+        () -> runtime.runAfter(runtime.loadBlocks(listUncountedPage()), this::countPages));
   }
 
   /** Returns the number of blocks without a valid replica on a reachable node. */
@@ -78,11 +80,12 @@ final class BlockCensus {
     return Math.max(0, view.getRepairCount(0) - readableUncountedBlocks.sum);
   }
 
-  private List<Long> listUncountedPage() { return view.listRepairs(0, readableUncountedBlocks.cursor, PAGE_SIZE); }
+  private List<Long> listUncountedPage() {
+    return view.listRepairs(0, readableUncountedBlocks.cursor, PAGE_SIZE);
+  }
 
-private void countPages() {
-    
-    
+  private void countPages() {
+
     readableUncountedBlocks.addPage(listUncountedPage(), blockId -> isMissing(blockId) ? 0 : 1);
     NavigableMap<Long, OpenFile> files = view.getOpenFiles();
     // A stream of a tail map would first count all of its entries.

@@ -33,11 +33,14 @@ final class BlockCopier {
   private static final int MAX_SLOTS_PER_COPY = 16;
 
   /** A node has separate slots for each direction. */
-enum Role { SOURCE, TARGET }
+  enum Role {
+    SOURCE,
+    TARGET
+  }
 
-private record SlotOwner(long storageId, Role role) {}
+  private record SlotOwner(long storageId, Role role) {}
 
-private final LeaderRuntime runtime;
+  private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final NodeClient nodeClient;
   private final BlockUpdateBatcher batcher;
@@ -63,7 +66,8 @@ private final LeaderRuntime runtime;
   }
 
   /** Urgent copies have twice the budget, so they start at once and then displace the others. */
-  boolean hasFreeSlot(Node node, Role role, boolean urgent) { return getUsedSlots(node, role) < (urgent ? 2 : 1) * slotsPerNode;
+  boolean hasFreeSlot(Node node, Role role, boolean urgent) {
+    return getUsedSlots(node, role) < (urgent ? 2 : 1) * slotsPerNode;
   }
 
   /** Returns the reachable replicas, best first. Invalid ones may still have intact chunks. */
@@ -91,7 +95,10 @@ private final LeaderRuntime runtime;
       BlockRecord block, List<ReplicaRecord> sources, Node target, List<Long> vacatedStorageIds) {
     long blockId = block.getBlockId();
     int slotCount = (int) Math.min(MAX_SLOTS_PER_COPY, 1 + block.getLength() / BYTES_PER_SLOT);
-    List<SlotOwner> owners = List.of(new SlotOwner(sources.get(0).getStorageId(), Role.SOURCE), new SlotOwner(target.getStorageId(), Role.TARGET));
+    List<SlotOwner> owners =
+        List.of(
+            new SlotOwner(sources.get(0).getStorageId(), Role.SOURCE),
+            new SlotOwner(target.getStorageId(), Role.TARGET));
     CopyReplicaRequest.Builder request =
         CopyReplicaRequest.newBuilder()
             .setBlockId(blockId)
@@ -152,9 +159,14 @@ private final LeaderRuntime runtime;
                 batcher.submitUpdate(outcome.addCompletedReplicaIds(replicaId), vacatedStorageIds));
   }
 
-  int getUsedSlots(Node node, Role role) { return usedSlots.getOrDefault(new SlotOwner(node.getStorageId(), role), 0); }
+  int getUsedSlots(Node node, Role role) {
+    return usedSlots.getOrDefault(new SlotOwner(node.getStorageId(), role), 0);
+  }
 
-private void addUsedSlots(List<SlotOwner> owners, int slotCount) { for (SlotOwner owner : owners) { usedSlots.merge(owner, slotCount, Integer::sum); usedSlots.remove(owner, 0);
+  private void addUsedSlots(List<SlotOwner> owners, int slotCount) {
+    for (SlotOwner owner : owners) {
+      usedSlots.merge(owner, slotCount, Integer::sum);
+      usedSlots.remove(owner, 0);
     }
   }
 }

@@ -63,7 +63,9 @@ final class InventoryComparison {
 
   /** Completes with whether the comparison has finished. A page that fails can be repeated. */
   CompletableFuture<Boolean> compareNextPage() {
-    return runtime.loadBlocksOfNode(node.getStorageId(), cursor, PAGE_SIZE).thenCompose(loaded -> comparePage())
+    return runtime
+        .loadBlocksOfNode(node.getStorageId(), cursor, PAGE_SIZE)
+        .thenCompose(loaded -> comparePage())
         .thenCompose(this::excludeDeletedReplicas)
         .thenCompose(
             page ->
@@ -100,7 +102,7 @@ final class InventoryComparison {
   private CompletableFuture<Page> comparePage() {
     List<StateView.IndexedReplica> indexPage =
         view.listReplicas(node.getStorageId(), cursor, PAGE_SIZE);
-    
+
     NavigableMap<Long, BlockRecord> blocks = new TreeMap<>();
     indexPage.forEach(
         indexed ->

@@ -76,24 +76,37 @@ final class NodeScanner implements NodeRegistry.Listener {
   private void scheduleStep() {
     if (!stepScheduled && !cursors.isEmpty()) {
       stepScheduled = true;
-      runtime.schedule(STEP_DELAY, this::runStep); } }
+      runtime.schedule(STEP_DELAY, this::runStep);
+    }
+  }
 
-private void runStep() {
- if (cursors.isEmpty() || batcher.isSaturated()) { finishStep(); return; }
- long storageId = cursors.keySet().iterator().next();
- runtime.runAfter(runtime.loadBlocksOfNode(storageId, requireNonNull(cursors.get(storageId)), REPLICAS_PER_STEP), () -> {
-  if (cursors.containsKey(storageId)) { scanPage(storageId); }
-  finishStep();
- });
-}
+  private void runStep() {
+    if (cursors.isEmpty() || batcher.isSaturated()) {
+      finishStep();
+      return;
+    }
+    long storageId = cursors.keySet().iterator().next();
+    runtime.runAfter(
+        runtime.loadBlocksOfNode(
+            storageId, requireNonNull(cursors.get(storageId)), REPLICAS_PER_STEP),
+        () -> {
+          if (cursors.containsKey(storageId)) {
+            scanPage(storageId);
+          }
+          finishStep();
+        });
+  }
 
-private void finishStep() { stepScheduled = false; scheduleStep(); }
+  private void finishStep() {
+    stepScheduled = false;
+    scheduleStep();
+  }
 
   private void scanPage(long storageId) {
     StateView view = runtime.getView();
     long cursor = requireNonNull(cursors.remove(storageId));
     List<StateView.IndexedReplica> page = view.listReplicas(storageId, cursor, REPLICAS_PER_STEP);
-    
+
     List<CompletableFuture<?>> updates = new ArrayList<>();
     for (StateView.IndexedReplica replica : page) {
       updates.add(queueIfUnderReplicated(replica.blockId()));

@@ -66,14 +66,17 @@ final class QuarantineScanner {
       cursor = page.get(PAGE_SIZE - 1).getReplica().getReplicaId();
     }
     runtime.runAfter(
-        runtime.loadBlocks(page.stream().map(record -> record.getReplica().getBlockId()).toList()).thenCompose(loaded -> releaseReplicas(storageId, page)), () -> runtime.schedule(PAGE_DELAY, this::scanPage));
+        runtime
+            .loadBlocks(page.stream().map(record -> record.getReplica().getBlockId()).toList())
+            .thenCompose(loaded -> releaseReplicas(storageId, page)),
+        () -> runtime.schedule(PAGE_DELAY, this::scanPage));
   }
 
   private CompletableFuture<Void> releaseReplicas(long storageId, List<QuarantineRecord> page) {
     StateSummary summary = view.getSummary();
     ReleaseQuarantineCommand.Builder command =
         ReleaseQuarantineCommand.newBuilder().setStorageId(storageId);
-    
+
     for (QuarantineRecord record : page) {
       ReplicaReport replica = record.getReplica();
       BlockRecord block = view.getBlock(replica.getBlockId());

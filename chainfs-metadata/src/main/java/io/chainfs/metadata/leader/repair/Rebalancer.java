@@ -84,9 +84,11 @@ final class Rebalancer {
     runtime.shuffle(targets);
     for (int index = 0; index < sources.size(); index++) {
       Node source = sources.get(index);
-Node target = targets.get(index);
-long cursor = cursors.getOrDefault(source.getStorageId(), 0L);
-runtime.runAfter(runtime.loadBlocksOfNode(source.getStorageId(), cursor, REPLICAS_PER_PAIR), () -> moveReplicas(source, target));
+      Node target = targets.get(index);
+      long cursor = cursors.getOrDefault(source.getStorageId(), 0L);
+      runtime.runAfter(
+          runtime.loadBlocksOfNode(source.getStorageId(), cursor, REPLICAS_PER_PAIR),
+          () -> moveReplicas(source, target));
     }
   }
 
@@ -112,7 +114,8 @@ runtime.runAfter(runtime.loadBlocksOfNode(source.getStorageId(), cursor, REPLICA
     }
     long movedBytes = 0;
     for (StateView.IndexedReplica replica : page) {
-      if (movedBytes >= bytesPerSecond || !copier.hasFreeSlot(target, BlockCopier.Role.TARGET, false)) {
+      if (movedBytes >= bytesPerSecond
+          || !copier.hasFreeSlot(target, BlockCopier.Role.TARGET, false)) {
         break;
       }
       cursors.put(storageId, replica.replicaId());

@@ -1,6 +1,5 @@
 package io.chainfs.metadata.leader.repair;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.leader.health.Node;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Cycles through the repair index in bounded steps, fewest replicas first, and starts copies. */
@@ -78,17 +78,24 @@ final class RepairScheduler {
 
   void scheduleStep() {
     if (!stepScheduled && runtime.getView().getRepairBacklog() > 0) {
- stepScheduled = true;
- runtime.schedule(STEP_DELAY, () -> runtime.runAfter(loadPages(), this::runStep));
-} }
+      stepScheduled = true;
+      runtime.schedule(STEP_DELAY, () -> runtime.runAfter(loadPages(), this::runStep));
+    }
+  }
 
-private CompletableFuture<Void> loadPages() { return runtime.loadBlocks(IntStream.range(0, cursors.length).mapToObj(this::listPage).flatMap(List::stream).toList()); }
+  private CompletableFuture<Void> loadPages() {
+    return runtime.loadBlocks(
+        IntStream.range(0, cursors.length).mapToObj(this::listPage).flatMap(List::stream).toList());
+  }
 
-private List<Long> listPage(int priority) { return runtime.getView().listRepairs(priority, cursors[priority], BLOCKS_PER_STEP); }
+  private List<Long> listPage(int priority) {
+    return runtime.getView().listRepairs(priority, cursors[priority], BLOCKS_PER_STEP);
+  }
 
-  private void runStep() { stepScheduled = false;
+  private void runStep() {
+    stepScheduled = false;
     // A new leader presumes dead nodes alive, and would discard other replicas in their favor.
-    if ( !registry.isLivenessKnown()) {
+    if (!registry.isLivenessKnown()) {
       return;
     }
     if (batcher.isSaturated()) {
@@ -137,9 +144,11 @@ private List<Long> listPage(int priority) { return runtime.getView().listRepairs
     if (targetFilter == null) {
       return Outcome.WAITING;
     }
-    Predicate<Node> hasFreeSlot = node -> copier.hasFreeSlot(node, BlockCopier.Role.TARGET, health.isUrgent());
+    Predicate<Node> hasFreeSlot =
+        node -> copier.hasFreeSlot(node, BlockCopier.Role.TARGET, health.isUrgent());
     Node target =
-        copier.hasFreeSlot(registry.getNode(sources.get(0)), BlockCopier.Role.SOURCE, health.isUrgent())
+        copier.hasFreeSlot(
+                registry.getNode(sources.get(0)), BlockCopier.Role.SOURCE, health.isUrgent())
             ? chooseTarget(targetFilter.and(hasFreeSlot))
             : null;
     if (target == null) {
@@ -150,12 +159,14 @@ private List<Long> listPage(int priority) { return runtime.getView().listRepairs
   }
 
   /** A target limits its own copy rate, so a repair is fastest if none is idle. */
-private @Nullable Node chooseTarget(Predicate<Node> filter) {
- Node idleNode = selector.findLightlyLoadedNode(node -> copier.getUsedSlots(node, BlockCopier.Role.TARGET) == 0 && filter.test(node));
- return idleNode == null ? selector.findLightlyLoadedNode(filter) : idleNode;
-}
+  private @Nullable Node chooseTarget(Predicate<Node> filter) {
+    Node idleNode =
+        selector.findLightlyLoadedNode(
+            node -> copier.getUsedSlots(node, BlockCopier.Role.TARGET) == 0 && filter.test(node));
+    return idleNode == null ? selector.findLightlyLoadedNode(filter) : idleNode;
+  }
 
-/** Updates the block's priority or, if it has three replicas, removes the excess ones. */
+  /** Updates the block's priority or, if it has three replicas, removes the excess ones. */
   private void evaluateBlock(long blockId, List<Long> abandonedReplicaIds) {
     runtime.countEvents(LeaderEvent.COPY_TARGET_ABANDONED, abandonedReplicaIds.size());
     backoffs.remove(blockId);

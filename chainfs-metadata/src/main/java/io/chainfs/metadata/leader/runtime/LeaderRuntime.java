@@ -106,20 +106,27 @@ public final class LeaderRuntime {
     return context.propose(command.build(), requestClass);
   }
 
-  /** Completes once the blocks are in memory. Background jobs call it before they read a page of blocks, so that the event loop never waits for the disk on their behalf. */
-public CompletableFuture<Void> loadBlocks(List<Long> blockIds) {
- CompletableFuture<Void> loaded = new CompletableFuture<>();
- // After a failure, the event loop repeats the read and handles the error.
- runAfter(getView().loadBlocks(blockIds), () -> loaded.complete(null));
- return loaded;
-}
+  /**
+   * Completes once the blocks are in memory. Background jobs call it before they read a page of
+   * blocks, so that the event loop never waits for the disk on their behalf.
+   */
+  public CompletableFuture<Void> loadBlocks(List<Long> blockIds) {
+    CompletableFuture<Void> loaded = new CompletableFuture<>();
+    // After a failure, the event loop repeats the read and handles the error.
+    runAfter(getView().loadBlocks(blockIds), () -> loaded.complete(null));
+    return loaded;
+  }
 
-/** Like {@link #loadBlocks} for a page of {@link StateView#listReplicas}. */
-public CompletableFuture<Void> loadBlocksOfNode(long storageId, long startAfterReplicaId, int limit) {
- return loadBlocks(getView().listReplicas(storageId, startAfterReplicaId, limit).stream().map(StateView.IndexedReplica::blockId).toList());
-}
+  /** Like {@link #loadBlocks} for a page of {@link StateView#listReplicas}. */
+  public CompletableFuture<Void> loadBlocksOfNode(
+      long storageId, long startAfterReplicaId, int limit) {
+    return loadBlocks(
+        getView().listReplicas(storageId, startAfterReplicaId, limit).stream()
+            .map(StateView.IndexedReplica::blockId)
+            .toList());
+  }
 
-public void shuffle(List<?> elements) {
+  public void shuffle(List<?> elements) {
     Collections.shuffle(elements, new Random(getRandom().nextLong()));
   }
 
