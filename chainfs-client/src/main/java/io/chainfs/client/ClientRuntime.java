@@ -40,7 +40,7 @@ final class ClientRuntime {
       Setting.ofInt(
               "client.bulk.threads",
               computeDefaultThreadCount(2),
-              "Threads for the socket I/O of bulk transfers, and as many for their checksums.")
+              "Threads for the checksums of bulk transfers.")
           .withRange("1", "256");
   private static final long MAX_READ_AHEAD_BUDGET_BYTES = 512 << 20;
   private static final ThreadLocal<Boolean> onEventLoop = ThreadLocal.withInitial(() -> false);
@@ -58,7 +58,6 @@ final class ClientRuntime {
         NettyTransport.create(
             "chainfs-client",
             settings.get(EVENT_LOOP_THREADS),
-            bulkThreadCount,
             settings,
             ClientRuntime::handleUncaughtError);
     // The maximum heap size is also the default limit of direct memory.

@@ -33,7 +33,7 @@ class LoopCallsTest {
 
   @Test
   void terminatedLoopFailsTheWaitingCaller() {
-    NettyTransport transport = NettyTransport.create("test", 1, 0, error -> {});
+    NettyTransport transport = NettyTransport.create("test", 1, error -> {});
     EventLoop loop = transport.createNetwork(Settings.empty()).getEventLoop();
 
     assertThatThrownBy(

@@ -20,7 +20,7 @@ class WakeupQueueTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final NettyTransport transport =
-      NettyTransport.create("test", 1, 0, Throwable::printStackTrace);
+      NettyTransport.create("test", 1, Throwable::printStackTrace);
   private final EventLoop loop = transport.createNetwork(Settings.empty()).getEventLoop();
   private final WakeupQueue wakeups = new WakeupQueue(loop);
 

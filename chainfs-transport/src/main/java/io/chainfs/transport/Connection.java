@@ -27,15 +27,6 @@ public interface Connection {
   /** Returns the number of queued bytes that the socket has not yet accepted. */
   long getQueuedBytes();
 
-  /** Stops or resumes reading the socket. Frames that were already read are still delivered. */
-  void setReadPaused(boolean paused);
-
-  /**
-   * Suggests that another thread do the socket I/O of this accepted connection. That adds two
-   * thread handoffs to a round trip, and relieves a loop that serves many busy connections.
-   */
-  default void offloadSocket() {}
-
   /** Returns the peer of an accepted connection. */
   PeerIdentity getPeer();
 

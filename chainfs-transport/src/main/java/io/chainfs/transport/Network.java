@@ -2,6 +2,7 @@ package io.chainfs.transport;
 
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Function;
 
 /** Framed connections for one event loop. All methods and callbacks run on that loop. */
@@ -12,17 +13,26 @@ public interface Network {
     void close();
   }
 
+  /** The owner of the accepted connections of one shard. */
+  record Acceptor(Network network, Function<Connection, ConnectionHandler> handlerFactory) {}
+
   EventLoop getEventLoop();
 
   ByteBufAllocator getAllocator();
 
   /**
-   * Starts to connect to {@code host:port} and returns at once. Frames may be sent immediately. A
-   * failure is reported to the handler, never inside this call.
+   * Starts to connect to {@code host:port}, or to an address from {@link
+   * io.chainfs.protocol.Shards}, and returns at once. Frames may be sent immediately. A failure is
+   * reported to the handler, never inside this call.
    */
   Connection connect(String address, TrafficClass trafficClass, ConnectionHandler handler);
 
-  /** Calls the acceptor for each connection once its peer and traffic class are known. */
-  Listener listen(String address, Function<Connection, ConnectionHandler> acceptor)
-      throws IOException;
+  /** Gives each connection, once its peer is known, to the acceptor of the shard that it names. */
+  Listener listen(String address, List<Acceptor> acceptors) throws IOException;
+
+  /** Serves all connections on this network's loop. */
+  default Listener listen(String address, Function<Connection, ConnectionHandler> handlerFactory)
+      throws IOException {
+    return listen(address, List.of(new Acceptor(this, handlerFactory)));
+  }
 }

@@ -1,9 +1,8 @@
 package io.chainfs.transport;
 
-/** Selects the threads that perform a connection's socket I/O, at both ends. */
+/** Keeps large transfers off the connections on which flushes and calls wait. */
 public enum TrafficClass {
-  /** The state machine's event loop reads and writes the socket. */
   LOW_LATENCY,
-  /** Other threads read and write the socket, so large transfers do not occupy the event loop. */
+  /** A loop reads such a connection only once per iteration. */
   BULK
 }

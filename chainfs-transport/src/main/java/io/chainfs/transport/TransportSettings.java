@@ -39,15 +39,7 @@ public final class TransportSettings {
           "security.user",
           "",
           "The user name claimed on connections without TLS. Empty selects the process owner.");
-  public static final Setting<Integer> BULK_THREADS =
-      Setting.ofInt("network.bulk.threads", "2", "Threads for the socket I/O of bulk transfers.")
-          .withRange("1", "64");
-  public static final Setting<Integer> SOCKET_THREADS =
-      Setting.ofInt(
-              "network.socket.threads",
-              "3",
-              "Most threads for the socket I/O of log writers on a storage node with many streams.")
-          .withRange("0", "64");
+
   public static final Setting<Integer> MAX_CONNECTIONS =
       Setting.ofInt(
               "network.max.connections",
@@ -71,8 +63,6 @@ public final class TransportSettings {
           INSECURE,
           TLS_DIRECTORY,
           USER_NAME,
-          BULK_THREADS,
-          SOCKET_THREADS,
           MAX_CONNECTIONS,
           IO_BACKEND);
 

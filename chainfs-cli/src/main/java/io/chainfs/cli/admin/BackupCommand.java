@@ -34,7 +34,7 @@ final class BackupCommand extends ClientCommand {
   protected void runCommand() throws IOException {
     BackupManifest manifest;
     try (NettyTransport transport =
-        NettyTransport.create("backup", 1, 0, error -> LOGGER.error("Backup failed", error))) {
+        NettyTransport.create("backup", 1, error -> LOGGER.error("Backup failed", error))) {
       manifest =
           MetadataBackup.download(
               transport.createNetwork(loadSettings()), getMemberAddresses(), outputDirectory);

@@ -45,7 +45,7 @@ final class ClusterProbe implements AutoCloseable {
 
   ClusterProbe(LocalCluster cluster) {
     this.cluster = cluster;
-    transport = NettyTransport.create("probe", 1, 0, error -> LOGGER.error("Probe failed", error));
+    transport = NettyTransport.create("probe", 1, error -> LOGGER.error("Probe failed", error));
     Network network = transport.createNetwork(cluster.getNodes().get(0).getSettings());
     eventLoop = network.getEventLoop();
     rpcClient = new RpcClient(network);

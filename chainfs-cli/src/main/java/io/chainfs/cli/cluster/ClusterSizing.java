@@ -10,11 +10,8 @@ import static io.chainfs.storage.replica.StoreSettings.BULK_DISK_PERCENT;
 import static io.chainfs.storage.replica.StoreSettings.DISK_THREADS;
 import static io.chainfs.storage.replica.StoreSettings.JOURNAL_SIZE;
 import static io.chainfs.storage.replica.StoreSettings.RESERVED_SIZE;
-import static io.chainfs.transport.TransportSettings.BULK_THREADS;
-import static io.chainfs.transport.TransportSettings.SOCKET_THREADS;
 
 import io.chainfs.config.Settings;
-import io.chainfs.transport.netty.NettyTransport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -173,14 +170,9 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
         TRANSFER_BUFFER_SIZE.key(),
         Math.min(2 * bufferBytes, TRANSFER_BUFFER_SIZE.defaultValue()) / MIB + "MiB");
     settings.put(BULK_DISK_PERCENT.key(), Integer.toString(computeBulkDiskPercent(spec)));
-    int socketThreadCount =
-        NettyTransport.countUsefulSocketThreads(host.coreCount() / spec.storageNodeCount());
-    if (socketThreadCount < SOCKET_THREADS.defaultValue()) {
-      settings.put(SOCKET_THREADS.key(), Integer.toString(socketThreadCount));
-    }
+
     if (oversubscribed) {
       settings.put(DISK_THREADS.key(), "1");
-      settings.put(BULK_THREADS.key(), "1");
     }
 
     Settings effective = Settings.of(settings).withOverrides(spec.settings());
@@ -193,10 +185,7 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     }
     return new NodeSizing(
         STORAGE_OVERHEAD_BYTES + heapBytes + directBytes,
-        STORAGE_BASE_THREAD_COUNT
-            + 2 * effective.get(DISK_THREADS)
-            + effective.get(BULK_THREADS)
-            + effective.get(SOCKET_THREADS),
+        STORAGE_BASE_THREAD_COUNT + 2 * effective.get(DISK_THREADS) + 1,
         effective.get(JOURNAL_SIZE) + 4 * MIB,
         jvmOptions,
         settings);

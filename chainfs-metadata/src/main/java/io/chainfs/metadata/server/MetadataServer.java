@@ -43,7 +43,7 @@ public final class MetadataServer implements AutoCloseable {
 
   private MetadataServer(Settings settings) {
     this.settings = settings;
-    transport = NettyTransport.create("metadata", 2, 1, settings, this::handleUncaughtError);
+    transport = NettyTransport.create("metadata", 2, settings, this::handleUncaughtError);
   }
 
   /** Prepares {@code metadata.directory} for a new group. Refuses a formatted directory. */

@@ -14,9 +14,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 
 /** A real network whose outgoing connections to blocked addresses are closed. */
 final class PartitionedNetwork implements Network {
@@ -58,9 +58,16 @@ final class PartitionedNetwork implements Network {
   }
 
   @Override
-  public Listener listen(String address, Function<Connection, ConnectionHandler> acceptor)
-      throws IOException {
-    return network.listen(address, acceptor.andThen(InterceptingHandler::new));
+  public Listener listen(String address, List<Acceptor> acceptors) throws IOException {
+    return network.listen(
+        address,
+        acceptors.stream()
+            .map(
+                acceptor ->
+                    new Acceptor(
+                        acceptor.network(),
+                        acceptor.handlerFactory().andThen(InterceptingHandler::new)))
+            .toList());
   }
 
   @Override

@@ -61,7 +61,7 @@ final class TestMember {
   void start() throws IOException {
     failure.set(null);
     Consumer<Throwable> errorHandler = error -> failure.compareAndSet(null, error);
-    transport = NettyTransport.create("member", 2, 0, errorHandler);
+    transport = NettyTransport.create("member", 2, errorHandler);
     serviceNetwork = new PartitionedNetwork(transport.createNetwork(getSettings()));
     raftNetwork = new PartitionedNetwork(transport.createNetwork(getSettings()));
     raftNetwork.setInterceptor(

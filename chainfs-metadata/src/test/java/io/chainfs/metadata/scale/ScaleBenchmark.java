@@ -66,8 +66,7 @@ public final class ScaleBenchmark {
   static void runSteps(
       Dataset dataset, List<String> metadataAddresses, List<String> steps, Consumer<String> output)
       throws InterruptedException {
-    try (NettyTransport transport =
-        NettyTransport.create("scale", 1, 1, Throwable::printStackTrace)) {
+    try (NettyTransport transport = NettyTransport.create("scale", 1, Throwable::printStackTrace)) {
       Network network = transport.createNetwork(Settings.of(Map.of("security.insecure", "true")));
       ScaleBenchmark benchmark = new ScaleBenchmark(dataset, network, metadataAddresses, output);
       benchmark.startNodes(network, metadataAddresses);

@@ -94,11 +94,7 @@ public final class StorageServer implements AutoCloseable {
     }
     CompletableFuture<Void> termination = new CompletableFuture<>();
     NettyTransport transport =
-        NettyTransport.createForServer(
-            "storage",
-            Runtime.getRuntime().availableProcessors(),
-            settings,
-            StorageServer::haltProcess);
+        NettyTransport.create("storage", 1, settings, StorageServer::haltProcess);
     try {
       return new StorageServer(settings, transport, termination);
     } catch (IOException | RuntimeException e) {

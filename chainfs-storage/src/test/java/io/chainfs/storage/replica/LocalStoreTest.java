@@ -28,8 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the store on real threads and files. */
 class LocalStoreTest {
   private final List<Throwable> uncaughtErrors = new CopyOnWriteArrayList<>();
-  private final NettyTransport transport =
-      NettyTransport.create("store", 1, 1, uncaughtErrors::add);
+  private final NettyTransport transport = NettyTransport.create("store", 1, uncaughtErrors::add);
 
   @TempDir Path directory;
   private Network network;

@@ -8,8 +8,10 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Parses and resolves {@code host:port} addresses. An IPv6 host is written in brackets. */
 public final class Addresses {
@@ -37,7 +39,7 @@ public final class Addresses {
   /** Resolves a listener's address, and refuses to expose it beyond loopback without protection. */
   public static InetSocketAddress resolveListenAddress(String address, Settings settings)
       throws ChainFsException {
-    InetSocketAddress resolved = resolve(parse(address));
+    InetSocketAddress resolved = resolve(parse(address)).get(0);
     if (!resolved.getAddress().isLoopbackAddress()
         && settings.get(TransportSettings.TLS_DIRECTORY).isEmpty()
         && !settings.get(TransportSettings.INSECURE)) {
@@ -50,10 +52,11 @@ public final class Addresses {
   }
 
   /** Blocks while it looks up a host name. */
-  static InetSocketAddress resolve(InetSocketAddress address) throws ChainFsException {
+  static List<InetSocketAddress> resolve(InetSocketAddress address) throws ChainFsException {
     try {
-      return new InetSocketAddress(
-          InetAddress.getAllByName(address.getHostString())[0], address.getPort());
+      return Stream.of(InetAddress.getAllByName(address.getHostString()))
+          .map(host -> new InetSocketAddress(host, address.getPort()))
+          .toList();
     } catch (UnknownHostException e) {
       throw new ChainFsException(
           ErrorCode.UNAVAILABLE, "unknown host " + address.getHostString(), e);

@@ -15,7 +15,7 @@ import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 
 /** The first frame that a client sends. A server answers it only to refuse the connection. */
-record Hello(TrafficClass trafficClass, String userName) {
+record Hello(TrafficClass trafficClass, int shardIndex, String userName) {
   static final int MAX_FRAME_BYTES = 1024;
 
   /** "CHFS" in ASCII. */
@@ -36,8 +36,9 @@ record Hello(TrafficClass trafficClass, String userName) {
           "the client has wireVersion=%d, but the server has wireVersion=%d"
               .formatted(version, Limits.WIRE_VERSION));
     }
-    TrafficClass trafficClass = frame.readBoolean() ? TrafficClass.BULK : TrafficClass.LOW_LATENCY;
-    return new Hello(trafficClass, frame.toString(UTF_8));
+    int route = frame.readUnsignedByte();
+    TrafficClass trafficClass = (route & 1) != 0 ? TrafficClass.BULK : TrafficClass.LOW_LATENCY;
+    return new Hello(trafficClass, route >> 1, frame.toString(UTF_8));
   }
 
   static void sendRefusal(Connection connection, ChainFsException reason) {
@@ -55,7 +56,7 @@ record Hello(TrafficClass trafficClass, String userName) {
         .writeByte(FrameType.HELLO)
         .writeInt(MAGIC)
         .writeShort(Limits.WIRE_VERSION)
-        .writeBoolean(trafficClass == TrafficClass.BULK)
+        .writeByte(shardIndex << 1 | (trafficClass == TrafficClass.BULK ? 1 : 0))
         .writeBytes(name);
   }
 }

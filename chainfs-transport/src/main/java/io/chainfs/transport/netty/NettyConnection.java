@@ -9,10 +9,11 @@ import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.PeerIdentity;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The half of a connection that lives on the state machine's loop. See {@link SocketHandler}. */
+/** A connection as its state machine sees it: the output queue and the handler. */
 final class NettyConnection implements Connection {
   private final NettyEventLoop eventLoop;
   private final OutputQueue output;
@@ -21,10 +22,7 @@ final class NettyConnection implements Connection {
   private @Nullable SocketHandler socket;
   private @Nullable PeerIdentity peer;
 
-  /** Set while the socket may be offloaded. */
-  private @Nullable SocketRelayPool relayPool;
-
-  private @Nullable SocketRelay relay;
+  private Runnable socketCloser = () -> {};
 
   private boolean writable;
   private int writeRequestCount;
@@ -35,10 +33,8 @@ final class NettyConnection implements Connection {
   private boolean open = true;
 
   NettyConnection(
-      NettyEventLoop eventLoop,
-      @Nullable SocketRelayPool relayPool,
-      Function<NettyConnection, ConnectionHandler> handlerFactory) {
-    this.relayPool = relayPool;
+      NettyEventLoop eventLoop, Function<NettyConnection, ConnectionHandler> handlerFactory) {
+
     this.eventLoop = eventLoop;
     this.output = new OutputQueue(eventLoop.getOutputBufferPool());
     this.handler = handlerFactory.apply(this);
@@ -62,27 +58,6 @@ final class NettyConnection implements Connection {
   }
 
   @Override
-  public void setReadPaused(boolean paused) {
-    if (socket != null) {
-      socket.setReadPaused(paused);
-    }
-  }
-
-  @Override
-  public void offloadSocket() {
-    if (relayPool == null || !open || !writable || getChannelBytes() > 0) {
-      return;
-    }
-    relay = relayPool.selectRelay().orElse(null);
-    relayPool = null;
-    if (relay != null) {
-      relay.addConnection();
-      requireNonNull(socket).setRelay(relay);
-      moveSocket(relay.getSocketLoop());
-    }
-  }
-
-  @Override
   public PeerIdentity getPeer() {
     return requireNonNull(peer, "the peer's identity is not known");
   }
@@ -103,16 +78,25 @@ final class NettyConnection implements Connection {
       open = false;
       output.discard();
       eventLoop.execute(() -> handler.onClosed(cause));
-      if (relay != null) {
-        relay.removeConnection(requireNonNull(socket));
-      } else if (socket != null) {
-        socket.close();
-      }
+      socketCloser.run();
     }
   }
 
   void setSocket(SocketHandler socket) {
     this.socket = socket;
+    socketCloser = socket::close;
+  }
+
+  void setConnectAttempt(CompletableFuture<?> attempt) {
+    socketCloser = () -> attempt.cancel(false);
+  }
+
+  NettyEventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  SocketHandler getSocket() {
+    return requireNonNull(socket);
   }
 
   void setHandler(ConnectionHandler handler) {
@@ -126,14 +110,8 @@ final class NettyConnection implements Connection {
   /** Called once the socket is connected, and the peer verified if TLS is on. */
   void startWriting() {
     writable = true;
-    requireNonNull(socket).selectSendMethod();
-    scheduleWrite();
-  }
 
-  void moveSocket(NettyEventLoop socketLoop) {
-    relayPool = null;
-    writable = false;
-    requireNonNull(socket).moveTo(socketLoop);
+    scheduleWrite();
   }
 
   void deliverFrame(ByteBuf frame) {
@@ -171,10 +149,7 @@ final class NettyConnection implements Connection {
     if (!writable || output.getQueuedBytes() == 0) {
       return;
     }
-    if (relay != null) {
-      relay.sendOutput(requireNonNull(socket), output);
-      return;
-    }
+
     try {
       output.sendTo(requireNonNull(socket));
     } catch (IOException e) {

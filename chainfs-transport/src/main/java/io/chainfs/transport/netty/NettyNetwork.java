@@ -2,7 +2,7 @@ package io.chainfs.transport.netty;
 
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.Shards;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
@@ -12,19 +12,15 @@ import io.chainfs.transport.TrafficClass;
 import io.chainfs.transport.TransportSettings;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.function.Function;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** TCP connections for one event loop and one identity. */
 final class NettyNetwork implements Network {
-  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
 
   private final NettyTransport transport;
   private final NettyEventLoop eventLoop;
@@ -55,65 +51,49 @@ final class NettyNetwork implements Network {
 
   @Override
   public Connection connect(String address, TrafficClass trafficClass, ConnectionHandler handler) {
-    NettyConnection connection = new NettyConnection(eventLoop, null, unused -> handler);
-    new Hello(trafficClass, userName).send(connection);
+    NettyConnection connection = new NettyConnection(eventLoop, unused -> handler);
+    new Hello(trafficClass, Shards.parseShardIndex(address), userName).send(connection);
+    SocketConnector connector = new SocketConnector(transport, eventLoop);
+    connection.setConnectAttempt(connector.getResult());
+    connector
+        .getResult()
+        .whenComplete(
+            eventLoop.guardCallback(
+                (channel, error) -> {
+                  if (error != null) {
+                    connection.close(SocketHandler.translateError(error));
+                    return;
+                  }
+                  SocketHandler socket = new SocketHandler(channel, connection);
+                  socket.setTrafficClass(trafficClass);
+                  socket.install(
+                      transport.getBackend(),
+                      tls == null ? null : tls.createClientHandler(getAllocator()));
+                }));
     try {
-      openSocket(
-          connection,
-          Addresses.parse(address),
-          trafficClass == TrafficClass.BULK ? transport.getNextBulkLoop() : eventLoop);
+      connector.connect(Addresses.parse(Shards.parseNodeAddress(address)));
     } catch (ChainFsException e) {
       connection.close(e);
-    } catch (ChannelException e) {
-      connection.close(
-          new ChainFsException(
-              ErrorCode.UNAVAILABLE, "cannot open a socket: " + e.getMessage(), e));
     }
     return connection;
   }
 
   @Override
-  public Listener listen(String address, Function<Connection, ConnectionHandler> acceptor)
-      throws IOException {
-    int maxConnections = settings.get(TransportSettings.MAX_CONNECTIONS);
-    SocketRelayPool relayPool = transport.createRelayPool(eventLoop);
+  public Listener listen(String address, List<Acceptor> acceptors) throws IOException {
     return SocketListener.bind(
         transport,
         eventLoop,
         Addresses.resolveListenAddress(address, settings),
-        maxConnections,
+        settings.get(TransportSettings.MAX_CONNECTIONS),
         channel -> {
           NettyConnection connection =
-              new NettyConnection(
-                  eventLoop, relayPool, accepted -> new HelloHandler(accepted, acceptor));
-          new SocketHandler(channel, connection, eventLoop, eventLoop)
-              .register(
+              new NettyConnection(eventLoop, accepted -> new HelloHandler(accepted, acceptors));
+          new SocketHandler(channel, connection)
+              .install(
                   transport.getBackend(),
                   tls == null ? null : tls.createServerHandler(getAllocator()));
+          eventLoop.register(channel);
         });
-  }
-
-  private void openSocket(
-      NettyConnection connection, InetSocketAddress address, NettyEventLoop socketLoop) {
-    Channel channel = transport.getBackend().socketFactory().get();
-    channel.config().setAllocator(getAllocator()).setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
-    SocketHandler socket = new SocketHandler(channel, connection, eventLoop, socketLoop);
-    socket.register(
-        transport.getBackend(), tls == null ? null : tls.createClientHandler(getAllocator()));
-    if (address.isUnresolved()) {
-      transport
-          .getResolverExecutor()
-          .execute(
-              () -> {
-                try {
-                  socket.connect(Addresses.resolve(address));
-                } catch (ChainFsException e) {
-                  socket.fail(e);
-                }
-              });
-    } else {
-      socket.connect(address);
-    }
   }
 
   /** Handles an accepted connection until its HELLO frame has arrived. */
@@ -122,12 +102,12 @@ final class NettyNetwork implements Network {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private final NettyConnection connection;
-    private final Function<Connection, ConnectionHandler> acceptor;
+    private final List<Acceptor> acceptors;
     private final EventLoop.Timer timer;
 
-    HelloHandler(NettyConnection connection, Function<Connection, ConnectionHandler> acceptor) {
+    HelloHandler(NettyConnection connection, List<Acceptor> acceptors) {
       this.connection = connection;
-      this.acceptor = acceptor;
+      this.acceptors = acceptors;
       this.timer = eventLoop.schedule(TIMEOUT, connection::close);
     }
 
@@ -142,10 +122,17 @@ final class NettyNetwork implements Network {
         throw e;
       }
       timer.cancel();
-      if (hello.trafficClass() == TrafficClass.BULK) {
-        connection.moveSocket(transport.getNextBulkLoop());
+      connection.getSocket().setTrafficClass(hello.trafficClass());
+      // A peer may know the shard count of an earlier node at this address.
+      Acceptor acceptor = acceptors.get(hello.shardIndex() % acceptors.size());
+      NettyEventLoop ownerLoop = (NettyEventLoop) acceptor.network().getEventLoop();
+      if (ownerLoop == eventLoop) {
+        connection.setHandler(acceptor.handlerFactory().apply(connection));
+      } else {
+        NettyConnection owner = new NettyConnection(ownerLoop, unused -> this);
+        owner.setPeer(connection.getPeer());
+        connection.getSocket().transferTo(owner, acceptor.handlerFactory());
       }
-      connection.setHandler(acceptor.apply(connection));
     }
 
     /** Under TLS, {@code claim} is empty or the subject on whose behalf the peer acts. */

@@ -44,34 +44,29 @@ public final class NettyTransport implements AutoCloseable {
   private final IoBackend backend;
   private final BufferAllocator allocator;
   private final List<NettyEventLoop> loops;
-  private final List<NettyEventLoop> bulkLoops;
-  private final List<NettyEventLoop> socketLoops;
+
+  /** Serves HTTP and trims the buffer cache. */
+  private final NettyEventLoop backgroundLoop;
+
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
-  private final AtomicInteger nextBulkLoopIndex = new AtomicInteger();
+
   private final ThreadPoolExecutor resolverExecutor;
   private final Map<TlsFiles, TlsContext> tlsContexts = new ConcurrentHashMap<>();
 
   private NettyTransport(
       String threadName,
       int loopCount,
-      int bulkThreadCount,
-      int socketThreadCount,
       Settings settings,
       Consumer<Throwable> uncaughtErrorHandler) {
-    if (loopCount < 1 || bulkThreadCount < 0) {
-      throw new IllegalArgumentException(
-          "invalid loopCount=%d or bulkThreadCount=%d".formatted(loopCount, bulkThreadCount));
+    if (loopCount < 1) {
+      throw new IllegalArgumentException("invalid loopCount=" + loopCount);
     }
     backend = IoBackend.select(settings);
     // The maximum heap size is also the default limit of direct memory.
     long cacheBytes = Math.min(MAX_BUFFER_CACHE_BYTES, Runtime.getRuntime().maxMemory() / 8);
     allocator = new BufferAllocator(loopCount, cacheBytes, this::scheduleBufferTrim);
     loops = createLoops(threadName, loopCount, uncaughtErrorHandler);
-    bulkLoops =
-        bulkThreadCount == 0
-            ? loops
-            : createLoops(threadName + "-bulk", bulkThreadCount, uncaughtErrorHandler);
-    socketLoops = createLoops(threadName + "-socket", socketThreadCount, uncaughtErrorHandler);
+    backgroundLoop = createLoops(threadName + "-background", 1, uncaughtErrorHandler).get(0);
     resolverExecutor =
         new ThreadPoolExecutor(
             RESOLVER_THREAD_COUNT,
@@ -87,50 +82,22 @@ public final class NettyTransport implements AutoCloseable {
   /**
    * Creates a transport with the default I/O backend.
    *
-   * @param bulkThreadCount with 0, the event loops also do the socket I/O of bulk connections
    * @param uncaughtErrorHandler receives what a task, timer or connection handler throws; the loop
    *     keeps running
    */
   public static NettyTransport create(
-      String threadName,
-      int loopCount,
-      int bulkThreadCount,
-      Consumer<Throwable> uncaughtErrorHandler) {
-    return create(threadName, loopCount, bulkThreadCount, Settings.empty(), uncaughtErrorHandler);
+      String threadName, int loopCount, Consumer<Throwable> uncaughtErrorHandler) {
+
+    return create(threadName, loopCount, Settings.empty(), uncaughtErrorHandler);
   }
 
   /** Creates a transport with the I/O backend that {@code settings} select. */
   public static NettyTransport create(
       String threadName,
       int loopCount,
-      int bulkThreadCount,
       Settings settings,
       Consumer<Throwable> uncaughtErrorHandler) {
-    return new NettyTransport(
-        threadName, loopCount, bulkThreadCount, 0, settings, uncaughtErrorHandler);
-  }
-
-  /**
-   * Creates a transport with one event loop, and the bulk and socket threads of {@code settings}.
-   */
-  public static NettyTransport createForServer(
-      String threadName,
-      int coreCount,
-      Settings settings,
-      Consumer<Throwable> uncaughtErrorHandler) {
-    return new NettyTransport(
-        threadName,
-        1,
-        settings.get(TransportSettings.BULK_THREADS),
-        Math.min(
-            settings.get(TransportSettings.SOCKET_THREADS), countUsefulSocketThreads(coreCount)),
-        settings,
-        uncaughtErrorHandler);
-  }
-
-  /** Socket threads cost CPU time, so they gain only on idle cores. See journal/flush-path.md. */
-  public static int countUsefulSocketThreads(int coreCount) {
-    return Math.max(0, coreCount / 2 - 1);
+    return new NettyTransport(threadName, loopCount, settings, uncaughtErrorHandler);
   }
 
   /**
@@ -139,14 +106,15 @@ public final class NettyTransport implements AutoCloseable {
    * @throws ConfigurationException if the TLS files are missing or invalid
    */
   public Network createNetwork(Settings settings) {
-    return new NettyNetwork(this, selectLoop(loops, nextLoopIndex), settings);
+    return new NettyNetwork(
+        this, loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size())), settings);
   }
 
-  /** Serves another protocol on a bulk thread, under the same TLS rules as every listener. */
+  /** Serves another protocol on a thread of its own, under the same TLS rules as every listener. */
   public Network.Listener listenWithPipeline(
       String address, Settings settings, int maxConnections, Consumer<ChannelPipeline> initializer)
       throws IOException {
-    NettyEventLoop loop = getNextBulkLoop();
+    NettyEventLoop loop = backgroundLoop;
     TlsContext tls = getTlsContext(settings);
     return SocketListener.bind(
         this,
@@ -172,7 +140,7 @@ public final class NettyTransport implements AutoCloseable {
   public void close() {
     resolverExecutor.shutdownNow();
     List<NettyEventLoop> allLoops =
-        Stream.of(loops, bulkLoops, socketLoops).flatMap(List::stream).toList();
+        Stream.concat(loops.stream(), Stream.of(backgroundLoop)).toList();
     List<? extends Future<?>> terminations =
         allLoops.stream().map(NettyEventLoop::shutDown).toList();
     if (allLoops.stream().noneMatch(NettyEventLoop::inEventLoop)) {
@@ -193,14 +161,6 @@ public final class NettyTransport implements AutoCloseable {
     return resolverExecutor;
   }
 
-  SocketRelayPool createRelayPool(NettyEventLoop eventLoop) {
-    return new SocketRelayPool(eventLoop, socketLoops, allocator);
-  }
-
-  NettyEventLoop getNextBulkLoop() {
-    return selectLoop(bulkLoops, nextBulkLoopIndex);
-  }
-
   /** Networks share a context until the certificate file is replaced. */
   @Nullable TlsContext getTlsContext(Settings settings) {
     String directoryName = settings.get(TransportSettings.TLS_DIRECTORY);
@@ -215,8 +175,7 @@ public final class NettyTransport implements AutoCloseable {
   }
 
   private void scheduleBufferTrim(Runnable task) {
-    NettyEventLoop loop = bulkLoops.get(0);
-    loop.tryExecute(() -> loop.schedule(BUFFER_TRIM_INTERVAL, task));
+    backgroundLoop.tryExecute(() -> backgroundLoop.schedule(BUFFER_TRIM_INTERVAL, task));
   }
 
   private List<NettyEventLoop> createLoops(
@@ -228,10 +187,5 @@ public final class NettyTransport implements AutoCloseable {
                     threadFactory, backend.handlerFactory(), allocator, uncaughtErrorHandler))
         .limit(count)
         .toList();
-  }
-
-  private static NettyEventLoop selectLoop(
-      List<NettyEventLoop> candidates, AtomicInteger nextIndex) {
-    return candidates.get(Math.floorMod(nextIndex.getAndIncrement(), candidates.size()));
   }
 }

@@ -78,24 +78,6 @@ final class OutputQueue {
     channel.flush();
   }
 
-  /** Copies all queued bytes to {@code destination} and empties the queue. */
-  void moveTo(ByteBuf destination) {
-    checkFrameComplete();
-    previousWriteBytes = queuedBytes;
-    while (queuedBytes > tail.readableBytes()) {
-      ByteBuf buffer = buffers.remove();
-      queuedBytes -= buffer.readableBytes();
-      destination.writeBytes(buffer);
-      buffer.release();
-    }
-    if (queuedBytes > 0) {
-      queuedBytes = 0;
-      destination.writeBytes(tail);
-      pool.recycle(tail);
-    }
-    resetTail();
-  }
-
   void discard() {
     queuedBytes = 0;
     closeTail();

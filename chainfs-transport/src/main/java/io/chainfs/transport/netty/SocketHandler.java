@@ -1,16 +1,22 @@
 package io.chainfs.transport.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.Connection;
+import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
@@ -22,21 +28,17 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The half of a connection that lives on the thread that does its socket I/O. For low-latency
- * traffic that is the connection's own loop, and frames are delivered by a direct call.
- */
+/** Joins a connected channel to its {@link NettyConnection}, on the connection's loop. */
 final class SocketHandler extends ChannelInboundHandlerAdapter {
-  /** Reading stops while this many bytes wait for the connection's loop. */
-  private static final long MAX_UNDELIVERED_BYTES = 4 << 20;
 
   /** A read is repeated within an iteration only if it filled its buffer. */
   private static final int MAX_READS_PER_ITERATION = 4;
@@ -46,93 +48,65 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
       new WriteBufferWaterMark(Integer.MAX_VALUE, Integer.MAX_VALUE);
 
   private final Channel channel;
-  private final NettyConnection connection;
-  private final NettyEventLoop connectionLoop;
   private final boolean accepted;
   private final FrameDecoder decoder;
-  private final AtomicLong undeliveredBytes = new AtomicLong();
-  private volatile NettyEventLoop socketLoop;
-  private volatile boolean readPaused;
-  private volatile boolean moving;
+  private final ReadBufferSelector readBuffers = new ReadBufferSelector();
 
-  // Set before the socket moves to the relay's thread.
-  private @Nullable SocketRelay relay;
-
-  /** Set if the thread that sends the output may bypass the channel's pipeline. */
+  /** Set if output may bypass the channel's pipeline. */
   private @Nullable Socket directSocket;
 
-  /** Whether the channel may hold unwritten bytes, which a direct send must not overtake. */
-  private volatile boolean channelWritePending;
+  private volatile NettyConnection connection;
 
-  private boolean throttled;
+  /** The frames that arrive while the channel moves to another loop. */
+  private @Nullable List<byte[]> heldFrames;
+
+  /** Whether the channel may hold unwritten bytes, which a direct send must not overtake. */
+  private boolean channelWritePending;
+
   private boolean receivedFrame;
   private boolean failed;
 
-  SocketHandler(
-      Channel channel,
-      NettyConnection connection,
-      NettyEventLoop connectionLoop,
-      NettyEventLoop socketLoop) {
+  SocketHandler(Channel channel, NettyConnection connection) {
     this.channel = channel;
     this.connection = connection;
-    this.connectionLoop = connectionLoop;
-    this.socketLoop = socketLoop;
-    this.accepted = channel.parent() != null;
-    this.decoder =
+    accepted = channel.parent() != null;
+    decoder =
         new FrameDecoder(
             channel.alloc(),
             accepted ? Hello.MAX_FRAME_BYTES : Limits.MAX_FRAME_BYTES,
             this::handleFrame);
   }
 
-  /** Configures the channel and registers it with its loop. */
-  ChannelFuture register(IoBackend backend, @Nullable SslHandler tlsHandler) {
+  /** Configures the channel. Must precede its {@code channelActive} event. */
+  void install(IoBackend backend, @Nullable SslHandler tlsHandler) {
     connection.setSocket(this);
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     if (tlsHandler != null) {
       channel.pipeline().addLast(tlsHandler);
     } else {
-      channel.config().setRecvByteBufAllocator(new ReadBufferSelector());
+      channel.config().setRecvByteBufAllocator(readBuffers);
+      if (channel instanceof EpollSocketChannel epollChannel
+          && epollChannel.fd() instanceof Socket descriptor) {
+        directSocket = descriptor;
+      }
     }
     channel.pipeline().addLast(this);
-    return socketLoop
-        .register(channel)
-        .addListener(
-            future -> {
-              try {
-                if (checkSuccess(future)) {
-                  backend.configureSocket(channel);
-                }
-              } catch (ChannelException e) {
-                fail(e);
-              }
-            });
-  }
-
-  void connect(InetSocketAddress address) {
-    channel.connect(address).addListener(this::checkSuccess);
-  }
-
-  /** Enables direct sends for an unencrypted epoll socket. A relay inherits the choice. */
-  void selectSendMethod() {
-    if (relay == null) {
-      directSocket =
-          socketLoop == connectionLoop
-                  && channel.pipeline().get(SslHandler.class) == null
-                  && channel instanceof EpollSocketChannel epollChannel
-                  && epollChannel.fd() instanceof Socket descriptor
-              ? descriptor
-              : null;
+    try {
+      backend.configureSocket(channel);
+    } catch (ChannelException e) {
+      fail(e);
     }
+  }
+
+  void setTrafficClass(TrafficClass trafficClass) {
+    readBuffers.maxMessagesPerRead(trafficClass == TrafficClass.BULK ? 1 : MAX_READS_PER_ITERATION);
   }
 
   /** Consumes as many bytes of a direct buffer as can bypass the channel, possibly none. */
   void sendDirectly(ByteBuf bytes) throws IOException {
     // A closed descriptor's number may already belong to another file.
     if (directSocket != null && directSocket.isOpen() && getUnwrittenBytes() == 0) {
-      if (channelWritePending) {
-        channelWritePending = false;
-      }
+      channelWritePending = false;
       ByteBuffer view = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
       bytes.skipBytes(directSocket.send(view, view.position(), view.limit()));
     }
@@ -152,60 +126,31 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     return channel.isOpen() ? Math.max(0, WATER_MARK.high() - remainingBytes) : 0;
   }
 
-  void setReadPaused(boolean paused) {
-    if (readPaused != paused) {
-      readPaused = paused;
-      updateAutoRead();
-    }
-  }
-
-  void setRelay(SocketRelay relay) {
-    this.relay = relay;
-  }
-
-  boolean isThrottled() {
-    return throttled;
-  }
-
-  void setThrottled(boolean throttled) {
-    this.throttled = throttled;
-    updateAutoRead();
-  }
-
-  /** Sends relayed output, without retaining {@code bytes}. */
-  void sendBytes(ByteBuf bytes) {
-    try {
-      sendDirectly(bytes);
-      if (bytes.isReadable()) {
-        startChannelWrite().writeAndFlush(bytes.copy(), channel.voidPromise());
-      }
-    } catch (IOException | RuntimeException | Error e) {
-      channel.pipeline().fireExceptionCaught(e);
-      close(); // Later output must not follow a gap.
-    }
-  }
-
-  /** Moves the socket I/O from the connection's loop to {@code targetLoop}. */
-  void moveTo(NettyEventLoop targetLoop) {
-    moving = true;
+  /** Moves an accepted channel to the loop of {@code owner}, which replaces its connection. */
+  void transferTo(NettyConnection owner, Function<Connection, ConnectionHandler> handlerFactory) {
+    heldFrames = new ArrayList<>();
     channel
         .deregister()
         .addListener(
             deregistration -> {
               if (checkSuccess(deregistration) && channel.isOpen()) {
-                socketLoop = targetLoop;
-                targetLoop
-                    .register(channel)
-                    .addListener(
-                        registration -> {
-                          if (checkSuccess(registration)) {
-                            moving = false;
-                            updateAutoRead();
-                            connectionLoop.tryExecute(connection::startWriting);
-                          }
-                        });
+                owner.getEventLoop().tryExecute(() -> finishTransfer(owner, handlerFactory));
               }
             });
+  }
+
+  private void finishTransfer(
+      NettyConnection owner, Function<Connection, ConnectionHandler> handlerFactory) {
+    // On its own loop, a registration completes inside the call.
+    if (checkSuccess(owner.getEventLoop().register(channel)) && channel.isOpen()) {
+      List<byte[]> frames = requireNonNull(heldFrames);
+      heldFrames = null;
+      connection = owner;
+      owner.setSocket(this);
+      owner.setHandler(handlerFactory.apply(owner));
+      owner.startWriting();
+      frames.forEach(frame -> owner.deliverFrame(Unpooled.wrappedBuffer(frame)));
+    }
   }
 
   void close() {
@@ -215,16 +160,14 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   /** Closes the connection. May be called from any thread. */
   void fail(Throwable error) {
     ChainFsException cause = translateError(error);
-    if (relay != null && relay.getSocketLoop().inEventLoop()) {
-      relay.submitFrames();
-    }
-    connectionLoop.tryExecute(() -> connection.close(cause));
+    NettyConnection failedConnection = connection;
+    failedConnection.getEventLoop().tryExecute(() -> failedConnection.close(cause));
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (context.pipeline().get(SslHandler.class) == null) {
-      runOnConnectionLoop(connection::startWriting);
+      connection.startWriting();
     }
   }
 
@@ -244,11 +187,8 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
           ErrorCode.UNAVAILABLE,
           "the server's certificate has role=%s, expected NODE".formatted(peer.role()));
     }
-    runOnConnectionLoop(
-        () -> {
-          connection.setPeer(peer);
-          connection.startWriting();
-        });
+    connection.setPeer(peer);
+    connection.startWriting();
   }
 
   @Override
@@ -268,7 +208,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     failed = true;
     fail(error);
     if (error instanceof Error) {
-      connectionLoop.reportError(error);
+      connection.getEventLoop().reportError(error);
     }
   }
 
@@ -292,50 +232,10 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
       throw Hello.decodeRefusal(frame);
     }
     receivedFrame = true;
-    if (socketLoop == connectionLoop) {
+    if (heldFrames == null) {
       connection.deliverFrame(frame);
-    } else if (relay != null) {
-      relay.forwardFrame(this, connection, frame);
     } else {
-      handOffFrame(frame.retainedSlice());
-    }
-  }
-
-  /** Bulk frames are too large to copy, as the relay does. */
-  private void handOffFrame(ByteBuf frame) {
-    int frameBytes = frame.readableBytes();
-    if (undeliveredBytes.addAndGet(frameBytes) > MAX_UNDELIVERED_BYTES) {
-      updateAutoRead();
-    }
-    Runnable delivery =
-        () -> {
-          connection.deliverFrame(frame);
-          frame.release();
-          if (undeliveredBytes.getAndAdd(-frameBytes) > MAX_UNDELIVERED_BYTES) {
-            updateAutoRead();
-          }
-        };
-    if (!connectionLoop.tryExecute(delivery)) {
-      frame.release();
-    }
-  }
-
-  private void updateAutoRead() {
-    if (!socketLoop.inEventLoop()) {
-      socketLoop.tryExecute(this::updateAutoRead);
-    } else if (!moving) {
-      channel
-          .config()
-          .setAutoRead(
-              !readPaused && !throttled && undeliveredBytes.get() <= MAX_UNDELIVERED_BYTES);
-    }
-  }
-
-  private void runOnConnectionLoop(Runnable task) {
-    if (connectionLoop.inEventLoop()) {
-      task.run();
-    } else {
-      connectionLoop.tryExecute(task);
+      heldFrames.add(ByteBufUtil.getBytes(frame));
     }
   }
 
@@ -346,7 +246,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     return future.isSuccess();
   }
 
-  private static ChainFsException translateError(Throwable error) {
+  static ChainFsException translateError(Throwable error) {
     Throwable cause = error.getCause();
     if (cause != null
         && (error instanceof DecoderException || error instanceof CompletionException)) {
@@ -381,7 +281,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
       return new MaxMessageHandle() {
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
-          return decoder.acquireReadBuffer(socketLoop.getReadBuffer());
+          return decoder.acquireReadBuffer(connection.getEventLoop().getReadBuffer());
         }
 
         @Override

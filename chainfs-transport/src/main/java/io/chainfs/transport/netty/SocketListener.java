@@ -24,7 +24,9 @@ final class SocketListener extends ChannelInboundHandlerAdapter implements Netwo
   /** The kernel reduces this to net.core.somaxconn. */
   private static final int BACKLOG = 65_535;
 
-  /** During a stall all writers connect to probe, and one that waits too long blames the node. */
+  /**
+   * Many writers connect at once after a failure, and one that waits too long suspects the node.
+   */
   private static final int MAX_ACCEPTS_PER_ITERATION = 256;
 
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(250);

@@ -15,7 +15,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
 
 /**
  * A client's network, confined to one cluster. The first member that matches the locator determines
@@ -56,9 +55,8 @@ public final class PinnedNetwork implements Network {
   }
 
   @Override
-  public Listener listen(String address, Function<Connection, ConnectionHandler> acceptor)
-      throws IOException {
-    return network.listen(address, acceptor);
+  public Listener listen(String address, List<Acceptor> acceptors) throws IOException {
+    return network.listen(address, acceptors);
   }
 
   /** Returns the underlying network, which also reaches a server that has not joined a cluster. */

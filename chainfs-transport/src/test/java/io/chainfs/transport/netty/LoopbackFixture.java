@@ -29,7 +29,7 @@ public final class LoopbackFixture implements AutoCloseable {
   public LoopbackFixture(String backend) {
     transport =
         NettyTransport.create(
-            "test", 2, 2, Settings.of(Map.of("network.io.backend", backend)), uncaughtErrors::add);
+            "test", 2, Settings.of(Map.of("network.io.backend", backend)), uncaughtErrors::add);
   }
 
   public static String findFreeAddress() throws IOException {

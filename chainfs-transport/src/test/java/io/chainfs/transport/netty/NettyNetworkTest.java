@@ -10,6 +10,7 @@ import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.Connection;
+import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TrafficClass;
@@ -17,6 +18,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +26,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,7 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class NettyNetworkTest {
   private static final Settings DEFAULTS = Settings.empty();
-  private static final String VALID_HELLO = "000000080143484653000100";
+  private static final String VALID_HELLO = "000000080143484653000200";
 
   private LoopbackFixture fixture = new LoopbackFixture("auto");
 
@@ -74,15 +81,15 @@ class NettyNetworkTest {
     selectBackend(backend);
     Network server = fixture.getTransport().createNetwork(DEFAULTS);
     String address = LoopbackFixture.findFreeAddress();
-    CompletableFuture<Connection> accepted = startPausedEchoServer(server, address);
+    CompletableFuture<Void> resumption = startPausedEchoServer(server, address);
     RecordingPeer peer = fixture.connect(DEFAULTS, address, trafficClass);
-    Connection connection = accepted.get();
+
     for (int index = 0; index < 48; index++) {
       peer.sendFrame(new byte[1 << 20]);
     }
     await().during(Duration.ofMillis(200)).until(() -> peer.getQueuedBytes() > 16 << 20);
 
-    LoopbackFixture.runOnLoop(server, () -> connection.setReadPaused(false));
+    resumption.complete(null);
     for (int index = 0; index < 48; index++) {
       assertThat(peer.takeFrame()).hasSize(1 << 20);
     }
@@ -129,13 +136,60 @@ class NettyNetworkTest {
         .hasMessageContaining("expected host:port");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "nio"})
+  void namedShardOwnsTheConnectionFromItsFirstFrame(String backend) throws Exception {
+    selectBackend(backend);
+    BlockingQueue<Network> owners = new LinkedBlockingQueue<>();
+    List<Network> shards =
+        Stream.generate(() -> fixture.getTransport().createNetwork(DEFAULTS)).limit(2).toList();
+    String address = LoopbackFixture.findFreeAddress();
+    Function<Connection, ConnectionHandler> handlerFactory =
+        connection -> {
+          shards.stream().filter(shard -> shard.getEventLoop().inEventLoop()).forEach(owners::add);
+          return LoopbackFixture.createEchoHandler(connection);
+        };
+    shards
+        .get(0)
+        .listen(
+            address,
+            shards.stream().map(shard -> new Network.Acceptor(shard, handlerFactory)).toList());
+
+    for (int shardIndex = 0; shardIndex < 8; shardIndex++) {
+      RecordingPeer peer = fixture.connect(DEFAULTS, address + "#" + shardIndex, TrafficClass.BULK);
+      for (int index = 0; index < 21; index++) {
+        peer.sendFrame(new byte[1 << index]);
+      }
+      for (int index = 0; index < 21; index++) {
+        assertThat(peer.takeFrame()).hasSize(1 << index);
+      }
+      assertThat(owners.take()).isSameAs(shards.get(shardIndex % 2));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "nio"})
+  void laterAddressIsUsedIfTheFirstIsDown(String backend) throws Exception {
+    selectBackend(backend);
+    InetSocketAddress unbound = Addresses.parse(LoopbackFixture.findFreeAddress());
+    InetSocketAddress bound = Addresses.parse(startEchoServer(DEFAULTS));
+    Network network = fixture.getTransport().createNetwork(DEFAULTS);
+    var connector =
+        new SocketConnector(fixture.getTransport(), (NettyEventLoop) network.getEventLoop());
+
+    LoopbackFixture.runOnLoop(
+        network, () -> connector.connectToAny(List.of(unbound, bound, unbound)));
+
+    assertThat(connector.getResult().get().remoteAddress()).isEqualTo(bound);
+  }
+
   @Test
   void smallFramesStayInOrderWhileTheSocketFillsAndDrains() throws Exception {
     Network server = fixture.getTransport().createNetwork(DEFAULTS);
     String address = LoopbackFixture.findFreeAddress();
-    CompletableFuture<Connection> accepted = startPausedEchoServer(server, address);
+    CompletableFuture<Void> resumption = startPausedEchoServer(server, address);
     RecordingPeer peer = fixture.connect(DEFAULTS, address, TrafficClass.LOW_LATENCY);
-    Connection connection = accepted.get();
+
     Random random = new Random(1);
     List<byte[]> frames = new ArrayList<>();
     for (int laterCount = 0; laterCount < 500; ) {
@@ -145,7 +199,7 @@ class NettyNetworkTest {
       frames.add(frame);
       peer.sendFrame(frame);
       if ((peer.getQueuedBytes() > 256 << 10 || laterCount > 0) && laterCount++ == 0) {
-        LoopbackFixture.runOnLoop(server, () -> connection.setReadPaused(false));
+        resumption.complete(null);
       }
     }
     for (byte[] expected : frames) {
@@ -255,17 +309,18 @@ class NettyNetworkTest {
     return fixture.startServer(settings, LoopbackFixture::createEchoHandler);
   }
 
-  private static CompletableFuture<Connection> startPausedEchoServer(Network server, String address)
+  /** The server blocks its loop until the result is completed. */
+  private static CompletableFuture<Void> startPausedEchoServer(Network server, String address)
       throws IOException {
-    CompletableFuture<Connection> accepted = new CompletableFuture<>();
+    CompletableFuture<Void> resumption =
+        new CompletableFuture<Void>().completeOnTimeout(null, 30, TimeUnit.SECONDS);
     server.listen(
         address,
         connection -> {
-          connection.setReadPaused(true);
-          accepted.complete(connection);
+          resumption.join();
           return LoopbackFixture.createEchoHandler(connection);
         });
-    return accepted;
+    return resumption;
   }
 
   private void selectBackend(String backend) {

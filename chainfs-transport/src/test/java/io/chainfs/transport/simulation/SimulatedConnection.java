@@ -3,6 +3,7 @@ package io.chainfs.transport.simulation;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
@@ -45,7 +46,6 @@ final class SimulatedConnection implements Connection {
   private long queuedBytes;
   private boolean open;
   private boolean finSent;
-  private boolean readPaused;
 
   private SimulatedConnection(
       Simulation simulation, String host, String serverAddress, SimulatedConnection client) {
@@ -116,12 +116,6 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
-  public void setReadPaused(boolean paused) {
-    readPaused = paused;
-    peer.output.scheduleDelivery(0);
-  }
-
-  @Override
   public PeerIdentity getPeer() {
     return peer.process.getIdentity();
   }
@@ -149,12 +143,8 @@ final class SimulatedConnection implements Connection {
     return requests;
   }
 
-  boolean isReadPaused() {
-    return open && readPaused;
-  }
-
   boolean isAcceptedAt(String address) {
-    return accepted && serverAddress.equals(address);
+    return accepted && Shards.parseNodeAddress(serverAddress).equals(address);
   }
 
   void resumeOutput() {

@@ -33,6 +33,15 @@ final class SimulatedEventLoop implements EventLoop {
     this.originNanos = random.nextLong(1L << 40, 1L << 50);
   }
 
+  /** Creates another loop with the same clocks. */
+  SimulatedEventLoop(SimulatedEventLoop sibling) {
+    simulation = sibling.simulation;
+    random = sibling.random;
+    originNanos = sibling.originNanos;
+    clockOffsetMillis = sibling.clockOffsetMillis;
+    paused = sibling.paused;
+  }
+
   @Override
   public long nanoTime() {
     return originNanos + simulation.nanoTime();

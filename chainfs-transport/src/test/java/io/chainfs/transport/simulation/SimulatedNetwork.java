@@ -1,5 +1,6 @@
 package io.chainfs.transport.simulation;
 
+import io.chainfs.protocol.Shards;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import java.time.Duration;
@@ -37,7 +38,7 @@ public final class SimulatedNetwork {
 
   private final Simulation simulation;
   private final RandomGenerator random;
-  private final Map<String, Binding> bindings = new HashMap<>();
+  private final Map<String, List<Binding>> bindings = new HashMap<>();
   private final Set<String> unpoweredHosts = new HashSet<>();
   private final Map<Link, Integer> blockCounts = new HashMap<>();
   private final Map<Link, Duration> extraDelays = new LinkedHashMap<>();
@@ -129,26 +130,28 @@ public final class SimulatedNetwork {
     return delayNanos;
   }
 
-  void bind(String address, Binding binding) {
+  void bind(String address, List<Binding> shardBindings) {
     if (findBinding(address) != null) {
       throw new IllegalStateException("address=" + address + " is already in use");
     }
-    bindings.put(address, binding);
+    bindings.put(address, shardBindings);
   }
 
   void unbind(String address, SimulatedProcess process) {
     bindings.computeIfPresent(
-        address, (key, binding) -> binding.process() == process ? null : binding);
+        address, (key, shards) -> shards.get(0).process() == process ? null : shards);
   }
 
   Binding findBinding(String address) {
-    Binding binding = bindings.get(address);
+    Binding binding = findShard(address);
     return binding != null && binding.process().isRunning() ? binding : null;
   }
 
   String resolveHost(String address) {
-    Binding binding = bindings.get(address);
-    return binding != null ? binding.process().getName() : address.replaceFirst(":\\d+$", "");
+    Binding binding = findShard(address);
+    return binding != null
+        ? binding.process().getName()
+        : Shards.parseNodeAddress(address).replaceFirst(":\\d+$", "");
   }
 
   void setPowered(String host, boolean powered) {
@@ -161,6 +164,11 @@ public final class SimulatedNetwork {
 
   void addStalledPipe(SimulatedPipe pipe) {
     stalledPipes.add(pipe);
+  }
+
+  private Binding findShard(String address) {
+    List<Binding> shards = bindings.get(Shards.parseNodeAddress(address));
+    return shards == null ? null : shards.get(Shards.parseShardIndex(address) % shards.size());
   }
 
   private void retransmit() {

@@ -97,7 +97,7 @@ final class SimulatedPipe {
       network.addStalledPipe(this);
       return false;
     }
-    return segment.kind() != Kind.DATA || !(segment.frame().isHeld() || receiver.isReadPaused());
+    return segment.kind() != Kind.DATA || !segment.frame().isHeld();
   }
 
   private Segment countRemoval(Segment segment) {

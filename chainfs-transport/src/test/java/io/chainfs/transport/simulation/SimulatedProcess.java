@@ -7,6 +7,7 @@ import io.chainfs.transport.Network;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TrafficClass;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +19,8 @@ public final class SimulatedProcess implements Network {
   private final Simulation simulation;
   private final String name;
   private final SimulatedEventLoop eventLoop;
-  private final CountingAllocator allocator = new CountingAllocator();
+  private final CountingAllocator allocator;
+  private final List<SimulatedProcess> threads = new ArrayList<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private PeerIdentity identity;
 
@@ -27,6 +29,22 @@ public final class SimulatedProcess implements Network {
     this.name = name;
     this.eventLoop = new SimulatedEventLoop(simulation, random);
     this.identity = PeerIdentity.createUnauthenticated(name);
+    this.allocator = new CountingAllocator();
+  }
+
+  private SimulatedProcess(SimulatedProcess parent) {
+    simulation = parent.simulation;
+    name = parent.name;
+    eventLoop = new SimulatedEventLoop(parent.eventLoop);
+    identity = parent.identity;
+    allocator = parent.allocator;
+  }
+
+  /** Returns a network on another event loop, which pauses and crashes with this process. */
+  public Network startThread() {
+    SimulatedProcess thread = new SimulatedProcess(this);
+    threads.add(thread);
+    return thread;
   }
 
   public String getName() {
@@ -53,11 +71,24 @@ public final class SimulatedProcess implements Network {
   }
 
   @Override
-  public Listener listen(String address, Function<Connection, ConnectionHandler> acceptor) {
-    simulation.getNetwork().bind(address, new SimulatedNetwork.Binding(this, acceptor));
+  public Listener listen(String address, Function<Connection, ConnectionHandler> handlerFactory) {
+    return listen(address, List.of(new Acceptor(this, handlerFactory)));
+  }
+
+  @Override
+  public Listener listen(String address, List<Acceptor> acceptors) {
+    List<SimulatedNetwork.Binding> bindings =
+        acceptors.stream()
+            .map(
+                acceptor ->
+                    new SimulatedNetwork.Binding(
+                        (SimulatedProcess) acceptor.network(), acceptor.handlerFactory()))
+            .toList();
+    simulation.getNetwork().bind(address, bindings);
     return () -> {
       simulation.getNetwork().unbind(address, this);
-      List.copyOf(connections).stream()
+      bindings.stream()
+          .flatMap(binding -> List.copyOf(binding.process().connections).stream())
           .filter(connection -> connection.isAcceptedAt(address))
           .forEach(Connection::close);
     };
@@ -98,20 +129,24 @@ public final class SimulatedProcess implements Network {
   /** Like SIGSTOP: input and timers accumulate until {@link #resume}. */
   public void pause() {
     eventLoop.setPaused(true);
+    threads.forEach(SimulatedProcess::pause);
   }
 
   public void resume() {
     eventLoop.setPaused(false);
+    threads.forEach(SimulatedProcess::resume);
   }
 
   /** Moves the wall clock. Monotonic time is unaffected. */
   public void jumpClock(Duration offset) {
     eventLoop.jumpClock(offset);
+    threads.forEach(thread -> thread.jumpClock(offset));
   }
 
   /** Resets every connection of this process, and discards the frames in transit. */
   public void resetConnections() {
     List.copyOf(connections).forEach(SimulatedConnection::reset);
+    threads.forEach(SimulatedProcess::resetConnections);
   }
 
   SimulatedEventLoop getSimulatedEventLoop() {
@@ -125,6 +160,7 @@ public final class SimulatedProcess implements Network {
   private void terminate(boolean notifyPeers) {
     eventLoop.terminate();
     List.copyOf(connections).forEach(connection -> connection.abandon(notifyPeers));
+    threads.forEach(thread -> thread.terminate(notifyPeers));
   }
 
   @Override
