@@ -174,6 +174,53 @@ public final class ChainFsClient implements Closeable {
     LoopCalls.call(loop, () -> client.delete(path, recursive));
   }
 
+  /**
+   * Shortens a closed file atomically. A stream that opened it earlier returns only the earlier
+   * content, or fails with {@code FILE_TRUNCATED}.
+   */
+  public void truncate(String path, long length) throws IOException {
+    PathArguments.checkEncoding(path);
+    LoopCalls.call(loop, () -> client.truncate(path, length));
+  }
+
+  /**
+   * Appends {@code sources} to {@code target} and removes them, atomically and without copying
+   * data. All files must be closed.
+   */
+  public void concat(String target, List<String> sources) throws IOException {
+    List<String> sourcePaths = List.copyOf(sources);
+    PathArguments.checkEncoding(target);
+    for (String source : sourcePaths) {
+      PathArguments.checkEncoding(source);
+    }
+    LoopCalls.call(loop, () -> client.concat(target, sourcePaths));
+  }
+
+  /** Returns the totals of a path. The cost does not depend on the size of the tree. */
+  public DirectoryUsage getUsage(String path) throws IOException {
+    PathArguments.checkEncoding(path);
+    return LoopCalls.call(loop, () -> client.getUsage(path));
+  }
+
+  /** Replaces both limits of a directory. Needs the role {@code ADMIN}. */
+  public void setQuota(String path, Quota quota) throws IOException {
+    PathArguments.checkEncoding(path);
+    LoopCalls.call(loop, () -> client.setQuota(path, quota));
+  }
+
+  /**
+   * Replaces a directory's policy, or removes it if {@code policy} is null. Needs the role {@code
+   * ADMIN}.
+   */
+  public void setRetention(String path, @Nullable RetentionPolicy policy) throws IOException {
+    PathArguments.checkEncoding(path);
+    LoopCalls.call(loop, () -> client.setRetention(path, policy));
+  }
+
+  public ChainFsTrash getTrash() {
+    return new ChainFsTrash(loop, client);
+  }
+
   public void setMode(String path, int mode) throws IOException {
     setAttributes(SetAttributesRequest.newBuilder().setPath(path).setMode(mode));
   }

@@ -8,6 +8,8 @@ import java.time.Instant;
  * @param path the absolute path
  * @param fileId unique in the cluster, and unchanged by a rename
  * @param length for an open file, see {@link LengthMode}
+ * @param lengthIsLowerBound whether {@code length} may omit flushed bytes of an open file, because
+ *     storage nodes were not asked or did not answer
  * @param open whether a writer or a lease recovery holds the file's lease
  * @param mode the POSIX permission bits
  */
@@ -16,6 +18,7 @@ public record FileStatus(
     long fileId,
     boolean directory,
     long length,
+    boolean lengthIsLowerBound,
     boolean open,
     long blockSize,
     Instant modificationTime,

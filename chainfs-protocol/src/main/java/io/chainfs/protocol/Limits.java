@@ -10,6 +10,11 @@ public final class Limits {
   public static final long MIN_BLOCK_BYTES = 4096;
   public static final long MAX_BLOCK_BYTES = 1L << 30;
   public static final int MAX_OPEN_BLOCKS_PER_FILE = 16;
+  public static final int MAX_CONCAT_SOURCES = 4096;
+
+  /** The most blocks that one truncate frees or one concat moves. */
+  public static final int MAX_EDITED_BLOCKS = 16_384;
+
   public static final int MAX_PATH_BYTES = 8192;
   public static final int MAX_NAME_BYTES = 1024;
   public static final int MAX_PATH_DEPTH = 256;
@@ -23,4 +28,14 @@ public final class Limits {
   public static final int INITIAL_CREDIT_BYTES = 64 << 10;
 
   private Limits() {}
+
+  /**
+   * Returns the capacity of a new block. A {@code requestedCapacity} of 0 selects {@code
+   * blockSize}.
+   */
+  public static long resolveCapacity(long requestedCapacity, long blockSize) {
+    return requestedCapacity == 0
+        ? blockSize
+        : Math.min(blockSize, Math.max(MIN_BLOCK_BYTES, requestedCapacity));
+  }
 }

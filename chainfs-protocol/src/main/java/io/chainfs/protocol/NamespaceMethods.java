@@ -4,6 +4,7 @@ import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.AppendRequest;
 import io.chainfs.protocol.message.AwaitRecoveryRequest;
 import io.chainfs.protocol.message.CommitRequest;
+import io.chainfs.protocol.message.ConcatRequest;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
@@ -11,11 +12,14 @@ import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
+import io.chainfs.protocol.message.ListTrashResponse;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.PurgeTrashRequest;
+import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.protocol.message.RecoverLeaseRequest;
 import io.chainfs.protocol.message.RecoverLeaseResponse;
@@ -23,7 +27,13 @@ import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.RenewLeasesRequest;
 import io.chainfs.protocol.message.RenewLeasesResponse;
 import io.chainfs.protocol.message.ReportCorruptReplicaRequest;
+import io.chainfs.protocol.message.RestoreTrashRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.protocol.message.SetQuotaRequest;
+import io.chainfs.protocol.message.SetRetentionRequest;
+import io.chainfs.protocol.message.TrashSelection;
+import io.chainfs.protocol.message.TruncateRequest;
+import io.chainfs.protocol.message.UsageInfo;
 
 /** Calls from clients to the metadata leader. */
 public final class NamespaceMethods {
@@ -65,6 +75,25 @@ public final class NamespaceMethods {
   public static final RpcMethod<SetAttributesRequest, Empty> SET_ATTRIBUTES =
       new RpcMethod<>(
           110, "SetAttributes", Role.USER, SetAttributesRequest.parser(), Empty.parser());
+  public static final RpcMethod<TruncateRequest, Empty> TRUNCATE =
+      new RpcMethod<>(120, "Truncate", Role.USER, TruncateRequest.parser(), Empty.parser());
+  public static final RpcMethod<ConcatRequest, Empty> CONCAT =
+      new RpcMethod<>(121, "Concat", Role.USER, ConcatRequest.parser(), Empty.parser());
+  public static final RpcMethod<PathRequest, UsageInfo> GET_USAGE =
+      new RpcMethod<>(122, "GetUsage", Role.USER, PathRequest.parser(), UsageInfo.parser());
+  public static final RpcMethod<SetQuotaRequest, Empty> SET_QUOTA =
+      new RpcMethod<>(123, "SetQuota", Role.ADMIN, SetQuotaRequest.parser(), Empty.parser());
+  public static final RpcMethod<SetRetentionRequest, Empty> SET_RETENTION =
+      new RpcMethod<>(
+          124, "SetRetention", Role.ADMIN, SetRetentionRequest.parser(), Empty.parser());
+  public static final RpcMethod<TrashSelection, ListTrashResponse> LIST_TRASH =
+      new RpcMethod<>(
+          125, "ListTrash", Role.USER, TrashSelection.parser(), ListTrashResponse.parser());
+  public static final RpcMethod<RestoreTrashRequest, Empty> RESTORE_TRASH =
+      new RpcMethod<>(126, "RestoreTrash", Role.USER, RestoreTrashRequest.parser(), Empty.parser());
+  public static final RpcMethod<PurgeTrashRequest, PurgeTrashResponse> PURGE_TRASH =
+      new RpcMethod<>(
+          127, "PurgeTrash", Role.USER, PurgeTrashRequest.parser(), PurgeTrashResponse.parser());
   public static final RpcMethod<PathRequest, FileInfo> GET_STATUS =
       new RpcMethod<>(111, "GetStatus", Role.USER, PathRequest.parser(), FileInfo.parser());
   public static final RpcMethod<ListDirectoryRequest, ListDirectoryResponse> LIST_DIRECTORY =

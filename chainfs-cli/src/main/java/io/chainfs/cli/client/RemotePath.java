@@ -6,6 +6,7 @@ import io.chainfs.client.DirectoryPage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.client.error.PermissionDeniedException;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -41,15 +42,28 @@ public record RemotePath(ChainFsClient client, String path) {
     }
   }
 
+  /** Two URIs can name different members of one cluster. */
+  public boolean isInSameCluster(RemotePath other) throws IOException {
+    return client == other.client || getClusterIdentity().equals(other.getClusterIdentity());
+  }
+
+  private String getClusterIdentity() throws IOException {
+    return client.getAdmin().getClusterSummary().getClusterUuid();
+  }
+
   public boolean isDirectory() throws IOException {
     return findStatus().filter(FileStatus::directory).isPresent();
   }
 
-  /** Visits this directory's entries in name order, with one page in memory. */
+  /**
+   * Visits this directory's entries in name order, with one page in memory. If the visitor is
+   * denied access to entries, the first denial is thrown after the last entry.
+   */
   public void visitEntries(LengthMode lengthMode, IoConsumer<FileStatus> visitor)
       throws IOException {
     String startAfter = "";
     DirectoryPage page;
+    PermissionDeniedException denial = null;
     do {
       page = client.listDirectory(path, startAfter, 0, lengthMode);
       for (FileStatus entry : page.entries()) {
@@ -57,31 +71,44 @@ public record RemotePath(ChainFsClient client, String path) {
           visitor.accept(entry);
         } catch (PathNotFoundException e) {
           // The entry was deleted or renamed after the listing.
+        } catch (PermissionDeniedException e) {
+          denial = denial == null ? e : denial;
         }
       }
       startAfter = page.nextStartAfter();
     } while (page.hasMore());
+    if (denial != null) {
+      throw denial;
+    }
   }
 
-  /** Visits everything below this directory, parents first. */
-  public void visitDescendants(LengthMode lengthMode, IoConsumer<FileStatus> visitor)
+  /** Visits {@code maxDepth} levels below this directory, parents first. */
+  public void visitDescendants(LengthMode lengthMode, int maxDepth, IoConsumer<FileStatus> visitor)
       throws IOException {
+    if (maxDepth <= 0) {
+      return;
+    }
     visitEntries(
         lengthMode,
         entry -> {
           visitor.accept(entry);
           if (entry.directory()) {
-            resolve(entry.getName()).visitDescendants(lengthMode, visitor);
+            resolve(entry.getName()).visitDescendants(lengthMode, maxDepth - 1, visitor);
           }
         });
   }
 
   /** Visits this file or directory, and then its descendants. */
   public void visitTree(LengthMode lengthMode, IoConsumer<FileStatus> visitor) throws IOException {
+    visitTree(lengthMode, Integer.MAX_VALUE, visitor);
+  }
+
+  public void visitTree(LengthMode lengthMode, int maxDepth, IoConsumer<FileStatus> visitor)
+      throws IOException {
     FileStatus status = client.getStatus(path, lengthMode);
     visitor.accept(status);
     if (status.directory()) {
-      visitDescendants(lengthMode, visitor);
+      visitDescendants(lengthMode, maxDepth, visitor);
     }
   }
 

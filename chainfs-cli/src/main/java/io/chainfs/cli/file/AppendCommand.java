@@ -37,6 +37,7 @@ public final class AppendCommand extends ClientCommand {
         sourceCount == 0 ? List.of(Streams.STANDARD_STREAM) : arguments.subList(0, sourceCount);
     // An append cannot be undone, so a mistyped source must fail before the first byte.
     for (String source : sources) {
+      LocalFiles.checkEncoding(source);
       if (!source.equals(Streams.STANDARD_STREAM)
           && (!Files.isReadable(Path.of(source)) || Files.isDirectory(Path.of(source)))) {
         throw new IOException(source + " is not a readable file");

@@ -6,6 +6,7 @@ import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.error.PermissionDeniedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Parameters;
     description = "Sum the file lengths under each entry of a directory, before replication.",
     footer = "  chainfs du -sh /logs /data")
 public final class DiskUsageCommand extends ClientCommand {
-  record Usage(String path, long length, long fileCount) {}
+  record Usage(String path, long length, boolean lengthIsLowerBound, long fileCount) {}
 
   @Parameters(arity = "0..*", paramLabel = "PATH", defaultValue = "/", description = "Default: /.")
   List<String> paths;
@@ -33,6 +34,9 @@ public final class DiskUsageCommand extends ClientCommand {
 
   @Mixin SizeFormatOption sizeFormat;
   @Mixin OutputOptions output;
+
+  /** Counts the files and directories whose length is not completely known. */
+  private long incompleteCount;
 
   @Override
   protected void runCommand() throws IOException {
@@ -47,31 +51,50 @@ public final class DiskUsageCommand extends ClientCommand {
                   total.combine(
                       sumLengths(
                           path, path.client().getStatus(path.path()), summarize ? 0 : 1, printer)));
-          return Map.of("length", total.getSum(), "file_count", total.getCount());
+          return Map.of(
+              "length",
+              total.getSum(),
+              "file_count",
+              total.getCount(),
+              "length_is_lower_bound",
+              incompleteCount > 0);
         });
   }
 
   /** Also prints the sums of {@code path} and of {@code printedDepth} levels below it. */
-  private static LongSummaryStatistics sumLengths(
+  private LongSummaryStatistics sumLengths(
       RemotePath path, FileStatus status, int printedDepth, IoConsumer<Usage> printer)
       throws IOException {
     LongSummaryStatistics lengths = new LongSummaryStatistics();
+    long previousIncompleteCount = incompleteCount;
     if (status.directory()) {
-      path.visitEntries(
-          LengthMode.FLUSHED,
-          entry ->
-              lengths.combine(
-                  sumLengths(path.resolve(entry.getName()), entry, printedDepth - 1, printer)));
+      try {
+        path.visitEntries(
+            LengthMode.FLUSHED,
+            entry ->
+                lengths.combine(
+                    sumLengths(path.resolve(entry.getName()), entry, printedDepth - 1, printer)));
+      } catch (PermissionDeniedException e) {
+        reportError(e);
+        incompleteCount++;
+      }
     } else {
       lengths.accept(status.length());
+      incompleteCount += status.lengthIsLowerBound() ? 1 : 0;
     }
     if (printedDepth >= 0) {
-      printer.accept(new Usage(path.path(), lengths.getSum(), lengths.getCount()));
+      printer.accept(
+          new Usage(
+              path.path(),
+              lengths.getSum(),
+              incompleteCount > previousIncompleteCount,
+              lengths.getCount()));
     }
     return lengths;
   }
 
   private String formatUsage(Usage usage) {
-    return "%-14s %s".formatted(sizeFormat.formatSize(usage.length()), usage.path());
+    return "%-14s %s"
+        .formatted(sizeFormat.formatSize(usage.length(), usage.lengthIsLowerBound()), usage.path());
   }
 }

@@ -29,9 +29,7 @@ public final class GetCommand extends TransferCommand {
 
   @Override
   void measureSources(ProgressBar progress) throws IOException {
-    for (String source : getSources()) {
-      parsePath(source).visitTree(LengthMode.FLUSHED, status -> progress.addFile(status.length()));
-    }
+    measureRemoteSources(getSources(), progress);
   }
 
   @Override

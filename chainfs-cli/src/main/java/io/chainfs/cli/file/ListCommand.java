@@ -61,10 +61,8 @@ public final class ListCommand extends ClientCommand {
     FileStatus status = path.client().getStatus(path.path());
     if (directoryOnly || !status.directory()) {
       printer.accept(status);
-    } else if (recursive) {
-      path.visitDescendants(LengthMode.FLUSHED, printer);
     } else {
-      path.visitEntries(LengthMode.FLUSHED, printer);
+      path.visitDescendants(LengthMode.FLUSHED, recursive ? Integer.MAX_VALUE : 1, printer);
     }
   }
 
@@ -74,7 +72,7 @@ public final class ListCommand extends ClientCommand {
             formatMode(entry),
             entry.owner(),
             entry.group(),
-            sizeFormat.formatSize(entry.length()),
+            sizeFormat.formatSize(entry.length(), entry.lengthIsLowerBound()),
             TIME_FORMAT.format(entry.modificationTime()),
             entry.path());
   }

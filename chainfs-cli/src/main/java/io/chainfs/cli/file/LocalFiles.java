@@ -16,9 +16,21 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 
-/** Writes downloaded files, with the modes and the handling of links that {@code cp} has. */
+/**
+ * Checks local names, and writes downloaded files, with the modes and the handling of links that
+ * {@code cp} has.
+ */
 final class LocalFiles {
   private LocalFiles() {}
+
+  /** Java replaces undecodable bytes of a name with U+FFFD, after which it names no file. */
+  static void checkEncoding(String path) throws IOException {
+    if (path.indexOf(0xfffd) >= 0 && !Files.exists(Path.of(path))) {
+      throw new IOException(
+          "%s: the name is not valid %s; rename it or select its encoding with LC_ALL"
+              .formatted(path, System.getProperty("native.encoding")));
+    }
+  }
 
   /** Creates a directory with {@code mode} less the umask. Its owner has full access. */
   static void createDirectory(Path directory, int mode) throws IOException {

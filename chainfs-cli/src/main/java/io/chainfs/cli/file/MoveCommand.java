@@ -48,15 +48,9 @@ public final class MoveCommand extends ClientCommand {
   }
 
   private void movePath(RemotePath source, RemotePath destination) throws IOException {
-    // Two URIs can name different members of one cluster.
-    if (source.client() != destination.client()
-        && !getClusterId(source).equals(getClusterId(destination))) {
+    if (!source.isInSameCluster(destination)) {
       throw new IOException("cannot move " + source + " to another cluster");
     }
     source.client().rename(source.path(), destination.path(), overwrite);
-  }
-
-  private static String getClusterId(RemotePath path) throws IOException {
-    return path.client().getAdmin().getClusterSummary().getClusterId();
   }
 }

@@ -94,6 +94,7 @@ public final class PutCommand extends TransferCommand {
       String name =
           Objects.toString(Path.of(source).toAbsolutePath().normalize().getFileName(), "");
       try {
+        LocalFiles.checkEncoding(source);
         submitTree(
             Path.of(source),
             intoDirectory ? destination.resolve(names.requireUnique(name)) : destination,
@@ -118,6 +119,12 @@ public final class PutCommand extends TransferCommand {
           @Override
           public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
               throws IOException {
+            try {
+              LocalFiles.checkEncoding(directory.toString());
+            } catch (IOException e) {
+              queue.reportError(e);
+              return FileVisitResult.SKIP_SUBTREE;
+            }
             destination
                 .client()
                 .createDirectories(mapPath(directory).path(), FileModes.DEFAULT_DIRECTORY_MODE);

@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 /** The {@code rm} command. */
 @Command(
     name = "rm",
-    description = "Delete files and directories permanently.",
+    description = "Move files and directories to the trash.",
     footer = "  chainfs rm -r /staging/job-7")
 public final class RemoveCommand extends ClientCommand {
   @Parameters(arity = "1..*", paramLabel = "PATH", description = "The files and directories.")
@@ -28,6 +28,11 @@ public final class RemoveCommand extends ClientCommand {
       description = "Ignore absent paths.")
   boolean ignoreAbsent;
 
+  @Option(
+      names = {"--skip-trash", "-skipTrash"},
+      description = "Delete permanently, and fence the writers of open files.")
+  boolean skipTrash;
+
   @Override
   protected void runCommand() throws IOException {
     forEachPath(paths, this::deletePath);
@@ -38,7 +43,11 @@ public final class RemoveCommand extends ClientCommand {
       throw new IOException("the root directory cannot be deleted");
     }
     try {
-      path.client().delete(path.path(), recursive);
+      if (skipTrash) {
+        path.client().delete(path.path(), recursive);
+      } else {
+        path.client().getTrash().delete(path.path(), recursive);
+      }
     } catch (PathNotFoundException e) {
       if (!ignoreAbsent) {
         throw e;

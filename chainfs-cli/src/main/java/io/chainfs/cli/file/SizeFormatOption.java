@@ -13,4 +13,8 @@ final class SizeFormatOption {
   String formatSize(long byteCount) {
     return humanReadable ? Units.formatSize(byteCount) : Long.toString(byteCount);
   }
+
+  String formatSize(long byteCount, boolean lowerBound) {
+    return (lowerBound ? ">=" : "") + formatSize(byteCount);
+  }
 }

@@ -32,7 +32,13 @@ public final class StatCommand extends ClientCommand {
       new Table()
           .addRow("Path:", status.path())
           .addRow("Type:", status.directory() ? "directory" : fileType)
-          .addRow("Length:", status.length() + " (" + Units.formatSize(status.length()) + ")")
+          .addRow(
+              "Length:",
+              (status.lengthIsLowerBound() ? ">=" : "")
+                  + status.length()
+                  + " ("
+                  + Units.formatSize(status.length())
+                  + ")")
           .addRow("Block size:", Units.formatSize(status.blockSize()))
           .addRow("Owner:", status.owner() + ":" + status.group())
           .addRow("Mode:", "%04o".formatted(status.mode()))

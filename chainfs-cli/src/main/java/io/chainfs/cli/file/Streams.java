@@ -23,6 +23,7 @@ final class Streams {
   }
 
   static InputStream openLocalInput(String argument) throws IOException {
+    LocalFiles.checkEncoding(argument);
     // Unlike a channel's stream, FileInputStream implements available() for pipes.
     return argument.equals(STANDARD_STREAM)
         ? new FileInputStream(FileDescriptor.in)

@@ -1,16 +1,18 @@
 package io.chainfs.cli.file;
 
 import io.chainfs.cli.client.ClientCommand;
+import io.chainfs.client.LengthMode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import picocli.CommandLine.Option;
 
-/** The options and the execution that {@code put} and {@code get} share. */
+/** The options and the execution that {@code put}, {@code get} and {@code cp} share. */
 abstract class TransferCommand extends ClientCommand {
   @Option(
       names = {"-f", "--force"},
@@ -53,6 +55,16 @@ abstract class TransferCommand extends ClientCommand {
     }
     try (TransferQueue queue = new TransferQueue(progress, this::reportError)) {
       submitTransfers(queue);
+    }
+  }
+
+  final void measureRemoteSources(List<String> sources, ProgressBar progress) throws IOException {
+    for (String source : sources) {
+      parsePath(source)
+          .visitTree(
+              LengthMode.SEALED,
+              status ->
+                  progress.addFile(status.open() ? ProgressBar.UNKNOWN_LENGTH : status.length()));
     }
   }
 

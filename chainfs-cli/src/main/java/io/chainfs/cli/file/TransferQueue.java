@@ -2,6 +2,7 @@ package io.chainfs.cli.file;
 
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.client.error.UnavailableException;
+import io.chainfs.protocol.message.ErrorCode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -68,7 +69,13 @@ final class TransferQueue implements Closeable {
       if (!fatalFailure.isDone()) {
         transfer.copyFile(progress::addTransferredBytes);
       }
-    } catch (UnavailableException | InterruptedIOException | RuntimeException | Error e) {
+    } catch (UnavailableException e) {
+      if (e.getCode() == ErrorCode.BLOCK_UNAVAILABLE) {
+        reportError(e);
+      } else {
+        fatalFailure.completeExceptionally(e);
+      }
+    } catch (InterruptedIOException | RuntimeException | Error e) {
       fatalFailure.completeExceptionally(e);
     } catch (IOException e) {
       reportError(e);

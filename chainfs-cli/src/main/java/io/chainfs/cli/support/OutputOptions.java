@@ -64,6 +64,16 @@ public final class OutputOptions {
     finishObject(generator, properties);
   }
 
+  /** Like {@link #printEntries}, but text is not escaped, and NUL replaces the line break. */
+  public <T> void printNulTerminatedEntries(
+      String arrayName, Function<T, String> formatter, EntrySource<T> source) throws IOException {
+    if (json) {
+      printEntries(arrayName, formatter, source);
+    } else {
+      source.produceEntries(entry -> getWriter().print(formatter.apply(entry) + '\0'));
+    }
+  }
+
   /** Prints {@code line} unless the format is JSON. */
   public void printTextLine(String line) {
     if (!json) {

@@ -16,6 +16,7 @@ final class Leadership {
   private final LeadershipContext context;
   private final Leader leader;
   private final ReclaimDriver reclaimDriver;
+  private final NamespaceMaintenance maintenance;
   private final PendingFutures pendingCalls = new PendingFutures();
   private boolean closed;
 
@@ -25,6 +26,7 @@ final class Leadership {
     leader = leaderFactory.startLeader(context);
     reclaimDriver = new ReclaimDriver(context, state, leader);
     new NamespaceHandlers(context, state, leader, reclaimDriver).registerHandlers();
+    maintenance = new NamespaceMaintenance(context, state.getReader());
     reclaimDriver.continueReclaim();
   }
 
@@ -62,6 +64,7 @@ final class Leadership {
 
   void close() {
     closed = true;
+    maintenance.close();
     leader.close();
     context.close();
     pendingCalls.failAll(dependencies.createNotLeaderError());

@@ -23,6 +23,7 @@ import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.AppendRequest;
 import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.ConcatRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 final class NamespaceHandlers {
   /** Far above two paths of maximum length. It keeps oversized requests out of the log. */
   private static final int MAX_REQUEST_BYTES = 64 << 10;
+
+  private static final int MAX_CONCAT_REQUEST_BYTES = 2 << 20;
 
   private interface Query<Q, R> {
     R run(Caller caller, Q request) throws ChainFsException;
@@ -76,6 +79,14 @@ final class NamespaceHandlers {
         NamespaceMethods.DELETE,
         NamespaceMethods.SET_ATTRIBUTES,
         NamespaceMethods.GET_STATUS,
+        NamespaceMethods.TRUNCATE,
+        NamespaceMethods.CONCAT,
+        NamespaceMethods.GET_USAGE,
+        NamespaceMethods.SET_QUOTA,
+        NamespaceMethods.SET_RETENTION,
+        NamespaceMethods.LIST_TRASH,
+        NamespaceMethods.RESTORE_TRASH,
+        NamespaceMethods.PURGE_TRASH,
         NamespaceMethods.LIST_DIRECTORY,
         NamespaceMethods.LOCATE_BLOCKS);
   }
@@ -114,7 +125,59 @@ final class NamespaceHandlers {
                 createCommand(peer, request.getCall())
                     .setSetAttributes(request.toBuilder().clearCall())));
 
+    registerHandler(
+        NamespaceMethods.SET_QUOTA,
+        (peer, request) ->
+            proposeCommand(
+                createCommand(peer, request.getCall())
+                    .setSetQuota(request.toBuilder().clearCall())));
+    registerHandler(
+        NamespaceMethods.SET_RETENTION,
+        (peer, request) ->
+            proposeCommand(
+                createCommand(peer, request.getCall())
+                    .setSetRetention(request.toBuilder().clearCall())));
+    registerHandler(
+        NamespaceMethods.RESTORE_TRASH,
+        (peer, request) ->
+            proposeCommand(
+                createCommand(peer, request.getCall())
+                    .setRestoreTrash(request.toBuilder().clearCall())));
+    registerHandler(
+        NamespaceMethods.TRUNCATE,
+        (peer, request) ->
+            proposeBulkCommand(
+                    createCommand(peer, request.getCall())
+                        .setTruncate(request.toBuilder().clearCall()))
+                .thenApply(result -> Empty.getDefaultInstance()));
+    registerHandler(
+        NamespaceMethods.CONCAT,
+        (peer, request) ->
+            proposeBulkCommand(
+                    createCommand(peer, request.getCall())
+                        .setConcat(request.toBuilder().clearCall()))
+                .thenApply(result -> Empty.getDefaultInstance()));
+    registerHandler(
+        NamespaceMethods.PURGE_TRASH,
+        (peer, request) ->
+            proposeBulkCommand(
+                    createCommand(peer, request.getCall()).setPurgeTrash(request.getSelection()))
+                .thenApply(CommandResult::getPurge));
+    registerQueryHandlers();
+  }
+
+  private void registerQueryHandlers() {
     NamespaceReader reader = state.getReader();
+    registerHandler(
+        NamespaceMethods.GET_USAGE,
+        (peer, request) ->
+            queryBatcher.submitQuery(() -> runQuery(reader::getUsage, peer, request.getPath())));
+    registerHandler(
+        NamespaceMethods.LIST_TRASH,
+        (peer, request) ->
+            context
+                .awaitReadBarrier(RequestClass.BULK)
+                .thenCompose(confirmed -> runQuery(reader::listTrash, peer, request)));
     registerHandler(
         NamespaceMethods.GET_STATUS,
         (peer, request) ->
@@ -138,11 +201,13 @@ final class NamespaceHandlers {
     context.register(
         method,
         (peer, request) -> {
-          if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
+          int maxBytes =
+              request instanceof ConcatRequest ? MAX_CONCAT_REQUEST_BYTES : MAX_REQUEST_BYTES;
+          if (request.getSerializedSize() > maxBytes) {
             throw new ChainFsException(
                 LIMIT_EXCEEDED,
                 "%s request size is %d bytes, above the limit of %d"
-                    .formatted(method.name(), request.getSerializedSize(), MAX_REQUEST_BYTES));
+                    .formatted(method.name(), request.getSerializedSize(), maxBytes));
           }
           return handler.handle(peer, request);
         });
@@ -165,7 +230,8 @@ final class NamespaceHandlers {
             .setInheritParentMode(true)
             .setRequest(request.toBuilder().clearCall().setBlockSize(blockSize));
     if (blockSize >= Limits.MIN_BLOCK_BYTES && blockSize <= Limits.MAX_BLOCK_BYTES) {
-      create.addAllStorageIds(chooseFirstPipeline(blockSize));
+      create.addAllStorageIds(
+          chooseFirstPipeline(Limits.resolveCapacity(request.getFirstBlockCapacity(), blockSize)));
     }
     return openWriter(createCommand(peer, request.getCall()).setCreate(create));
   }
@@ -175,7 +241,10 @@ final class NamespaceHandlers {
     AppendCommand.Builder append =
         AppendCommand.newBuilder()
             .setPath(request.getPath())
-            .addAllStorageIds(chooseFirstPipeline(defaultBlockSize));
+            .setFirstBlockCapacity(request.getFirstBlockCapacity())
+            .addAllStorageIds(
+                chooseFirstPipeline(
+                    Limits.resolveCapacity(request.getFirstBlockCapacity(), defaultBlockSize)));
     return openWriter(createCommand(peer, request.getCall()).setAppend(append));
   }
 
@@ -213,7 +282,11 @@ final class NamespaceHandlers {
     try {
       OpenFile file = state.requireLease(command.getCaller(), request.getHandle());
       BlockRecord block = state.findOpenBlock(file, request.getBlockIndex());
-      allocate.addAllStorageIds(leader.choosePipeline(block, state.getBlockSize(file), request));
+      long capacity =
+          block != null
+              ? block.getCapacity()
+              : Limits.resolveCapacity(request.getCapacity(), state.getBlockSize(file));
+      allocate.addAllStorageIds(leader.choosePipeline(block, capacity, request));
     } catch (ChainFsException e) {
       allocate.setPlacementError(e.toResponse());
     }
@@ -232,8 +305,13 @@ final class NamespaceHandlers {
   }
 
   private CompletableFuture<Empty> deletePath(PeerIdentity peer, DeleteRequest request) {
+    boolean useTrash =
+        request.getUseTrash()
+            && !context.getSettings().get(ServiceSettings.TRASH_RETENTION).isZero();
     Command command =
-        createCommand(peer, request.getCall()).setDelete(request.toBuilder().clearCall()).build();
+        createCommand(peer, request.getCall())
+            .setDelete(request.toBuilder().clearCall().setUseTrash(useTrash))
+            .build();
     RequestClass requestClass = request.getRecursive() ? RequestClass.BULK : RequestClass.NAMESPACE;
     CompletableFuture<CommandResult> applied =
         request.getRecursive() && command.getCaller().getRestricted()
@@ -250,6 +328,10 @@ final class NamespaceHandlers {
     return subtreeGuard
         .proposeChange(command.build())
         .thenApply(result -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<CommandResult> proposeBulkCommand(Command.Builder command) {
+    return context.propose(command.build(), RequestClass.BULK);
   }
 
   private static Command.Builder createCommand(PeerIdentity peer, CallId call) {

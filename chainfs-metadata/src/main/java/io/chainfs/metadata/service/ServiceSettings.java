@@ -2,6 +2,7 @@ package io.chainfs.metadata.service;
 
 import io.chainfs.config.Setting;
 import io.chainfs.protocol.Limits;
+import java.time.Duration;
 import java.util.List;
 
 /** The configuration keys of the metadata service's front end and state. */
@@ -16,7 +17,21 @@ public final class ServiceSettings {
               "Decoded metadata records that are cached on the heap.")
           .withRange("0", "50000000");
 
-  public static final List<Setting<?>> ALL = List.of(BLOCK_SIZE, CACHE_RECORDS);
+  public static final Setting<Duration> TRASH_RETENTION =
+      Setting.ofDuration(
+              "trash.retention",
+              "24h",
+              "How long the trash keeps an entry. With 0s, deletions are immediate.")
+          .withRange("0s", "3650d");
+  public static final Setting<Duration> EXPIRY_INTERVAL =
+      Setting.ofDuration(
+              "expiry.interval",
+              "10s",
+              "The delay between searches for expired files and trash entries.")
+          .withRange("100ms", "30s");
+
+  public static final List<Setting<?>> ALL =
+      List.of(BLOCK_SIZE, TRASH_RETENTION, EXPIRY_INTERVAL, CACHE_RECORDS);
 
   private ServiceSettings() {}
 }

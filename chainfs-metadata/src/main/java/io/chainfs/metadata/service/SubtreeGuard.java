@@ -85,6 +85,7 @@ final class SubtreeGuard {
       case CREATE_DIRECTORIES ->
           cancelForCreation(command, command.getCreateDirectories().getPath());
       case SET_ATTRIBUTES -> cancelOverlappingChecks(command.getSetAttributes().getPath());
+      case RESTORE_TRASH -> cancelOverlappingChecks(command.getRestoreTrash().getDestination());
       case RENAME -> {
         cancelOverlappingChecks(command.getRename().getSource());
         cancelOverlappingChecks(command.getRename().getDestination());

@@ -16,6 +16,9 @@ final class CommandDispatcher {
   private final ReplicaCommands replicas;
   private final WriterCommands writers;
   private final NamespaceCommands namespace;
+  private final ExtentCommands extents;
+  private final TrashCommands trash;
+  private final RetentionCommands retention;
   private final RecoveryCommands recovery;
   private final NodeCommands nodes;
 
@@ -25,7 +28,10 @@ final class CommandDispatcher {
     retryCache = new RetryCache(tables.records, tables.counters);
     replicas = new ReplicaCommands(tables);
     writers = new WriterCommands(tables, replicas);
-    namespace = new NamespaceCommands(tables, writers, reclaimer);
+    trash = new TrashCommands(tables, reclaimer);
+    namespace = new NamespaceCommands(tables, writers, trash, reclaimer);
+    extents = new ExtentCommands(tables);
+    retention = new RetentionCommands(tables, trash, reclaimer);
     recovery = new RecoveryCommands(tables, writers);
     nodes = new NodeCommands(tables, replicas);
   }
@@ -88,6 +94,15 @@ final class CommandDispatcher {
       case SET_ATTRIBUTES -> namespace.setAttributes(caller, command.getSetAttributes());
       case RECORD_VISIBLE_LENGTH ->
           VisibleLengths.recordLength(tables.blocks, command.getRecordVisibleLength());
+      case TRUNCATE -> extents.truncateFile(caller, command.getTruncate(), timeMillis);
+      case CONCAT -> extents.concatFiles(caller, command.getConcat(), timeMillis);
+      case SET_QUOTA -> tables.quotas.setQuota(caller, command.getSetQuota());
+      case SET_RETENTION -> retention.setRetention(caller, command.getSetRetention());
+      case EXPIRE_FILES -> retention.expireFiles(command.getExpireFiles(), timeMillis);
+      case RESTORE_TRASH -> namespace.restoreEntry(caller, command.getRestoreTrash(), timeMillis);
+      case PURGE_TRASH -> result.setPurge(trash.purgeEntries(caller, command.getPurgeTrash()));
+      case EXPIRE_TRASH -> trash.expireEntries(command.getExpireTrash());
+      case COUNT_USAGE -> tables.usage.runScanStep();
       case RECLAIM -> reclaimer.runStep();
       case START_RECOVERY ->
           result.mergeFrom(recovery.startRecovery(caller, command.getStartRecovery(), timeMillis));

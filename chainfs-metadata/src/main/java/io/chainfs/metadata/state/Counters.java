@@ -16,10 +16,7 @@ final class Counters {
     if (stored != null) {
       MetadataState.checkFormatVersion("the metadata store", stored.getFormatVersion());
     }
-    summary =
-        stored == null
-            ? StateSummary.newBuilder().setFormatVersion(MetadataState.FORMAT_VERSION)
-            : stored.toBuilder();
+    summary = stored == null ? StateSummary.newBuilder().setFormatVersion(1) : stored.toBuilder();
   }
 
   long issueFileId() {
@@ -79,6 +76,7 @@ final class Counters {
   }
 
   void beginEntry(LogEntry entry) {
+    summary.setFormatVersion(Math.max(summary.getFormatVersion(), entry.getFormatVersion()));
     summary.setElapsedMillis(summary.getElapsedMillis() + entry.getElapsedMillis());
     if (summary.getTokenKey().isEmpty()) {
       summary.setTokenKey(entry.getTokenKey());

@@ -1,6 +1,7 @@
 package io.chainfs.metadata.state;
 
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -36,6 +37,15 @@ record FilePath(List<String> names) {
     return names.size();
   }
 
+  /** Includes the separator. */
+  static int getComponentBytes(String name) {
+    return 1 + name.getBytes(UTF_8).length;
+  }
+
+  int getByteCount() {
+    return names.stream().mapToInt(FilePath::getComponentBytes).sum();
+  }
+
   String getLastName() {
     return names.get(names.size() - 1);
   }
@@ -45,7 +55,10 @@ record FilePath(List<String> names) {
         && names.subList(0, prefix.getDepth()).equals(prefix.names);
   }
 
-  /** Abbreviates a path that renames have made too long, so that it fits into a response. */
+  /**
+   * Abbreviates a path that renames in format version 1 have made too long, so that it fits into a
+   * response.
+   */
   @Override
   public String toString() {
     String text = "/" + String.join("/", names);

@@ -4,6 +4,7 @@ import static io.chainfs.protocol.message.ErrorCode.LEASE_HELD;
 import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
 
 import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.WriterHandle;
@@ -87,6 +88,15 @@ final class LeaseTable {
                   .formatted(file.getUser(), resolved.path())
               : "lease recovery has not finished: " + resolved.path());
     }
+  }
+
+  /** Returns the file, which must be closed and grant {@code access} to the caller. */
+  Inode requireClosedFile(Caller caller, ResolvedPath resolved, int access)
+      throws ChainFsException {
+    Inode file = resolved.requireFile().inode();
+    Permissions.checkAccess(caller, file, access, resolved.path());
+    checkClosed(resolved);
+    return file;
   }
 
   void checkCapacity() throws ChainFsException {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MetadataState implements StateView {
   /** The version of the stored records and of the log entries. */
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   private final Tables tables;
   private final Reclaimer reclaimer;
@@ -65,9 +65,9 @@ public final class MetadataState implements StateView {
   }
 
   static void checkFormatVersion(String subject, int formatVersion) {
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new IllegalStateException(
-          "%s has formatVersion=%d, but this release supports formatVersion=%d"
+          "%s has formatVersion=%d, but this release supports formatVersion=1 to %d"
               .formatted(subject, formatVersion, FORMAT_VERSION));
     }
   }
@@ -77,6 +77,10 @@ public final class MetadataState implements StateView {
     checkFormatVersion("a log entry", entry.getFormatVersion());
     prefetcher.prefetchEntry(entry);
     tables.counters.beginEntry(entry);
+    // A member that replays an entry of version 1 must store the same rows as the earlier release.
+    if (entry.getFormatVersion() > 1) {
+      tables.usage.startScan();
+    }
     List<CommandResult> results = dispatcher.applyCommands(entry);
     tables.counters.storeSummary();
     tables.records.flush(index);

@@ -18,8 +18,10 @@ final class Namespace {
   static final long ROOT_ID = 1;
   static final int DEFAULT_DIRECTORY_MODE = 0755;
 
-  private static final long ROOT_PARENT_ID = 0;
-  private static final Key ROOT_KEY = DirectoryEntry.createKey(ROOT_PARENT_ID, "");
+  /** The parent ID of the root and of the inodes in the trash. */
+  static final long NO_PARENT_ID = 0;
+
+  private static final Key ROOT_KEY = DirectoryEntry.createKey(NO_PARENT_ID, "");
   private static final Inode INITIAL_ROOT =
       Inode.newBuilder()
           .setFileId(ROOT_ID)
@@ -30,8 +32,10 @@ final class Namespace {
           .build();
 
   private final RecordStore records;
+  private final UsageTable usage;
 
-  Namespace(RecordStore records) {
+  Namespace(RecordStore records, UsageTable usage) {
+    this.usage = usage;
     this.records = records;
   }
 
@@ -42,6 +46,7 @@ final class Namespace {
         .setDirectory(inode.getDirectory())
         .setSealedLength(inode.getSealedLength())
         .setOpen(open)
+        .setTruncationCount(inode.getTruncationCount())
         .setBlockSize(inode.getBlockSize())
         .setModificationTimeMillis(inode.getModificationTimeMillis())
         .setAccessTimeMillis(inode.getAccessTimeMillis())
@@ -77,7 +82,7 @@ final class Namespace {
   ResolvedPath resolveFileId(Caller caller, long fileId) throws ChainFsException {
     ResolvedPath resolved = findPath(fileId);
     String subject = "fileId=" + fileId;
-    if (resolved == null) {
+    if (resolved == null || resolved.isInTrash()) {
       throw new ChainFsException(FILE_NOT_FOUND, "no such file: " + subject);
     }
     for (DirectoryEntry ancestor : resolved.entries().subList(0, resolved.getExistingDepth())) {
@@ -86,10 +91,13 @@ final class Namespace {
     return resolved;
   }
 
-  /** Returns null if the inode or one of its ancestors is unlinked. */
+  /**
+   * Returns null if the inode or one of its ancestors is unlinked. An entry of the trash appears as
+   * a child of the root.
+   */
   @Nullable ResolvedPath findPath(long fileId) {
     List<DirectoryEntry> entries = new ArrayList<>();
-    for (long id = fileId; id != ROOT_ID; ) {
+    for (long id = fileId; id != ROOT_ID && id != NO_PARENT_ID; ) {
       DirectoryEntry entry = findEntry(id);
       if (entry == null) {
         return null;
@@ -118,6 +126,11 @@ final class Namespace {
     return records.get(Table.INODE_LINKS, Table.INODE_LINKS.createKey(fileId));
   }
 
+  long getParentId(long fileId) {
+    InodeLink link = fileId == ROOT_ID ? null : findLink(fileId);
+    return link == null ? NO_PARENT_ID : link.getParentId();
+  }
+
   List<DirectoryEntry> listChildren(Inode directory, String startAfter, int limit) {
     Key prefix = Table.DIRECTORY_ENTRIES.createKey(directory.getFileId());
     // The child count ends the scan before any tombstones that follow the last child.
@@ -138,18 +151,25 @@ final class Namespace {
 
   DirectoryEntry linkChild(DirectoryEntry parent, String name, Inode inode, long timeMillis) {
     DirectoryEntry child = new DirectoryEntry(parent.getFileId(), name, inode);
-    updateInode(child, inode);
-    records.put(
-        Table.INODE_LINKS,
-        Table.INODE_LINKS.createKey(inode.getFileId()),
-        InodeLink.newBuilder().setParentId(parent.getFileId()).setName(name).build());
+    addEntry(child);
+    usage.addEntry(child);
     addChildCount(parent, 1, timeMillis);
     return child;
   }
 
   void unlinkChild(DirectoryEntry parent, DirectoryEntry child, long timeMillis) {
     removeEntry(child);
+    usage.subtractEntry(child);
     addChildCount(parent, -1, timeMillis);
+  }
+
+  /** Stores an entry without updating its parent. */
+  void addEntry(DirectoryEntry entry) {
+    updateInode(entry, entry.inode());
+    records.put(
+        Table.INODE_LINKS,
+        Table.INODE_LINKS.createKey(entry.getFileId()),
+        InodeLink.newBuilder().setParentId(entry.parentId()).setName(entry.name()).build());
   }
 
   /** Removes an entry without updating its parent. */
@@ -158,7 +178,9 @@ final class Namespace {
     records.delete(Table.INODE_LINKS.createKey(entry.getFileId()));
   }
 
+  /** {@code entry} must have the stored length of its file. */
   void updateInode(DirectoryEntry entry, Inode inode) {
+    usage.addLength(entry, inode.getSealedLength() - entry.inode().getSealedLength());
     records.put(Table.DIRECTORY_ENTRIES, entry.getKey(), inode);
   }
 
@@ -177,7 +199,7 @@ final class Namespace {
 
   private DirectoryEntry getRoot() {
     return new DirectoryEntry(
-        ROOT_PARENT_ID,
+        NO_PARENT_ID,
         "",
         requireNonNullElse(records.get(Table.DIRECTORY_ENTRIES, ROOT_KEY), INITIAL_ROOT));
   }

@@ -1,11 +1,13 @@
 package io.chainfs.metadata.state;
 
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.TrashRecord;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
@@ -13,6 +15,7 @@ import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.RenameRequest;
+import io.chainfs.protocol.message.RestoreTrashRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import java.util.List;
 
@@ -27,12 +30,15 @@ final class NamespaceCommands {
   private final Tables tables;
   private final Namespace namespace;
   private final WriterCommands writers;
+  private final TrashCommands trash;
   private final Reclaimer reclaimer;
 
-  NamespaceCommands(Tables tables, WriterCommands writers, Reclaimer reclaimer) {
+  NamespaceCommands(
+      Tables tables, WriterCommands writers, TrashCommands trash, Reclaimer reclaimer) {
     this.tables = tables;
     this.namespace = tables.namespace;
     this.writers = writers;
+    this.trash = trash;
     this.reclaimer = reclaimer;
   }
 
@@ -46,13 +52,14 @@ final class NamespaceCommands {
     if (!request.getOverwrite()) {
       resolved.checkAbsent();
     } else if (resolved.exists()) {
-      checkWritable(caller, resolved);
-      checkUnlink(caller, resolved);
+      tables.leases.requireClosedFile(caller, resolved, Permissions.WRITE);
+      resolved.checkUnlink(caller);
     }
     DirectoryEntry ancestor =
         request.getCreateParents() ? resolved.requireAncestor() : resolved.requireParent();
     Permissions.checkAccess(caller, ancestor.inode(), Permissions.WRITE, resolved.path());
     tables.leases.checkCapacity();
+    tables.quotas.checkGrowth(resolved, List.of(), 0, countMissingEntries(resolved));
 
     if (resolved.exists()) {
       deleteEntry(ancestor, resolved.getLastEntry(), timeMillis);
@@ -67,19 +74,24 @@ final class NamespaceCommands {
     tables.counters.addInodeCount(file, 1);
     namespace.linkChild(parent, resolved.path().getLastName(), file, timeMillis);
     return writers.grantLease(
-        command, resolved.path(), file, command.getCreate().getStorageIdsList());
+        command,
+        resolved.path(),
+        file,
+        command.getCreate().getStorageIdsList(),
+        request.getFirstBlockCapacity());
   }
 
   OpenWriterResponse appendFile(Command command) throws ChainFsException {
     ResolvedPath resolved =
         namespace.resolvePath(command.getCaller(), command.getAppend().getPath());
-    checkWritable(command.getCaller(), resolved);
+    tables.leases.requireClosedFile(command.getCaller(), resolved, Permissions.WRITE);
     tables.leases.checkCapacity();
     return writers.grantLease(
         command,
         resolved.path(),
         resolved.getLastEntry().inode(),
-        command.getAppend().getStorageIdsList());
+        command.getAppend().getStorageIdsList(),
+        command.getAppend().getFirstBlockCapacity());
   }
 
   void createDirectories(Caller caller, CreateDirectoriesRequest request, long timeMillis)
@@ -92,6 +104,7 @@ final class NamespaceCommands {
     resolved.checkAbsent();
     DirectoryEntry ancestor = resolved.requireAncestor();
     Permissions.checkAccess(caller, ancestor.inode(), Permissions.WRITE, resolved.path());
+    tables.quotas.checkGrowth(resolved, List.of(), 0, countMissingEntries(resolved));
 
     DirectoryEntry parent =
         createAncestors(caller, resolved, ancestor, mode | ANCESTOR_MODE_BITS, timeMillis);
@@ -102,7 +115,7 @@ final class NamespaceCommands {
     ResolvedPath source = namespace.resolvePath(caller, request.getSource());
     ResolvedPath destination = namespace.resolvePath(caller, request.getDestination());
     DirectoryEntry entry = source.requireEntry();
-    DirectoryEntry sourceParent = checkUnlink(caller, source);
+    DirectoryEntry sourceParent = source.checkUnlink(caller);
     if (destination.path().equals(source.path())) {
       return;
     }
@@ -118,13 +131,22 @@ final class NamespaceCommands {
     Permissions.checkAccess(
         caller, destinationParent.inode(), Permissions.WRITE, destination.path());
     if (destination.exists()) {
-      checkUnlink(caller, destination);
+      destination.checkUnlink(caller);
       if (entry.isDirectory()) {
         destination.requireDirectory();
         destination.checkNoChildren();
       } else {
         tables.leases.checkClosed(destination);
       }
+      long replacedLength = destination.getLastEntry().inode().getSealedLength();
+      tables.quotas.checkGrowth(destination, List.of(source), -replacedLength, -1);
+    } else {
+      tables.quotas.checkGrowth(destination, List.of(source), 0, 0);
+    }
+    new PathLimitCheck(namespace, tables.usage, destination.path())
+        .checkMove(entry.inode(), source.path());
+
+    if (destination.exists()) {
       deleteEntry(destinationParent, destination.getLastEntry(), timeMillis);
     }
     namespace.unlinkChild(sourceParent, entry, timeMillis);
@@ -137,9 +159,13 @@ final class NamespaceCommands {
       throws ChainFsException {
     ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
     DirectoryEntry entry = resolved.requireEntry();
-    DirectoryEntry parent = checkUnlink(caller, resolved);
+    DirectoryEntry parent = resolved.checkUnlink(caller);
     if (!request.getRecursive()) {
       resolved.checkNoChildren();
+    }
+    if (request.getUseTrash()) {
+      trash.moveToTrash(resolved, caller.getUser(), /* expired= */ false, timeMillis);
+      return CommandResult.getDefaultInstance();
     }
     deleteEntry(parent, entry, timeMillis);
     if (!tables.leases.getTree().updateParent(entry.getFileId())) {
@@ -147,6 +173,28 @@ final class NamespaceCommands {
     }
     reclaimer.revokeLeases(entry.getFileId());
     return CommandResult.newBuilder().setDeletedFileId(entry.getFileId()).build();
+  }
+
+  void restoreEntry(Caller caller, RestoreTrashRequest request, long timeMillis)
+      throws ChainFsException {
+    FilePath originalPath = FilePath.parse(request.getPath());
+    TrashRecord record = tables.trash.requireEntry(caller, originalPath, request.getTrashId());
+    ResolvedPath source = requireNonNull(namespace.findPath(record.getFileId()));
+    Inode inode = source.getLastEntry().inode();
+    ResolvedPath destination = namespace.resolvePath(caller, request.getDestination());
+    destination.checkAbsent();
+    DirectoryEntry ancestor = destination.requireAncestor();
+    Permissions.checkAccess(caller, ancestor.inode(), Permissions.WRITE, destination.path());
+    tables.quotas.checkGrowth(
+        destination, List.of(source), 0, countMissingEntries(destination) - 1);
+    new PathLimitCheck(namespace, tables.usage, destination.path()).checkMove(inode, originalPath);
+
+    tables.trash.removeEntry(record);
+    namespace.removeEntry(source.getLastEntry());
+    int parentMode = Permissions.deriveParentMode(ancestor.inode().getMode(), inode.getMode());
+    DirectoryEntry parent = createAncestors(caller, destination, ancestor, parentMode, timeMillis);
+    namespace.linkChild(parent, destination.path().getLastName(), inode, timeMillis);
+    tables.leases.getTree().updateParent(inode.getFileId());
   }
 
   void setAttributes(Caller caller, SetAttributesRequest request) throws ChainFsException {
@@ -172,19 +220,8 @@ final class NamespaceCommands {
     namespace.updateInode(entry, inode.build());
   }
 
-  private void checkWritable(Caller caller, ResolvedPath resolved) throws ChainFsException {
-    Permissions.checkAccess(
-        caller, resolved.requireFile().inode(), Permissions.WRITE, resolved.path());
-    tables.leases.checkClosed(resolved);
-  }
-
-  /** Checks that the caller may unlink an existing path, and returns its parent. */
-  private static DirectoryEntry checkUnlink(Caller caller, ResolvedPath resolved)
-      throws ChainFsException {
-    DirectoryEntry parent = resolved.requireParent();
-    Permissions.checkUnlink(
-        caller, parent.inode(), resolved.getLastEntry().inode(), resolved.path());
-    return parent;
+  private static int countMissingEntries(ResolvedPath resolved) {
+    return resolved.path().getDepth() - resolved.getExistingDepth();
   }
 
   private static int checkMode(int mode) throws ChainFsException {

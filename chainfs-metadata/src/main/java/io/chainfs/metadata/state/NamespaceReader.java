@@ -1,22 +1,31 @@
 package io.chainfs.metadata.state;
 
+import static io.chainfs.protocol.message.ErrorCode.FILE_TRUNCATED;
+
 import com.google.protobuf.ByteString;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.TrashRecord;
+import io.chainfs.metadata.message.UsageRecord;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
+import io.chainfs.protocol.message.ListTrashResponse;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.TrashSelection;
+import io.chainfs.protocol.message.UsageInfo;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -72,6 +81,10 @@ public final class NamespaceReader {
             ? tables.namespace.resolvePath(caller, request.getPath())
             : tables.namespace.resolveFileId(caller, request.getFileId());
     Inode file = requireReadableFile(caller, resolved);
+    if (request.hasTruncationCount() && request.getTruncationCount() != file.getTruncationCount()) {
+      throw new ChainFsException(
+          FILE_TRUNCATED, "file was truncated after it was opened: " + resolved.path());
+    }
     List<FileBlockIndex.Extent> extents =
         new ArrayList<>(tables.fileBlocks.listExtents(file, request.getOffset(), pageSize + 1));
     long fileOffset = file.getSealedLength();
@@ -84,7 +97,7 @@ public final class NamespaceReader {
           getOpenBlocks(file).stream().takeWhile(block -> block.getStamp() != 0).toList();
       hasMore = !extents.isEmpty() && extents.size() + openBlocks.size() > pageSize;
       for (BlockRecord block : hasMore ? List.<BlockRecord>of() : openBlocks) {
-        extents.add(new FileBlockIndex.Extent(fileOffset, block));
+        extents.add(new FileBlockIndex.Extent(fileOffset, block.getLength(), block));
         fileOffset += block.getCapacity();
       }
     }
@@ -101,6 +114,52 @@ public final class NamespaceReader {
       }
       return response.build();
     };
+  }
+
+  public UsageInfo getUsage(Caller caller, String path) throws ChainFsException {
+    tables.usage.checkComplete();
+    ResolvedPath resolved = tables.namespace.resolvePath(caller, path);
+    Inode inode = resolved.requireEntry().inode();
+    if (inode.getDirectory()) {
+      Permissions.checkAccess(
+          caller, inode, Permissions.READ | Permissions.EXECUTE, resolved.path());
+    }
+    UsageRecord usage = tables.usage.getUsage(inode);
+    UsageInfo.Builder info =
+        UsageInfo.newBuilder()
+            .setSealedLength(usage.getSealedLength())
+            .setFileCount(usage.getFileCount())
+            .setDirectoryCount(usage.getDirectoryCount())
+            .setQuota(usage.getQuota());
+    Optional.ofNullable(tables.retention.findRule(inode.getFileId())).ifPresent(info::setRetention);
+    return info.build();
+  }
+
+  public ListTrashResponse listTrash(Caller caller, TrashSelection selection)
+      throws ChainFsException {
+    TrashTable.Page page = tables.trash.listEntries(caller, selection);
+    return ListTrashResponse.newBuilder()
+        .addAllEntries(page.entries().stream().map(TrashRecord::getInfo).toList())
+        .setNextPageToken(page.nextPageToken())
+        .build();
+  }
+
+  public boolean hasTrash() {
+    return tables.trash.hasQueuedEntries();
+  }
+
+  public boolean hasExpiredTrash(Duration retention) {
+    return tables.trash.hasEntriesDeletedBy(
+        tables.counters.getElapsedMillis() - retention.toMillis());
+  }
+
+  /** Returns whether entries of format version 1 remain to be counted. */
+  public boolean hasUncountedEntries() {
+    return !tables.usage.isComplete() && tables.counters.getSummary().getLastFileId() > 0;
+  }
+
+  public RetentionScan createRetentionScan() {
+    return new RetentionScan(tables);
   }
 
   public SubtreeCheck createSubtreeCheck(Caller caller, String path) {
@@ -127,7 +186,8 @@ public final class NamespaceReader {
             .setBlockId(block.getBlockId())
             .setBlockIndex(block.getBlockIndex())
             .setFileOffset(extent.fileOffset())
-            .setLength(block.getLength())
+            .setLength(extent.length())
+            .setCapacity(block.getCapacity())
             .setSealed(block.getSealed())
             .setVisibleLength(block.getVisibleLength())
             .setRestartSettled(block.getRestartSettledStamp() == block.getStamp())

@@ -69,6 +69,8 @@ public final class Prefetcher {
       case RENAME -> List.of(command.getRename().getSource(), command.getRename().getDestination());
       case DELETE -> List.of(command.getDelete().getPath());
       case SET_ATTRIBUTES -> List.of(command.getSetAttributes().getPath());
+      case TRUNCATE -> List.of(command.getTruncate().getPath());
+      case CONCAT -> command.getConcat().getSourcesList();
       default -> List.of();
     };
   }

@@ -32,6 +32,10 @@ final class Reclaimer {
   /** Frees or queues an unlinked inode, and returns the number of objects processed. */
   int releaseInode(Inode inode) {
     tables.counters.addInodeCount(inode, -1);
+    if (inode.getDirectory()) {
+      tables.usage.removeDirectory(inode.getFileId());
+      tables.retention.removeRule(inode.getFileId());
+    }
     if (inode.getChildCount() > 0 || inode.getSealedBlockCount() > MAX_INLINE_BLOCKS) {
       tasks.add(ReclaimTask.newBuilder().setInode(inode).build());
       return 1;

@@ -7,6 +7,7 @@ import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static io.chainfs.protocol.message.ErrorCode.IS_A_DIRECTORY;
 import static io.chainfs.protocol.message.ErrorCode.NOT_A_DIRECTORY;
 
+import io.chainfs.metadata.message.Caller;
 import io.chainfs.protocol.ChainFsException;
 import java.util.List;
 
@@ -18,6 +19,10 @@ import java.util.List;
 record ResolvedPath(FilePath path, List<DirectoryEntry> entries) {
   boolean exists() {
     return getExistingDepth() == path.getDepth();
+  }
+
+  boolean isInTrash() {
+    return entries.size() > 1 && entries.get(1).parentId() == Namespace.NO_PARENT_ID;
   }
 
   int getExistingDepth() {
@@ -70,6 +75,13 @@ record ResolvedPath(FilePath path, List<DirectoryEntry> entries) {
       throw new ChainFsException(FILE_NOT_FOUND, "parent directory does not exist: " + path);
     }
     return ancestor;
+  }
+
+  /** Checks that the caller may unlink this existing path, and returns its parent. */
+  DirectoryEntry checkUnlink(Caller caller) throws ChainFsException {
+    DirectoryEntry parent = requireParent();
+    Permissions.checkUnlink(caller, parent.inode(), getLastEntry().inode(), path);
+    return parent;
   }
 
   void checkAbsent() throws ChainFsException {

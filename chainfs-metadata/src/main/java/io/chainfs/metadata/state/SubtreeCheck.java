@@ -1,27 +1,23 @@
 package io.chainfs.metadata.state;
 
 import io.chainfs.metadata.message.Caller;
-import io.chainfs.metadata.message.Inode;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks, one page at a time, that a caller may unlink every entry below a directory. */
 public final class SubtreeCheck {
-  private record Cursor(Inode directory, String startAfter) {}
 
   private final Namespace namespace;
   private final Caller caller;
   private final String pathText;
-  private final Deque<Cursor> cursors = new ArrayDeque<>();
+  private final SubtreeWalk walk;
   private @Nullable FilePath path;
 
   SubtreeCheck(Namespace namespace, Caller caller, String pathText) {
     this.namespace = namespace;
     this.caller = caller;
+    this.walk = new SubtreeWalk(namespace);
     this.pathText = pathText;
   }
 
@@ -29,26 +25,17 @@ public final class SubtreeCheck {
   public boolean checkNextPage() throws ChainFsException {
     if (path == null) {
       ResolvedPath resolved = namespace.resolvePath(caller, pathText);
-      cursors.push(new Cursor(resolved.requireEntry().inode(), ""));
+      walk.addDirectory(resolved.requireEntry().inode());
       path = resolved.path();
     }
-    for (int budget = Limits.MAX_PAGE_ENTRIES; budget > 0 && !cursors.isEmpty(); ) {
-      Cursor cursor = cursors.pop();
-      List<DirectoryEntry> children =
-          namespace.listChildren(cursor.directory(), cursor.startAfter(), budget);
-      if (children.size() == budget) {
-        cursors.push(new Cursor(cursor.directory(), children.get(budget - 1).name()));
-      }
-      for (DirectoryEntry child : children) {
-        Permissions.checkAccess(
-            caller, cursor.directory(), Permissions.READ | Permissions.EXECUTE, path);
-        Permissions.checkUnlink(caller, cursor.directory(), child.inode(), path);
-        if (child.inode().getChildCount() > 0) {
-          cursors.push(new Cursor(child.inode(), ""));
-        }
-      }
-      budget -= 1 + children.size();
-    }
-    return cursors.isEmpty();
+    FilePath root = path;
+    walk.visitEntries(
+        Limits.MAX_PAGE_ENTRIES,
+        (directory, child) -> {
+          Permissions.checkAccess(caller, directory, Permissions.READ | Permissions.EXECUTE, root);
+          Permissions.checkUnlink(caller, directory, child.inode(), root);
+          return true;
+        });
+    return walk.isFinished();
   }
 }

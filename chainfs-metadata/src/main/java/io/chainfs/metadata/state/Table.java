@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ClientExpiryCheck;
 import io.chainfs.metadata.message.ClientRecord;
 import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.ExtentRecord;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.InodeLink;
 import io.chainfs.metadata.message.Int64Record;
@@ -16,7 +17,11 @@ import io.chainfs.metadata.message.QueueBounds;
 import io.chainfs.metadata.message.ReclaimTask;
 import io.chainfs.metadata.message.Revocation;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.metadata.message.TrashRecord;
+import io.chainfs.metadata.message.UsageRecord;
+import io.chainfs.metadata.message.UsageScan;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.RetentionRule;
 
 /**
  * A key range of the store with values of type {@code M}. docs/metadata.md lists the keys.
@@ -29,8 +34,18 @@ record Table<M extends MessageLite>(Key prefix, Class<M> type, Parser<M> parser,
   static final Table<Inode> DIRECTORY_ENTRIES = new Table<>('D', Inode.class, Inode.parser(), true);
   static final Table<InodeLink> INODE_LINKS =
       new Table<>('I', InodeLink.class, InodeLink.parser(), true);
-  static final Table<Int64Record> FILE_BLOCKS =
-      new Table<>('F', Int64Record.class, Int64Record.parser(), false);
+  static final Table<UsageRecord> USAGE =
+      new Table<>('A', UsageRecord.class, UsageRecord.parser(), true);
+  static final Table<UsageScan> USAGE_SCAN =
+      new Table<>('a', UsageScan.class, UsageScan.parser(), false);
+  static final Table<RetentionRule> RETENTION_RULES =
+      new Table<>('L', RetentionRule.class, RetentionRule.parser(), true);
+  static final Table<TrashRecord> TRASH_QUEUE =
+      new Table<>('H', TrashRecord.class, TrashRecord.parser(), false);
+  static final Table<TrashRecord> TRASH_INDEX =
+      new Table<>('J', TrashRecord.class, TrashRecord.parser(), false);
+  static final Table<ExtentRecord> FILE_BLOCKS =
+      new Table<>('F', ExtentRecord.class, ExtentRecord.parser(), false);
   static final Table<Int64Record> BLOCK_OFFSETS =
       new Table<>('G', Int64Record.class, Int64Record.parser(), false);
   static final Table<OpenFile> OPEN_FILES =

@@ -10,7 +10,11 @@ final class Tables {
   final Notifications notifications = new Notifications();
   final RecordStore records;
   final Counters counters;
+  final UsageTable usage;
   final Namespace namespace;
+  final Quotas quotas;
+  final RetentionTable retention;
+  final TrashTable trash;
   final LeaseTable leases;
   final NodeTable nodes;
   final ReplicaIndex replicas;
@@ -23,7 +27,11 @@ final class Tables {
   Tables(KeyValueStore store, int cacheCapacity) {
     records = new RecordStore(store, cacheCapacity);
     counters = new Counters(records);
-    namespace = new Namespace(records);
+    usage = new UsageTable(records);
+    namespace = new Namespace(records, usage);
+    quotas = new Quotas(namespace, usage);
+    retention = new RetentionTable(records);
+    trash = new TrashTable(records);
     leases = new LeaseTable(records, namespace, notifications);
     nodes = new NodeTable(records, notifications);
     replicas = new ReplicaIndex(records, notifications);

@@ -37,9 +37,12 @@ final class WriterCommands {
     this.replicaCommands = replicaCommands;
   }
 
-  /** Opens a closed file, with a first pipeline if {@code storageIds} is a valid chain. */
+  /**
+   * Opens a closed file, with a first pipeline if {@code storageIds} is a valid chain and no quota
+   * is exhausted.
+   */
   OpenWriterResponse grantLease(
-      Command command, FilePath path, Inode inode, List<Long> storageIds) {
+      Command command, FilePath path, Inode inode, List<Long> storageIds, long requestedCapacity) {
     OpenFile file =
         OpenFile.newBuilder()
             .setFileId(inode.getFileId())
@@ -57,7 +60,12 @@ final class WriterCommands {
             .setFile(Namespace.createFileInfo(path.toString(), inode, true))
             .setNextBlockIndex(inode.getSealedBlockCount());
     if (tables.nodes.isValidChain(storageIds)) {
-      response.setPipeline(addBlock(file, inode, storageIds));
+      try {
+        response.setPipeline(
+            addBlock(file, inode, chooseCapacity(file, inode, requestedCapacity), storageIds));
+      } catch (ChainFsException e) {
+        // An empty file needs no block. A writer gets the error from AllocatePipeline.
+      }
     }
     return response.build();
   }
@@ -71,7 +79,8 @@ final class WriterCommands {
       Arguments.checkRange("ackedLength", request.getAckedLength(), 0, 0);
       Arguments.checkLimit(
           "open block count", file.getBlockIdsCount() + 1L, Limits.MAX_OPEN_BLOCKS_PER_FILE);
-      return addBlock(file, inode, requireChain(command));
+      return addBlock(
+          file, inode, chooseCapacity(file, inode, request.getCapacity()), requireChain(command));
     }
     BlockRecord block = requireOpenBlock(file, inode, request.getBlockIndex());
     Arguments.checkRange(
@@ -135,7 +144,8 @@ final class WriterCommands {
                 .clearRestartSettledStamp());
     blocks.updateBlock(sealed);
     DirectoryEntry entry = tables.getEntry(file);
-    tables.namespace.updateInode(entry, tables.fileBlocks.appendBlock(entry.inode(), sealed));
+    tables.namespace.updateInode(
+        entry, tables.fileBlocks.appendExtent(entry.inode(), sealed, sealed.getLength()));
     tables.notifications.add(listener -> listener.onBlockSealed(sealed));
   }
 
@@ -220,13 +230,22 @@ final class WriterCommands {
     return command.getStorageIdsList();
   }
 
-  private Pipeline addBlock(OpenFile file, Inode inode, List<Long> storageIds) {
+  private long chooseCapacity(OpenFile file, Inode inode, long requestedCapacity)
+      throws ChainFsException {
+    long openBytes = blocks.getOpenBlocks(file).stream().mapToLong(BlockRecord::getCapacity).sum();
+    return tables.quotas.limitCapacity(
+        file.getFileId(),
+        openBytes,
+        Limits.resolveCapacity(requestedCapacity, inode.getBlockSize()));
+  }
+
+  private Pipeline addBlock(OpenFile file, Inode inode, long capacity, List<Long> storageIds) {
     BlockRecord empty =
         BlockRecord.newBuilder()
             .setBlockId(tables.counters.issueBlockId())
             .setFileId(file.getFileId())
             .setBlockIndex(inode.getSealedBlockCount() + file.getBlockIdsCount())
-            .setCapacity(inode.getBlockSize())
+            .setCapacity(capacity)
             .build();
     BlockRecord block = addPendingPipeline(empty, storageIds);
     blocks.addBlock(block);

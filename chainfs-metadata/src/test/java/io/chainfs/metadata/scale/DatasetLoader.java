@@ -13,6 +13,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.Int64Record;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.metadata.message.UsageRecord;
 import io.chainfs.metadata.server.MetadataServer;
 import io.chainfs.metadata.snapshot.Snapshot;
 import io.chainfs.metadata.state.MetadataState;
@@ -184,6 +185,16 @@ public final class DatasetLoader {
         Inode directory = Inode.parseFrom(row.value());
         yield directory.toBuilder()
             .setChildCount(Inode.parseFrom(previous).getChildCount() + directory.getChildCount())
+            .build();
+      }
+      case 'A' -> {
+        UsageRecord total = UsageRecord.parseFrom(previous);
+        UsageRecord usage = UsageRecord.parseFrom(row.value());
+        yield usage.toBuilder()
+            .setFileCount(total.getFileCount() + usage.getFileCount())
+            .setSealedLength(total.getSealedLength() + usage.getSealedLength())
+            .setMaxDepth(Math.max(total.getMaxDepth(), usage.getMaxDepth()))
+            .setMaxPathBytes(Math.max(total.getMaxPathBytes(), usage.getMaxPathBytes()))
             .build();
       }
       case 'U' ->

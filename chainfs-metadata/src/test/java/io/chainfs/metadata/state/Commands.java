@@ -15,17 +15,23 @@ import io.chainfs.metadata.message.UpdateBlocksCommand;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.protocol.message.CommitRequest;
+import io.chainfs.protocol.message.ConcatRequest;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.QuotaLimits;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.ReplicaReport;
+import io.chainfs.protocol.message.RestoreTrashRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.protocol.message.SetQuotaRequest;
+import io.chainfs.protocol.message.TrashSelection;
+import io.chainfs.protocol.message.TruncateRequest;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.List;
 
@@ -86,6 +92,43 @@ final class Commands {
                 .setOwner(owner)
                 .setGroup(group)
                 .setMode(mode));
+  }
+
+  static Command.Builder truncateFile(String path, long length) {
+    return Command.newBuilder()
+        .setTruncate(TruncateRequest.newBuilder().setPath(path).setLength(length));
+  }
+
+  static Command.Builder concatFiles(String target, String... sources) {
+    return Command.newBuilder()
+        .setConcat(ConcatRequest.newBuilder().setTarget(target).addAllSources(List.of(sources)));
+  }
+
+  static Command.Builder moveToTrash(String path) {
+    return Command.newBuilder()
+        .setDelete(DeleteRequest.newBuilder().setPath(path).setRecursive(true).setUseTrash(true));
+  }
+
+  static Command.Builder restoreFromTrash(String path, long trashId, String destination) {
+    return Command.newBuilder()
+        .setRestoreTrash(
+            RestoreTrashRequest.newBuilder()
+                .setPath(path)
+                .setTrashId(trashId)
+                .setDestination(destination));
+  }
+
+  static Command.Builder purgeTrash(String path) {
+    return Command.newBuilder().setPurgeTrash(TrashSelection.newBuilder().setPath(path));
+  }
+
+  static Command.Builder setQuota(String path, long maxBytes, long maxEntries) {
+    return Command.newBuilder()
+        .setSetQuota(
+            SetQuotaRequest.newBuilder()
+                .setPath(path)
+                .setQuota(
+                    QuotaLimits.newBuilder().setMaxBytes(maxBytes).setMaxEntries(maxEntries)));
   }
 
   static Command.Builder reclaimInodes() {

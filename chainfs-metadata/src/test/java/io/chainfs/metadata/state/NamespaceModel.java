@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -12,6 +13,9 @@ final class NamespaceModel {
   private static final Entry DIRECTORY = new Entry(true, false, 0);
 
   final NavigableMap<String, Entry> entries = new TreeMap<>();
+
+  /** Deleted subtrees, newest first. The first key of each is its root. */
+  final List<NavigableMap<String, Entry>> trash = new ArrayList<>();
 
   boolean createDirectories(String path) {
     if (path.isEmpty() || entries.containsKey(path)) {
@@ -78,7 +82,45 @@ final class NamespaceModel {
     return true;
   }
 
-  private Map<String, Entry> getDescendants(String path) {
+  boolean truncateFile(String path, long length) {
+    if (!isClosedFile(path) || length > entries.get(path).length()) {
+      return false;
+    }
+    entries.put(path, new Entry(false, false, length));
+    return true;
+  }
+
+  boolean concatFiles(String target, String source) {
+    if (!isClosedFile(target) || !isClosedFile(source) || target.equals(source)) {
+      return false;
+    }
+    extendFile(target, entries.remove(source).length(), false);
+    return true;
+  }
+
+  boolean moveToTrash(String path) {
+    if (!entries.containsKey(path)) {
+      return false;
+    }
+    trash.add(0, new TreeMap<>(getDescendants(path)));
+    trash.get(0).put(path, entries.get(path));
+    return deletePath(path, true);
+  }
+
+  boolean restoreFromTrash(String path) {
+    int index = trash.stream().map(NavigableMap::firstKey).toList().indexOf(path);
+    if (index < 0 || entries.containsKey(path) || !createDirectories(getParent(path))) {
+      return false;
+    }
+    entries.putAll(trash.remove(index));
+    return true;
+  }
+
+  void purgeTrash(String path) {
+    trash.removeIf(subtree -> (subtree.firstKey() + "/").startsWith(path + "/"));
+  }
+
+  Map<String, Entry> getDescendants(String path) {
     return entries.subMap(path + '/', path + (char) ('/' + 1));
   }
 
@@ -86,7 +128,7 @@ final class NamespaceModel {
     return path.isEmpty() || DIRECTORY.equals(entries.get(path));
   }
 
-  private boolean isClosedFile(String path) {
+  boolean isClosedFile(String path) {
     return entries.containsKey(path) && !isDirectory(path) && !entries.get(path).open();
   }
 

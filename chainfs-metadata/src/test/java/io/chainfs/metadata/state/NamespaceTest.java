@@ -48,6 +48,37 @@ class NamespaceTest {
   }
 
   @Test
+  void renameCannotMoveAnEntryBeyondThePathLimits() {
+    for (String suffix :
+        List.of("/d".repeat(Limits.MAX_PATH_DEPTH - 2), "/d" + ("/" + "é".repeat(511)).repeat(8))) {
+      fixture.applyCommand(Commands.createDirectories("/a/b" + suffix));
+      fixture.applyCommand(Commands.createDirectories("/parent"));
+
+      fixture.assertRefused(Commands.renamePath("/a", "/parent/a", false), LIMIT_EXCEEDED);
+      fixture.applyCommand(Commands.moveToTrash("/a"));
+      fixture.assertRefused(Commands.restoreFromTrash("/a", 0, "/parent/a"), LIMIT_EXCEEDED);
+      fixture.applyCommand(Commands.restoreFromTrash("/a", 0, "/ccc"));
+      fixture.applyCommand(Commands.deletePath("/ccc/b/d", true));
+      fixture.applyCommand(Commands.renamePath("/ccc", "/parent/a", false));
+      fixture.applyCommand(Commands.deletePath("/parent", true));
+    }
+  }
+
+  @Test
+  void overlongPathOfFormatVersion1IsAbbreviatedAndCanBeMovedBack() {
+    StateFixture upgraded = new StateFixture(1);
+    String deepPath = ("/" + "n".repeat(1000)).repeat(8);
+    long fileId = upgraded.createFile("/inner" + deepPath + "/log").getHandle().getFileId();
+    upgraded.applyCommand(Commands.createDirectories("/outer" + deepPath));
+    upgraded.applyCommand(Commands.renamePath("/inner", "/outer" + deepPath, true));
+    upgraded.formatVersion = MetadataState.FORMAT_VERSION;
+
+    assertThat(upgraded.state.getPath(fileId)).isEqualTo(".../log");
+    upgraded.applyCommand(Commands.renamePath("/outer" + deepPath, "/inner", false));
+    assertThat(upgraded.state.getPath(fileId)).isEqualTo("/inner" + deepPath + "/log");
+  }
+
+  @Test
   void conflictsHaveSpecificErrorCodes() {
     fixture.createFile("/directory/open");
     fixture.createClosedFile("/closed", 1);

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state;
 
+import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
 import static io.chainfs.protocol.message.ErrorCode.PERMISSION_DENIED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,7 @@ import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.transport.PeerIdentity;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +94,41 @@ class PermissionsTest {
     fixture.assertRefused(
         Commands.deletePath("/home/file", false).setCaller(OTHER), PERMISSION_DENIED);
     fixture.applyCommand(Commands.deletePath("/home/file", false).setCaller(OWNER));
+  }
+
+  @Test
+  void truncateAndConcatNeedAccessToEveryFile() {
+    fixture.applyCommand(Commands.sealAndClose(writer, 1).setCaller(OWNER));
+    fixture.createClosedFile("/home/unreadable", 1);
+    fixture.applyCommand(Commands.setAttributes("/home/unreadable", "other", "guests", 0600));
+    fixture.createClosedFile("/unremovable", 1);
+
+    fixture.assertRefused(
+        Commands.truncateFile("/home/file", 0).setCaller(MEMBER), PERMISSION_DENIED);
+    for (String source : List.of("/home/unreadable", "/unremovable")) {
+      fixture.assertRefused(
+          Commands.concatFiles("/home/file", source).setCaller(OWNER), PERMISSION_DENIED);
+    }
+  }
+
+  @Test
+  void usersReachOnlyTheirOwnTrash() throws ChainFsException {
+    fixture.assertRefused(Commands.moveToTrash("/home/file").setCaller(MEMBER), PERMISSION_DENIED);
+    fixture.applyCommand(Commands.moveToTrash("/home/file").setCaller(OWNER));
+
+    assertThat(
+            fixture
+                .state
+                .getReader()
+                .listTrash(MEMBER, TrashSelection.newBuilder().setPath("/").build())
+                .getEntriesList())
+        .isEmpty();
+    fixture.applyCommand(Commands.purgeTrash("/").setCaller(MEMBER));
+    fixture.assertRefused(
+        Commands.restoreFromTrash("/home/file", 0, "/home/file").setCaller(MEMBER), FILE_NOT_FOUND);
+    fixture.assertRefused(
+        Commands.restoreFromTrash("/home/file", 0, "/file").setCaller(OWNER), PERMISSION_DENIED);
+    fixture.applyCommand(Commands.restoreFromTrash("/home/file", 0, "/home/file").setCaller(OWNER));
   }
 
   @Test

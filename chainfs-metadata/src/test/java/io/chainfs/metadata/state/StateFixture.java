@@ -31,8 +31,14 @@ final class StateFixture {
   final List<Command> appliedCommands = new ArrayList<>();
   final List<CommandResult> results = new ArrayList<>();
   MetadataState state = new MetadataState(store, 64);
+  int formatVersion;
 
   StateFixture() {
+    this(MetadataState.FORMAT_VERSION);
+  }
+
+  StateFixture(int formatVersion) {
+    this.formatVersion = formatVersion;
     for (int storageId = 1; storageId <= STORAGE_NODE_COUNT; storageId++) {
       applyCommand(Commands.registerNode(storageId, 1, INITIAL_SEQUENCE));
     }
@@ -50,7 +56,9 @@ final class StateFixture {
     CommandResult result =
         state
             .applyEntry(
-                state.getAppliedIndex() + 1, createEntry(List.of(command)).build(), NO_LISTENER)
+                state.getAppliedIndex() + 1,
+                createEntry(List.of(command)).setFormatVersion(formatVersion).build(),
+                NO_LISTENER)
             .get(0);
     appliedCommands.add(command);
     results.add(result);

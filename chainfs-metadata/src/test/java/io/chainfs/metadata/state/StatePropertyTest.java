@@ -15,12 +15,17 @@ import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.RecoveredBlock;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.metadata.message.UsageRecord;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
+import io.chainfs.protocol.message.LocateBlocksRequest;
+import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.UsageInfo;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Random histories, checked against a model, against the indexes' invariants and against replay.
  */
 class StatePropertyTest {
-  private final StateFixture fixture = new StateFixture();
+  private StateFixture fixture = new StateFixture();
   private final NamespaceModel model = new NamespaceModel();
   private Random random;
 
@@ -60,6 +65,102 @@ class StatePropertyTest {
     }
     assertReplayMatches();
     assertDeleteFreesEverything();
+  }
+
+  /** Starts with entries of format version 1, which are counted while the history continues. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void usageMatchesModelAcrossUpgradeEditsAndTrash(long seed) throws ChainFsException {
+    random = new Random(seed);
+    fixture = new StateFixture(1);
+    for (int step = 0; step < 1000; step++) {
+      if (step == 200) {
+        for (int index = 0; index < 3 * UsageTable.SCAN_STEP_SIZE; index += 100) {
+          String path = choosePath() + "/filler-" + index + "/x".repeat(seed % 4 == 0 ? 100 : 0);
+          assertOutcome(Commands.createDirectories(path), model.createDirectories(path));
+        }
+        fixture.formatVersion = MetadataState.FORMAT_VERSION;
+      }
+      if (step >= 200 && random.nextInt(3) == 0) {
+        editFilesOrTrash();
+      } else if (random.nextInt(3) == 0) {
+        changeNamespace();
+      } else {
+        advanceWriter();
+      }
+      if (step > 200 && step % 25 == 0) {
+        fixture.applyCommand(Command.newBuilder().setCountUsage(Empty.getDefaultInstance()));
+        fixture.reloadState();
+      }
+      if (step >= 300 && step % 100 == 0) {
+        assertThat(listTree("")).isEqualTo(model.entries);
+        assertUsageAndExtentsMatchModel();
+      }
+    }
+    fixture.applyCommand(Commands.purgeTrash("/"));
+    assertDeleteFreesEverything();
+  }
+
+  private void editFilesOrTrash() {
+    List<String> files = model.entries.keySet().stream().filter(model::isClosedFile).toList();
+    String path = choosePath();
+    String file = files.isEmpty() ? path : chooseElement(files);
+    switch (random.nextInt(8)) {
+      case 0 -> {
+        long length = random.nextInt(40);
+        assertOutcome(Commands.truncateFile(file, length), model.truncateFile(file, length));
+      }
+      case 1, 2 -> {
+        String source = files.size() < 2 ? path : chooseElement(files);
+        assertOutcome(Commands.concatFiles(file, source), model.concatFiles(file, source));
+      }
+      case 3 -> assertOutcome(Commands.appendFile(file), model.appendFile(file));
+      case 4 -> assertOutcome(Commands.moveToTrash(path), model.moveToTrash(path));
+      case 5, 6 -> {
+        String deleted = model.trash.isEmpty() ? path : chooseElement(model.trash).firstKey();
+        assertOutcome(
+            Commands.restoreFromTrash(deleted, 0, deleted), model.restoreFromTrash(deleted));
+      }
+      default -> {
+        fixture.applyCommand(Commands.purgeTrash(path));
+        model.purgeTrash(path);
+      }
+    }
+  }
+
+  private void assertUsageAndExtentsMatchModel() throws ChainFsException {
+    List<String> paths = new ArrayList<>(List.of(""));
+    model.entries.keySet().stream().filter(path -> !path.endsWith("x")).forEach(paths::add);
+    for (String path : paths) {
+      List<NamespaceModel.Entry> subtree = new ArrayList<>(model.getDescendants(path).values());
+      NamespaceModel.Entry entry =
+          model.entries.getOrDefault(path, new NamespaceModel.Entry(true, false, 0));
+      subtree.add(entry);
+      long directoryCount = subtree.stream().filter(NamespaceModel.Entry::directory).count();
+      assertThat(fixture.state.getReader().getUsage(StateFixture.ADMIN, path + "/"))
+          .as(path)
+          .extracting(
+              UsageInfo::getSealedLength, UsageInfo::getFileCount, UsageInfo::getDirectoryCount)
+          .containsExactly(
+              subtree.stream().mapToLong(NamespaceModel.Entry::length).sum(),
+              subtree.size() - directoryCount,
+              directoryCount);
+      if (model.isClosedFile(path)) {
+        long offset = 0;
+        for (LocatedBlock block : fixture.locateBlocks(path).getBlocksList()) {
+          assertThat(block.getFileOffset()).isEqualTo(offset);
+          offset += block.getLength();
+          assertThat(
+                  fixture
+                      .locateBlocks(
+                          StateFixture.ADMIN,
+                          LocateBlocksRequest.newBuilder().setPath(path).setOffset(offset - 1))
+                      .getBlocks(0))
+              .isEqualTo(block);
+        }
+        assertThat(offset).isEqualTo(entry.length());
+      }
+    }
   }
 
   private void changeNamespace() {
@@ -87,6 +188,9 @@ class StatePropertyTest {
     }
     OpenFile file = chooseElement(List.copyOf(fixture.state.getOpenFiles().values()));
     String path = fixture.state.getPath(file.getFileId());
+    if (path == null || path.startsWith("/.trash-")) {
+      return;
+    }
     WriterHandle handle =
         WriterHandle.newBuilder()
             .setFileId(file.getFileId())
@@ -266,6 +370,10 @@ class StatePropertyTest {
             Table.RECLAIM_TASKS)) {
       assertThat(fixture.loadTable(table)).isEmpty();
     }
+    assertThat(fixture.loadTable(Table.TRASH_INDEX)).isEmpty();
+    assertThat(fixture.loadTable(Table.USAGE))
+        .extracting(UsageRecord::getSealedLength)
+        .containsExactly(0L);
     assertThat(fixture.loadTable(Table.DIRECTORY_ENTRIES))
         .extracting(Inode::getChildCount)
         .containsExactly(0L);

@@ -6,13 +6,12 @@ import io.chainfs.client.DirectoryPage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.internal.async.AsyncClient;
-import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.simulation.SimulatedFrame;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -76,21 +75,18 @@ class StatusScenarioTest extends Scenario {
   }
 
   @Test
-  void openFileThatRenamesMovedBeyondThePathLimitHasAnAbbreviatedPath() {
-    String deepPath = ("/" + "n".repeat(1000)).repeat(8);
-    simulation.await(client.createDirectories("/inner" + deepPath, 0755));
-    simulation.await(client.createDirectories("/outer" + deepPath, 0755));
-    simulation.await(client.rename("/log", "/inner" + deepPath + "/log", /* overwrite= */ false));
-    simulation.await(client.rename("/inner", "/outer" + deepPath, /* overwrite= */ true));
+  void unavailableFileDoesNotFailTheListingOfItsDirectory() {
+    file.writeAndFlush(100);
+    new ScenarioFile(cluster, "closed").closeAndVerify();
+    cluster.getStorageHosts().forEach(StorageHost::crash);
+    long startNanos = simulation.nanoTime();
 
-    assertThat(
-            simulation
-                .await(
-                    client.call(
-                        AdminMethods.LIST_OPEN_FILES, ListOpenFilesRequest.getDefaultInstance()))
-                .getFiles(0)
-                .getPath())
-        .isEqualTo(".../log");
+    List<FileStatus> entries =
+        simulation.await(client.listDirectory("/", "", 0, LengthMode.FLUSHED)).entries();
+
+    assertThat(entries).map(FileStatus::lengthIsLowerBound).containsExactly(false, true);
+    assertThat(Duration.ofNanos(simulation.nanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(5));
   }
 
   /** Runs {@code change} after the names are listed and before the lengths are resolved. */

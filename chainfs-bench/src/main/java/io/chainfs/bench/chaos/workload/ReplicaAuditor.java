@@ -81,8 +81,7 @@ final class ReplicaAuditor {
         Set<ReplicaLocation> replicas =
             file.replicasByBlockId().computeIfAbsent(block.getBlockId(), id -> new HashSet<>());
         replicas.addAll(members);
-        replicas.forEach(
-            replica -> queryReplica(call, block, response.getFile().getBlockSize(), replica));
+        replicas.forEach(replica -> queryReplica(call, block, block.getCapacity(), replica));
       }
     }
     if (response.getFile().getOpen()) {

@@ -7,9 +7,12 @@ import io.chainfs.client.BlockLocation;
 import io.chainfs.client.ClientSettings;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.DirectoryPage;
+import io.chainfs.client.DirectoryUsage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LeaseRecoveryStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.Quota;
+import io.chainfs.client.RetentionPolicy;
 import io.chainfs.client.internal.read.FileReader;
 import io.chainfs.client.internal.read.ReadResources;
 import io.chainfs.client.internal.read.ReadSession;
@@ -24,17 +27,26 @@ import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.AppendRequest;
 import io.chainfs.protocol.message.AwaitRecoveryRequest;
 import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.ConcatRequest;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.protocol.message.PathRequest;
+import io.chainfs.protocol.message.PurgeTrashRequest;
+import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.RecoverLeaseRequest;
 import io.chainfs.protocol.message.RecoverLeaseResponse;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.RestoreTrashRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.protocol.message.SetQuotaRequest;
+import io.chainfs.protocol.message.SetRetentionRequest;
+import io.chainfs.protocol.message.TrashSelection;
+import io.chainfs.protocol.message.TruncateRequest;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.PinnedNetwork;
@@ -44,6 +56,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client as a deterministic state machine. Any thread may construct it. Its methods run, and
@@ -140,6 +153,52 @@ public final class AsyncClient {
     DeleteRequest.Builder request =
         DeleteRequest.newBuilder().setPath(path).setRecursive(recursive);
     return mutate(NamespaceMethods.DELETE, call -> request.setCall(call).build());
+  }
+
+  public CompletableFuture<Empty> truncate(String path, long length) {
+    TruncateRequest.Builder request = TruncateRequest.newBuilder().setPath(path).setLength(length);
+    return mutate(NamespaceMethods.TRUNCATE, call -> request.setCall(call).build());
+  }
+
+  public CompletableFuture<Empty> concat(String target, List<String> sources) {
+    ConcatRequest.Builder request =
+        ConcatRequest.newBuilder().setTarget(target).addAllSources(sources);
+    return mutate(NamespaceMethods.CONCAT, call -> request.setCall(call).build());
+  }
+
+  public CompletableFuture<Empty> moveToTrash(String path, boolean recursive) {
+    DeleteRequest.Builder request =
+        DeleteRequest.newBuilder().setPath(path).setRecursive(recursive).setUseTrash(true);
+    return mutate(NamespaceMethods.DELETE, call -> request.setCall(call).build());
+  }
+
+  public CompletableFuture<Empty> restoreFromTrash(String path, long trashId, String destination) {
+    RestoreTrashRequest.Builder request =
+        RestoreTrashRequest.newBuilder()
+            .setPath(path)
+            .setTrashId(trashId)
+            .setDestination(destination);
+    return mutate(NamespaceMethods.RESTORE_TRASH, call -> request.setCall(call).build());
+  }
+
+  public CompletableFuture<PurgeTrashResponse> purgeTrash(TrashSelection selection) {
+    PurgeTrashRequest.Builder request = PurgeTrashRequest.newBuilder().setSelection(selection);
+    return mutate(NamespaceMethods.PURGE_TRASH, call -> request.setCall(call).build());
+  }
+
+  public CompletableFuture<DirectoryUsage> getUsage(String path) {
+    return call(NamespaceMethods.GET_USAGE, PathRequest.newBuilder().setPath(path).build())
+        .thenApply(UsageMessages::convertUsage);
+  }
+
+  public CompletableFuture<Empty> setQuota(String path, Quota quota) {
+    SetQuotaRequest.Builder request = UsageMessages.createQuotaRequest(path, quota);
+    return mutate(NamespaceMethods.SET_QUOTA, call -> request.setCall(call).build());
+  }
+
+  public CompletableFuture<Empty> setRetention(String path, @Nullable RetentionPolicy policy) {
+    SetRetentionRequest.Builder request = UsageMessages.createRetentionRequest(path, policy);
+    return mutate(NamespaceMethods.SET_RETENTION, call -> request.setCall(call).build());
   }
 
   /** Adds the call ID to {@code request}. */

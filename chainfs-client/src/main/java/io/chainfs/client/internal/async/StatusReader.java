@@ -25,7 +25,25 @@ import java.util.function.Predicate;
 
 /** Reads statuses and listings, and completes the lengths of open files from storage nodes. */
 final class StatusReader {
-  private static final int MAX_CONCURRENT_LENGTH_COUNT = 64;
+  private static final int MAX_CONCURRENT_LENGTH_COUNT = 256;
+
+  /**
+   * How long a listing retries the storage nodes of an open file before it reports a lower bound.
+   */
+  private static final Duration LISTING_LENGTH_TIMEOUT = Duration.ofMillis(500);
+
+  private static final long UNKNOWN_LENGTH = -1;
+
+  /** A length that was resolved before a truncate is not reused after it. */
+  private record FileVersion(long fileId, long truncationCount) {
+    FileVersion(FileInfo file) {
+      this(file.getFileId(), file.getTruncationCount());
+    }
+  }
+
+  private interface LengthSource {
+    CompletableFuture<Long> queryLength(FileInfo file);
+  }
 
   private final MetadataChannel metadata;
   private final Duration timeout;
@@ -38,17 +56,16 @@ final class StatusReader {
   }
 
   CompletableFuture<FileStatus> getStatus(String path, LengthMode lengthMode) {
-    Map<Long, Long> lengthsByFileId = new HashMap<>();
+    Map<FileVersion, Long> lengths = new HashMap<>();
     return metadata
         .call(NamespaceMethods.GET_STATUS, PathRequest.newBuilder().setPath(path).build(), timeout)
         .thenCompose(
             file ->
-                resolveLengths(List.of(file), lengthMode, lengthsByFileId)
+                resolveLengths(List.of(file), lengthMode, readSession::resolveLength, lengths)
                     .thenCompose(
                         complete ->
                             complete
-                                ? completedFuture(
-                                    createStatus(file.getPath(), file, lengthsByFileId))
+                                ? completedFuture(createStatus(file.getPath(), file, lengths))
                                 : getStatus(path, lengthMode)));
   }
 
@@ -68,33 +85,39 @@ final class StatusReader {
    * alone may never have been the directory's content. The lengths found so far are reused.
    */
   private CompletableFuture<DirectoryPage> readPage(
-      ListDirectoryRequest request, LengthMode lengthMode, Map<Long, Long> lengthsByFileId) {
+      ListDirectoryRequest request, LengthMode lengthMode, Map<FileVersion, Long> lengths) {
     return metadata
         .call(NamespaceMethods.LIST_DIRECTORY, request, timeout)
         .thenCompose(
             page ->
-                resolveLengths(page.getEntriesList(), lengthMode, lengthsByFileId)
+                resolveLengths(page.getEntriesList(), lengthMode, this::queryListedLength, lengths)
                     .thenCompose(
                         complete ->
                             complete
-                                ? completedFuture(createPage(request, page, lengthsByFileId))
-                                : readPage(request, lengthMode, lengthsByFileId)));
+                                ? completedFuture(createPage(request, page, lengths))
+                                : readPage(request, lengthMode, lengths)));
   }
 
-  /** Adds the missing lengths of open files. Completes with false if one of them was deleted. */
+  /**
+   * Adds the missing lengths of open files. Completes with false if one of them was deleted or
+   * truncated.
+   */
   private CompletableFuture<Boolean> resolveLengths(
-      List<FileInfo> files, LengthMode lengthMode, Map<Long, Long> lengthsByFileId) {
+      List<FileInfo> files,
+      LengthMode lengthMode,
+      LengthSource source,
+      Map<FileVersion, Long> lengths) {
     if (lengthMode == LengthMode.SEALED) {
       return completedFuture(true);
     }
     Predicate<FileInfo> lacksLength =
-        file -> file.getOpen() && !lengthsByFileId.containsKey(file.getFileId());
-    return resolveBatches(files.stream().filter(lacksLength).toList(), lengthsByFileId)
+        file -> file.getOpen() && !lengths.containsKey(new FileVersion(file));
+    return resolveBatches(files.stream().filter(lacksLength).toList(), source, lengths)
         .thenApply(resolved -> files.stream().noneMatch(lacksLength));
   }
 
   private CompletableFuture<Void> resolveBatches(
-      List<FileInfo> files, Map<Long, Long> lengthsByFileId) {
+      List<FileInfo> files, LengthSource source, Map<FileVersion, Long> lengths) {
     if (files.isEmpty()) {
       return completedFuture(null);
     }
@@ -102,26 +125,38 @@ final class StatusReader {
     return CompletableFuture.allOf(
             files.stream()
                 .limit(batchSize)
-                .map(file -> resolveLength(file, lengthsByFileId))
+                .map(file -> resolveLength(file, source, lengths))
                 .toArray(CompletableFuture<?>[]::new))
         .thenCompose(
-            resolved -> resolveBatches(files.subList(batchSize, files.size()), lengthsByFileId));
+            resolved -> resolveBatches(files.subList(batchSize, files.size()), source, lengths));
   }
 
-  private CompletableFuture<Void> resolveLength(FileInfo file, Map<Long, Long> lengthsByFileId) {
-    return readSession
-        .resolveLength(file)
+  private CompletableFuture<Void> resolveLength(
+      FileInfo file, LengthSource source, Map<FileVersion, Long> lengths) {
+    return source
+        .queryLength(file)
         // Storage nodes tell lengths only to clients that may read the file.
         .exceptionallyCompose(
             error ->
                 hasCode(error, ErrorCode.PERMISSION_DENIED)
-                    ? completedFuture(file.getSealedLength())
+                    ? completedFuture(UNKNOWN_LENGTH)
                     : failedFuture(error))
-        .thenAccept(length -> lengthsByFileId.put(file.getFileId(), length))
+        .thenAccept(length -> lengths.put(new FileVersion(file), length))
         .exceptionallyCompose(
             error ->
-                hasCode(error, ErrorCode.FILE_NOT_FOUND)
+                hasCode(error, ErrorCode.FILE_NOT_FOUND) || hasCode(error, ErrorCode.FILE_TRUNCATED)
                     ? completedFuture(null)
+                    : failedFuture(error));
+  }
+
+  /** One unavailable file must not fail the listing of its directory. */
+  private CompletableFuture<Long> queryListedLength(FileInfo file) {
+    return readSession
+        .resolveLength(file, LISTING_LENGTH_TIMEOUT)
+        .exceptionallyCompose(
+            error ->
+                hasCode(error, ErrorCode.BLOCK_UNAVAILABLE)
+                    ? completedFuture(UNKNOWN_LENGTH)
                     : failedFuture(error));
   }
 
@@ -130,28 +165,29 @@ final class StatusReader {
   }
 
   private static DirectoryPage createPage(
-      ListDirectoryRequest request, ListDirectoryResponse page, Map<Long, Long> lengthsByFileId) {
+      ListDirectoryRequest request, ListDirectoryResponse page, Map<FileVersion, Long> lengths) {
     String pathPrefix = request.getPath() + (request.getPath().endsWith("/") ? "" : "/");
     List<FileInfo> files = page.getEntriesList();
     return new DirectoryPage(
         files.stream()
-            .map(file -> createStatus(pathPrefix + file.getPath(), file, lengthsByFileId))
+            .map(file -> createStatus(pathPrefix + file.getPath(), file, lengths))
             .toList(),
         page.getHasMore(),
         files.isEmpty() ? request.getStartAfter() : files.get(files.size() - 1).getPath());
   }
 
   private static FileStatus createStatus(
-      String path, FileInfo file, Map<Long, Long> lengthsByFileId) {
+      String path, FileInfo file, Map<FileVersion, Long> lengths) {
     long length =
         file.getOpen()
-            ? Math.max(file.getSealedLength(), lengthsByFileId.getOrDefault(file.getFileId(), 0L))
+            ? lengths.getOrDefault(new FileVersion(file), UNKNOWN_LENGTH)
             : file.getSealedLength();
     return new FileStatus(
         path,
         file.getFileId(),
         file.getDirectory(),
-        length,
+        Math.max(length, file.getSealedLength()),
+        length == UNKNOWN_LENGTH,
         file.getOpen(),
         file.getBlockSize(),
         Instant.ofEpochMilli(file.getModificationTimeMillis()),

@@ -105,7 +105,7 @@ final class BlockMap {
   }
 
   long getCapacityEndOffset(LocatedBlock block) {
-    return block.getFileOffset() + file.getBlockSize();
+    return block.getFileOffset() + block.getCapacity();
   }
 
   /** Applies a replica's length, unless metadata has meanwhile sealed or dropped the block. */
@@ -173,7 +173,10 @@ final class BlockMap {
 
   private CompletableFuture<LocateBlocksResponse> fetchPage(long offset) {
     return fetchPage(
-        LocateBlocksRequest.newBuilder().setFileId(file.getFileId()).setOffset(offset));
+        LocateBlocksRequest.newBuilder()
+            .setFileId(file.getFileId())
+            .setTruncationCount(file.getTruncationCount())
+            .setOffset(offset));
   }
 
   private CompletableFuture<LocateBlocksResponse> fetchPage(LocateBlocksRequest.Builder request) {
@@ -198,7 +201,7 @@ final class BlockMap {
         return previous.getFileOffset();
       }
       LocatedBlock current = page.getBlocks(index);
-      if (current.getSealed() && current.getLength() < file.getBlockSize()) {
+      if (current.getSealed() && current.getLength() < previous.getCapacity()) {
         return current.getFileOffset() + current.getLength();
       }
     }

@@ -13,4 +13,10 @@ record ReadContext(
     ReplicaSelector selector,
     ReadResources resources,
     Duration readTimeout,
-    long maxReadAheadBytes) {}
+    long maxReadAheadBytes) {
+  ReadContext limitTimeout(Duration timeout) {
+    return timeout.compareTo(readTimeout) >= 0
+        ? this
+        : new ReadContext(loop, rpc, metadata, selector, resources, timeout, maxReadAheadBytes);
+  }
+}

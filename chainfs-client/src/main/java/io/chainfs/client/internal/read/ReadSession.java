@@ -6,6 +6,7 @@ import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Opens the readers of one client. They share what they learn about slow nodes. */
@@ -37,11 +38,24 @@ public final class ReadSession {
 
   /** Returns a length that covers every flush that returned before {@code file} was requested. */
   public CompletableFuture<Long> resolveLength(FileInfo file) {
-    return openReader(
+    return resolveLength(file, context.readTimeout());
+  }
+
+  /**
+   * Like {@link #resolveLength(FileInfo)}, but retries storage nodes for at most {@code timeout}.
+   */
+  public CompletableFuture<Long> resolveLength(FileInfo file, Duration timeout) {
+    return BlockMap.load(
+            context,
             LocateBlocksRequest.newBuilder()
                 .setFileId(file.getFileId())
+                .setTruncationCount(file.getTruncationCount())
                 .setOffset(file.getSealedLength()))
-        .thenApply(FileReader::getLength);
+        .thenCompose(
+            blocks ->
+                new LengthResolution(context.limitTimeout(timeout), blocks)
+                    .start()
+                    .thenApply(resolved -> blocks.getLength()));
   }
 
   private CompletableFuture<FileReader> openReader(LocateBlocksRequest.Builder request) {

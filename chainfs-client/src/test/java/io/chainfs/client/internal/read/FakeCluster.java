@@ -231,6 +231,7 @@ final class FakeCluster {
             .setFileOffset(offset)
             .setLength(block.length)
             .setSealed(block.sealed)
+            .setCapacity(block.sealed ? 0 : blockSize)
             .setStamp(block.stamp)
             .setToken(FakeNode.createToken(simulation))
             .addAllReplicas(

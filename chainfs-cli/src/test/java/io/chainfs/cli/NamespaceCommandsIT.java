@@ -1,0 +1,248 @@
+package io.chainfs.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.chainfs.cli.cluster.LocalNode;
+import io.chainfs.cli.server.ServerRole;
+import io.chainfs.cli.testing.ClusterFixture;
+import io.chainfs.cli.testing.CommandRunner;
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.CreateOptions;
+import io.chainfs.client.DirectoryUsage;
+import io.chainfs.client.FileStatus;
+import io.chainfs.client.Quota;
+import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.client.error.QuotaExceededException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class NamespaceCommandsIT {
+  @RegisterExtension
+  static final ClusterFixture CLUSTER =
+      new ClusterFixture(3, 1, Map.of("block.size", "64KiB", "expiry.interval", "200ms"));
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private final CommandRunner runner =
+      new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()));
+  private final Random random = new Random(1);
+  private ChainFsClient client;
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void connectClient() throws IOException {
+    client = ChainFsClient.connect(CLUSTER.getUri());
+  }
+
+  @AfterEach
+  void closeClient() {
+    client.close();
+  }
+
+  @Test
+  void editedFileSurvivesARestart() throws IOException {
+    ByteArrayOutputStream expected = new ByteArrayOutputStream();
+    expected.write(writeFile("/edited/target", 200_000), 0, 70_001);
+    expected.write(writeFile("/edited/source", 100_000), 0, 513);
+    runner.expectSuccess("truncate", "--size", "70001", "/edited/target");
+    client.truncate("/edited/source", 513);
+    runner.expectSuccess("concat", "/edited/target", "/edited/source");
+    try (OutputStream output = client.append("/edited/target")) {
+      output.write(7);
+      expected.write(7);
+    }
+
+    CLUSTER.getCluster().kill();
+    CLUSTER.getCluster().start();
+
+    assertThat(readFile("/edited/target")).isEqualTo(expected.toByteArray());
+    assertThat(client.getUsage("/edited"))
+        .isEqualTo(new DirectoryUsage(expected.size(), 1, 1, Quota.UNLIMITED, null));
+    assertThat(runner.expectError(1, "truncate", "--size", "1MiB", "/edited/target"))
+        .contains("0 to 70515");
+  }
+
+  @Test
+  void readerNeverSeesTheBytesThatReplacedTruncatedOnes() throws IOException {
+    byte[] content = new byte[70 * 4096];
+    try (OutputStream output =
+        client.create("/replaced", CreateOptions.DEFAULT.withBlockSize(4096))) {
+      output.write(content);
+    }
+    try (InputStream input = client.open("/replaced")) {
+      client.truncate("/replaced", content.length - 100);
+      try (OutputStream output = client.append("/replaced")) {
+        output.write("x".repeat(100).getBytes(UTF_8));
+      }
+
+      assertThatThrownBy(input::readAllBytes).hasMessageContaining("truncated after it was opened");
+    }
+  }
+
+  @Test
+  void removedDirectoryReturnsWithTheBytesOfItsLiveWriter() throws IOException {
+    try (OutputStream log = client.create("/removed/log")) {
+      log.write(1);
+      log.flush();
+      runner.expectSuccess("rm", "-r", "/removed");
+      assertThatThrownBy(() -> client.getStatus("/removed"))
+          .isInstanceOf(PathNotFoundException.class);
+      log.write(2);
+      log.flush();
+
+      assertThat(runner.expectSuccess("trash", "list", "/removed"))
+          .hasLineCount(1)
+          .contains("deleted");
+      runner.expectSuccess("trash", "restore", "/removed");
+      assertThat(readFile("/removed/log")).containsExactly(1, 2);
+    }
+
+    runner.expectSuccess("rm", "/removed/log");
+    runner.expectSuccess("rm", "--skip-trash", "/removed");
+    assertThat(runner.expectJson("trash", "empty", "/removed").get("entry_count").asInt()).isOne();
+    assertThat(runner.expectError(1, "trash", "restore", "/removed/log"))
+        .contains("not in the trash");
+  }
+
+  @Test
+  void exhaustedQuotaStopsOnlyItsOwnDirectory() throws IOException {
+    client.createDirectories("/batch");
+    runner.expectSuccess("quota", "set", "/batch", "--bytes", "150000");
+    runner.expectSuccess("quota", "set", "/batch", "--entries", "1");
+    Path tooLarge = Files.write(directory.resolve("large"), new byte[150_001]);
+
+    try (OutputStream log = client.create("/unlimited")) {
+
+      byte[] content = writeFile("/batch/exact", 150_000);
+      log.write(content);
+      log.flush();
+      assertThat(readFile("/batch/exact")).isEqualTo(readFile("/unlimited"));
+    }
+
+    assertThatThrownBy(() -> client.createDirectories("/batch/second"))
+        .isInstanceOf(QuotaExceededException.class);
+    assertThat(runner.expectJson("quota", "get", "/batch").get("used_bytes").asLong())
+        .isEqualTo(150_000);
+    runner.expectSuccess("quota", "clear", "/batch");
+    runner.expectSuccess("put", tooLarge, "/batch");
+  }
+
+  @Test
+  void expiredFilesCanBeRestored() throws IOException {
+    byte[] content = writeFile("/retained/2026/old", 10);
+    writeFile("/retained/recent", 10);
+    client.setTimes("/retained/2026/old", Instant.now().minus(Duration.ofDays(8)), null);
+
+    runner.expectSuccess("retention", "set", "/retained", "--age", "7d");
+    await().atMost(TIMEOUT).until(() -> client.listDirectory("/retained/2026").isEmpty());
+
+    assertThat(client.getUsage("/retained").fileCount()).isOne();
+    assertThat(runner.expectSuccess("retention", "get", "/retained/2026")).contains("7d");
+    runner.expectSuccess("retention", "clear", "/retained");
+    runner.expectSuccess("trash", "restore", "-r", "/retained");
+    assertThat(readFile("/retained/2026/old")).isEqualTo(content);
+  }
+
+  @Test
+  void copiedTreeHasTheSameContentAndModes() throws IOException {
+    byte[] content = writeFile("/original/nested/file", 100_000);
+    client.setMode("/original/nested/file", 0600);
+
+    runner.expectSuccess("cp", "/original", "/copy");
+
+    assertThat(readFile("/copy/nested/file")).isEqualTo(content);
+    assertThat(client.getStatus("/copy/nested/file").mode()).isEqualTo(0600);
+    assertThat(runner.expectError(1, "cp", "/original", "/original/nested"))
+        .contains("into itself");
+    assertThat(runner.expectError(1, "cp", "/original/nested", "/copy")).contains("already exists");
+  }
+
+  @Test
+  void findCombinesConditions() throws IOException {
+    writeFile("/found/a.wal", 10);
+    writeFile("/found/b.txt", 2000);
+    writeFile("/found/c/line\nbreak.wal", 2000);
+    client.setTimes("/found/a.wal", Instant.EPOCH, null);
+
+    assertThat(
+            runner.expectSuccess(
+                "find", "/found", "--name", "*.wal", "--min-size", "1KiB", "--print0"))
+        .isEqualTo("/found/c/line\nbreak.wal\0");
+    assertThat(
+            runner.expectSuccess(
+                "find", "/found", "-type", "f", "-maxdepth", "1", "--newer-than", "1d"))
+        .isEqualTo("/found/b.txt\n");
+    assertThat(runner.expectJson("find", "/found", "--older-than", "1d").findValuesAsText("path"))
+        .containsExactly("/found/a.wal");
+  }
+
+  @Test
+  void listingMarksTheLengthOfAnUnavailableFile() throws IOException {
+    writeFile("/partial/closed", 10);
+    OutputStream log = client.create("/partial/open");
+    log.write(1);
+    log.flush();
+    for (LocalNode node : CLUSTER.getCluster().getNodes(ServerRole.STORAGE)) {
+      node.kill();
+    }
+
+    assertThat(runner.expectSuccess("ls", "/partial"))
+        .containsPattern(" 10 .*closed\n.* >=0 .*open");
+    assertThat(runner.expectSuccess("du", "-s", "/partial")).startsWith(">=10 ");
+  }
+
+  @Test
+  void namesArePrintedUnambiguously() throws IOException {
+    for (String name : List.of("a\n", "a\\x0a", "a" + (char) 0x202e)) {
+      client.createDirectories("/escaped/" + name);
+    }
+
+    assertThat(runner.expectSuccess("ls", "/escaped"))
+        .containsSubsequence("/a\\x0a\n", "/a\\\\x0a\n", "/a\\" + "u202e\n");
+  }
+
+  @Test
+  void putNamesAnUndecodableFileName() throws IOException {
+    new ProcessBuilder("sh", "-c", "touch valid \"$(printf 'caf\\351')\"")
+        .directory(directory.toFile())
+        .start()
+        .onExit()
+        .join();
+
+    assertThat(runner.expectError(1, "put", directory, "/encoded")).contains("not valid UTF-8");
+    assertThat(client.listDirectory("/encoded")).map(FileStatus::getName).containsExactly("valid");
+  }
+
+  private byte[] writeFile(String path, int length) throws IOException {
+    byte[] content = new byte[length];
+    random.nextBytes(content);
+    try (OutputStream output = client.create(path)) {
+      output.write(content);
+    }
+    return content;
+  }
+
+  private byte[] readFile(String path) throws IOException {
+    try (InputStream input = client.open(path)) {
+      return input.readAllBytes();
+    }
+  }
+}

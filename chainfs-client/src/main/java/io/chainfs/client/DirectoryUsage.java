@@ -1,0 +1,16 @@
+package io.chainfs.client;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The totals of a file or a directory tree, and the policies that are set on that path itself.
+ *
+ * @param length the sum of the file lengths, without the open blocks of open files
+ * @param directoryCount includes the directory itself
+ */
+public record DirectoryUsage(
+    long length,
+    long fileCount,
+    long directoryCount,
+    Quota quota,
+    @Nullable RetentionPolicy retention) {}

@@ -1,0 +1,119 @@
+package io.chainfs.metadata.service;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.ExpireFilesCommand;
+import io.chainfs.metadata.message.ExpireTrashCommand;
+import io.chainfs.metadata.state.NamespaceReader;
+import io.chainfs.metadata.state.RetentionScan;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leader's periodic namespace jobs. Each has at most one bounded command in the log. */
+final class NamespaceMaintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(NamespaceMaintenance.class);
+
+  /** Leaves nearly all of the event loop's time to clients while a large tree is scanned. */
+  private static final Duration SCAN_PAGE_DELAY = Duration.ofMillis(10);
+
+  private final LeaderContext context;
+  private final NamespaceReader reader;
+  private final Duration interval;
+  private final Duration trashRetention;
+  private final List<Job> jobs;
+  private @Nullable RetentionScan retentionScan;
+  private boolean closed;
+
+  NamespaceMaintenance(LeaderContext context, NamespaceReader reader) {
+    this.context = context;
+    this.reader = reader;
+    interval = context.getSettings().get(ServiceSettings.EXPIRY_INTERVAL);
+    trashRetention = context.getSettings().get(ServiceSettings.TRASH_RETENTION);
+    jobs =
+        List.of(new Job(this::countUsage), new Job(this::expireTrash), new Job(this::expireFiles));
+  }
+
+  void close() {
+    closed = true;
+    jobs.forEach(job -> job.timer.cancel());
+  }
+
+  private CompletableFuture<Duration> countUsage() {
+    return reader.hasUncountedEntries()
+        ? proposeCommand(Command.newBuilder().setCountUsage(Empty.getDefaultInstance()))
+            .thenApply(result -> Duration.ZERO)
+        : completedFuture(interval);
+  }
+
+  /** Also proposes before an entry is due, because only log entries advance the state's clock. */
+  private CompletableFuture<Duration> expireTrash() {
+    if (!reader.hasTrash()) {
+      return completedFuture(interval);
+    }
+    return proposeCommand(
+            Command.newBuilder()
+                .setExpireTrash(
+                    ExpireTrashCommand.newBuilder().setRetentionMillis(trashRetention.toMillis())))
+        .thenApply(result -> reader.hasExpiredTrash(trashRetention) ? Duration.ZERO : interval);
+  }
+
+  private CompletableFuture<Duration> expireFiles() {
+    if (retentionScan == null || retentionScan.isFinished()) {
+      retentionScan = reader.createRetentionScan();
+    }
+    List<Long> fileIds =
+        retentionScan.findExpiredFileIds(context.getEventLoop().currentTimeMillis());
+    Duration delay = retentionScan.isFinished() ? interval : SCAN_PAGE_DELAY;
+    if (fileIds.isEmpty()) {
+      return completedFuture(delay);
+    }
+    return proposeCommand(
+            Command.newBuilder()
+                .setExpireFiles(
+                    ExpireFilesCommand.newBuilder()
+                        .addAllFileIds(fileIds)
+                        .setUseTrash(!trashRetention.isZero())))
+        .thenApply(result -> delay);
+  }
+
+  private CompletableFuture<CommandResult> proposeCommand(Command.Builder command) {
+    return context.propose(command.build(), RequestClass.BACKGROUND);
+  }
+
+  /** Repeats a step, which completes with the delay before its next run. */
+  private final class Job {
+    private final Supplier<CompletableFuture<Duration>> step;
+    private EventLoop.Timer timer;
+
+    Job(Supplier<CompletableFuture<Duration>> step) {
+      this.step = step;
+      timer = context.getEventLoop().schedule(Duration.ZERO, this::runStep);
+    }
+
+    private void runStep() {
+      step.get()
+          .whenComplete(
+              (delay, error) -> {
+                if (closed) {
+                  return;
+                }
+                if (error != null) {
+                  LOG.warn("A namespace job failed and will be repeated", error);
+                }
+                timer =
+                    context
+                        .getEventLoop()
+                        .schedule(error == null ? delay : interval, this::runStep);
+              });
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.chainfs.metadata.state;
+
+import static io.chainfs.protocol.message.ErrorCode.FILE_ALREADY_EXISTS;
+import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
+import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.ExpireFilesCommand;
+import io.chainfs.metadata.message.ExpireTrashCommand;
+import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ListTrashResponse;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.RetentionRule;
+import io.chainfs.protocol.message.SetRetentionRequest;
+import io.chainfs.protocol.message.TrashInfo;
+import io.chainfs.protocol.message.TrashSelection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class TrashTest {
+  private final StateFixture fixture = new StateFixture();
+
+  @Test
+  void eachDeletionOfAPathCanBeRestored() throws ChainFsException {
+    for (int length = 1; length <= 3; length++) {
+      fixture.createClosedFile("/data/file", length);
+      fixture.applyCommand(Commands.moveToTrash("/data/file"));
+    }
+    fixture.applyCommand(Commands.deletePath("/data", false));
+    long oldestId = listTrash("/data").get(2).getTrashId();
+
+    fixture.applyCommand(Commands.restoreFromTrash("/data/file", 0, "/data/file"));
+    fixture.assertRefused(
+        Commands.restoreFromTrash("/data/file", 0, "/data/file"), FILE_ALREADY_EXISTS);
+    fixture.applyCommand(Commands.restoreFromTrash("/data/file", oldestId, "/oldest"));
+    fixture.assertRefused(
+        Commands.restoreFromTrash("/data/file", oldestId, "/again"), FILE_NOT_FOUND);
+
+    assertThat(fixture.locateBlocks("/data/file").getFile().getSealedLength()).isEqualTo(3);
+    assertThat(fixture.locateBlocks("/oldest").getFile().getSealedLength()).isEqualTo(1);
+    assertThat(fixture.listDeletions(1)).isEmpty();
+  }
+
+  @Test
+  void listingIsPagedAndSelectsWholeComponents() throws ChainFsException {
+    for (int index = 0; index < TrashTable.PAGE_SIZE + 10; index++) {
+      for (String parent : List.of("/logs/", "/logs-old/", "/logs2/")) {
+        fixture.applyCommand(Commands.createDirectories(parent + index));
+        fixture.applyCommand(Commands.moveToTrash(parent + index));
+      }
+    }
+
+    assertThat(listTrash("/logs"))
+        .hasSize(TrashTable.PAGE_SIZE + 10)
+        .doesNotHaveDuplicates()
+        .allMatch(entry -> entry.getPath().startsWith("/logs/"));
+  }
+
+  @Test
+  void expiryFreesOnlyOldEntriesAndEndsTheirWriters() throws ChainFsException {
+    OpenWriterResponse writer = fixture.createFile("/old/log");
+    fixture.createClosedFile("/new", 1);
+    fixture.applyCommand(Commands.moveToTrash("/old"));
+    fixture.reloadState();
+    fixture.applyCommand(Commands.commitPipeline(writer.getHandle(), 0, writer.getPipeline(), 5));
+    fixture.advanceClock(Duration.ofSeconds(10));
+    fixture.applyCommand(Commands.moveToTrash("/new"));
+
+    fixture.applyCommand(
+        Command.newBuilder()
+            .setExpireTrash(ExpireTrashCommand.newBuilder().setRetentionMillis(10_000)));
+
+    fixture.assertRefused(Commands.sealAndClose(writer, 5), LEASE_LOST);
+    fixture.finishReclaim();
+    assertThat(fixture.listDeletions(1))
+        .containsExactly(writer.getPipeline().getMembers(0).getReplicaId());
+    assertThat(listTrash("/")).map(TrashInfo::getPath).containsExactly("/new");
+  }
+
+  @Test
+  void retentionExpiresOnlyClosedFilesUnderTheirNearestRule() throws ChainFsException {
+    for (String path : List.of("/logs/2027/old", "/logs/kept/old", "/other")) {
+      fixture.createClosedFile(path, 1);
+    }
+    fixture.createFile("/logs/open");
+    setRetention("/logs", 5000);
+    setRetention("/logs/kept", 60_000);
+    long expiryMillis = fixture.locateBlocks("/other").getFile().getModificationTimeMillis() + 5000;
+
+    assertThat(fixture.state.getReader().createRetentionScan().findExpiredFileIds(expiryMillis))
+        .map(fixture.state::getPath)
+        .containsExactly("/logs/2027/old");
+    requestExpiryOfAllInodes(expiryMillis - 1);
+    assertThat(listTrash("/")).isEmpty();
+    requestExpiryOfAllInodes(expiryMillis);
+    requestExpiryOfAllInodes(expiryMillis);
+
+    assertThat(listTrash("/")).map(TrashInfo::getPath).containsExactly("/logs/2027/old");
+    assertThat(fixture.state.getSummary().getFileCount()).isEqualTo(4);
+  }
+
+  private void setRetention(String path, long maxAgeMillis) {
+    fixture.applyCommand(
+        Command.newBuilder()
+            .setSetRetention(
+                SetRetentionRequest.newBuilder()
+                    .setPath(path)
+                    .setRetention(RetentionRule.newBuilder().setMaxAgeMillis(maxAgeMillis))));
+  }
+
+  private void requestExpiryOfAllInodes(long timeMillis) {
+    ExpireFilesCommand.Builder expire = ExpireFilesCommand.newBuilder().setUseTrash(true);
+    LongStream.rangeClosed(1, fixture.state.getSummary().getLastFileId() + 1)
+        .forEach(expire::addFileIds);
+    LogEntry entry =
+        StateFixture.createEntry(List.of(Command.newBuilder().setExpireFiles(expire).build()))
+            .setTimeMillis(timeMillis)
+            .build();
+    fixture.state.applyEntry(fixture.state.getAppliedIndex() + 1, entry, StateFixture.NO_LISTENER);
+  }
+
+  private List<TrashInfo> listTrash(String path) throws ChainFsException {
+    List<TrashInfo> entries = new ArrayList<>();
+    TrashSelection.Builder selection = TrashSelection.newBuilder().setPath(path);
+    do {
+      ListTrashResponse page =
+          fixture.state.getReader().listTrash(StateFixture.ADMIN, selection.build());
+      entries.addAll(page.getEntriesList());
+      selection.setPageToken(page.getNextPageToken());
+    } while (!selection.getPageToken().isEmpty());
+    return entries;
+  }
+}
