@@ -1,5 +1,7 @@
 package io.chainfs.client;
 
+import io.chainfs.protocol.message.ListNodesRequest;
+import io.chainfs.protocol.message.ListNodesResponse;
 import com.google.protobuf.MessageLite;
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.AdminMethods;
@@ -38,7 +40,16 @@ public final class ChainFsAdmin {
   }
 
   public List<NodeInfo> listNodes() throws IOException {
-    return callLeader(AdminMethods.LIST_NODES, Empty.getDefaultInstance()).getNodesList();
+    ListNodesRequest.Builder request = ListNodesRequest.newBuilder();
+    List<NodeInfo> nodes = new ArrayList<>();
+    while (true) {
+      ListNodesResponse page = callLeader(AdminMethods.LIST_NODES, request.build());
+      nodes.addAll(page.getNodesList());
+      if (!page.getHasMore()) {
+        return nodes;
+      }
+      request.setStartAfterStorageId(nodes.get(nodes.size() - 1).getStorageId());
+    }
   }
 
   public List<OpenFileInfo> listOpenFiles(boolean onlyRecovering) throws IOException {
@@ -58,7 +69,7 @@ public final class ChainFsAdmin {
   /**
    * Starts to move all replicas off a node, or with {@code cancel} returns it to service.
    *
-   * @param node an address or a decimal storage ID
+   * @param node an address, a host with one node, or a decimal storage ID
    */
   public NodeInfo decommissionNode(String node, boolean cancel) throws IOException {
     return callLeader(

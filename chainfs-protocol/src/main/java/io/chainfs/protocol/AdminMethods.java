@@ -1,5 +1,6 @@
 package io.chainfs.protocol;
 
+import io.chainfs.protocol.message.ListNodesRequest;
 import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CheckFileResponse;
 import io.chainfs.protocol.message.ClusterSummary;
@@ -19,8 +20,8 @@ import io.chainfs.protocol.message.SetMaintenanceRequest;
 public final class AdminMethods {
   public static final RpcMethod<Empty, ClusterSummary> GET_CLUSTER_SUMMARY =
       new RpcMethod<>(300, "GetClusterSummary", Role.USER, Empty.parser(), ClusterSummary.parser());
-  public static final RpcMethod<Empty, ListNodesResponse> LIST_NODES =
-      new RpcMethod<>(301, "ListNodes", Role.ADMIN, Empty.parser(), ListNodesResponse.parser());
+  public static final RpcMethod<ListNodesRequest, ListNodesResponse> LIST_NODES =
+      new RpcMethod<>(301, "ListNodes", Role.ADMIN, ListNodesRequest.parser(), ListNodesResponse.parser());
   public static final RpcMethod<ListOpenFilesRequest, ListOpenFilesResponse> LIST_OPEN_FILES =
       new RpcMethod<>(
           302,
@@ -28,7 +29,8 @@ public final class AdminMethods {
           Role.ADMIN,
           ListOpenFilesRequest.parser(),
           ListOpenFilesResponse.parser());
-  public static final RpcMethod<DecommissionNodeRequest, NodeInfo> DECOMMISSION_NODE =
+  public static final RpcMethod<Empty, Empty> ROTATE_TOKEN_KEY = new RpcMethod<>(361, "RotateTokenKey", Role.ADMIN, Empty.parser(), Empty.parser());
+public static final RpcMethod<DecommissionNodeRequest, NodeInfo> DECOMMISSION_NODE =
       new RpcMethod<>(
           303, "DecommissionNode", Role.ADMIN, DecommissionNodeRequest.parser(), NodeInfo.parser());
   public static final RpcMethod<CheckFileRequest, CheckFileResponse> CHECK_FILE =

@@ -1,5 +1,6 @@
 package io.chainfs.protocol;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
@@ -23,26 +24,32 @@ public final class BlockTokens {
   private static final byte PIPELINE_SCOPE = 2;
   private static final byte LENGTH_SCOPE = 3;
 
-  private final Mac mac;
+  private final List<ByteString> keys;
+  private final List<Mac> macs;
 
   public BlockTokens(ByteString key) {
-    try {
-      mac = Mac.getInstance(ALGORITHM);
-      mac.init(new SecretKeySpec(key.toByteArray(), ALGORITHM));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(ALGORITHM + " is unavailable", e);
-    }
+    this(List.of(key));
+  }
+
+  /** Signs with the first key, and accepts all. */
+  public BlockTokens(List<ByteString> keys) {
+    this.keys = List.copyOf(keys);
+    macs = keys.stream().map(BlockTokens::createMac).toList();
+  }
+
+  public List<ByteString> getKeys() {
+    return keys;
   }
 
   public ByteString createReadToken(long blockId, long nowMillis) {
-    return createToken(READ_SCOPE, encodeLong(blockId), nowMillis + LIFETIME.toMillis());
+    return createToken(macs.get(0), READ_SCOPE, encodeLong(blockId), nowMillis + LIFETIME.toMillis());
   }
 
   /** Returns the pipeline with a token that covers its members, sources and stamps. */
   public Pipeline signPipeline(Pipeline pipeline, long nowMillis) {
     long expiryMillis = nowMillis + LIFETIME.toMillis();
     return pipeline.toBuilder()
-        .setToken(createToken(PIPELINE_SCOPE, encodePipeline(pipeline), expiryMillis))
+        .setToken(createToken(macs.get(0), PIPELINE_SCOPE, encodePipeline(pipeline), expiryMillis))
         .build();
   }
 
@@ -75,8 +82,7 @@ public final class BlockTokens {
       ByteString token, byte scope, byte[] subject, long blockId, long nowMillis)
       throws ChainFsException {
     long expiryMillis = token.size() == TOKEN_BYTES ? token.asReadOnlyByteBuffer().getLong() : 0;
-    ByteString expected = createToken(scope, subject, expiryMillis);
-    if (!MessageDigest.isEqual(expected.toByteArray(), token.toByteArray())) {
+    if (macs.stream().map(mac -> createToken(mac, scope, subject, expiryMillis)).noneMatch(expected -> MessageDigest.isEqual(expected.toByteArray(), token.toByteArray()))) {
       throw new ChainFsException(
           ErrorCode.PERMISSION_DENIED, "invalid block token for blockId=" + blockId);
     }
@@ -86,7 +92,17 @@ public final class BlockTokens {
     }
   }
 
-  private ByteString createToken(byte scope, byte[] subject, long expiryMillis) {
+  private static Mac createMac(ByteString key) {
+    try {
+      Mac mac = Mac.getInstance(ALGORITHM);
+      mac.init(new SecretKeySpec(key.toByteArray(), ALGORITHM));
+      return mac;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(ALGORITHM + " is unavailable", e);
+    }
+  }
+
+  private static ByteString createToken(Mac mac, byte scope, byte[] subject, long expiryMillis) {
     mac.update(scope);
     mac.update(encodeLong(expiryMillis));
     ByteBuffer token = ByteBuffer.allocate(TOKEN_BYTES).putLong(expiryMillis);

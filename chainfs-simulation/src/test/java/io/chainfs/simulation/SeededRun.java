@@ -127,7 +127,7 @@ public final class SeededRun {
         new NoStaleReplicas(cluster, pipelines),
         new LinearizableNamespace(),
         new NoUnexpectedErrors(),
-        new NoUnexplainedExits(),
+        new NoUnexplainedExits(cluster),
         new RecoveryPathCounter(coverage));
   }
 }

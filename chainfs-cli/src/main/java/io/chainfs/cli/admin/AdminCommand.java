@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
       MaintenanceCommand.class,
       QuarantineCommand.class,
       MembersCommand.class,
-      ReplaceMemberCommand.class,
+      ReplaceMemberCommand.class, RotateTokenKeyCommand.class,
       BackupCommand.class
     },
     footer = "  chainfs admin nodes")

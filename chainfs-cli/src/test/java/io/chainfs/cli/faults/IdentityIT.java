@@ -1,5 +1,6 @@
 package io.chainfs.cli.faults;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.bench.support.Directories;
@@ -55,6 +56,29 @@ class IdentityIT {
       assertThat(file.verifyContent()).isEqualTo(FLUSHED_LENGTH);
       file.awaitFullReplication();
     }
+  }
+
+  @Test
+  void copyOfARunningNodeIsRefused() throws IOException {
+    LocalCluster cluster = CLUSTER.getCluster();
+    LocalNode original = cluster.getNode("storage-0");
+    LocalNode copy = cluster.getNode("storage-3");
+    copy.kill();
+    original.kill();
+    Directories.deleteRecursively(copy.getDataDirectory());
+    try (Stream<Path> paths = Files.walk(original.getDataDirectory())) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.getDataDirectory().resolve(original.getDataDirectory().relativize(path)));
+      }
+    }
+    cluster.startNode(original);
+    cluster.awaitReady(original);
+
+    cluster.startNode(copy);
+
+    assertExitsWith(copy, "is in use by the running node at " + original.getAddress());
+    assertThat(original.isRunning()).isTrue();
+    Directories.deleteRecursively(copy.getDataDirectory());
   }
 
   private static void assertExitsWith(LocalNode node, String expectedMessage) throws IOException {

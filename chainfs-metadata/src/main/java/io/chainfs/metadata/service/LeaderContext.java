@@ -1,5 +1,6 @@
 package io.chainfs.metadata.service;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.message.Command;
@@ -38,7 +39,9 @@ public interface LeaderContext {
     return ClusterIdentity.getUuid(getView().getSummary());
   }
 
-  String getLeaderAddress();
+  ByteString generateTokenKey();
+
+String getLeaderAddress();
 
   List<String> getMemberAddresses();
 

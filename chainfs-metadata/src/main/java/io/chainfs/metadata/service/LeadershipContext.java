@@ -1,5 +1,6 @@
 package io.chainfs.metadata.service;
 
+import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -105,7 +106,9 @@ final class LeadershipContext implements LeaderContext {
     return dependencies.registry();
   }
 
-  @Override
+  @Override public ByteString generateTokenKey() { return dependencies.generateTokenKey(); }
+
+@Override
   public String getClusterId() {
     return dependencies.clusterId();
   }

@@ -348,8 +348,8 @@ final class NamespaceHandlers {
 
   /** The first log entry sets the key, so it exists whenever a block does. */
   private BlockTokens getTokens() {
-    if (tokens == null) {
-      tokens = new BlockTokens(state.getSummary().getTokenKey());
+    ByteString key = state.getSummary().getTokenKey();
+if (tokens == null || !tokens.getKeys().contains(key)) { tokens = new BlockTokens(key);
     }
     return tokens;
   }

@@ -177,9 +177,7 @@ final class ProposalBatcher {
             .setTimeMillis(eventLoop.currentTimeMillis())
             .setElapsedMillis(Math.min(elapsedMillis, MAX_ELAPSED_TIME.toMillis()));
     if (tokenKeyRequired) {
-      byte[] key = new byte[BlockTokens.KEY_BYTES];
-      dependencies.keyRandom().nextBytes(key);
-      entry.setTokenKey(ByteString.copyFrom(key));
+      entry.setTokenKey(dependencies.generateTokenKey());
       tokenKeyRequired = false;
     }
     proposals.forEach(proposal -> entry.addCommands(proposal.command()));

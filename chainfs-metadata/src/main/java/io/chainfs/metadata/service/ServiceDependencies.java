@@ -1,5 +1,7 @@
 package io.chainfs.metadata.service;
 
+import com.google.protobuf.ByteString;
+import io.chainfs.protocol.BlockTokens;
 import static io.chainfs.protocol.message.ErrorCode.NOT_LEADER;
 
 import io.chainfs.config.Settings;
@@ -20,6 +22,12 @@ record ServiceDependencies(
     MeterRegistry registry,
     ServiceMetrics metrics,
     RandomGenerator keyRandom) {
+  ByteString generateTokenKey() {
+    byte[] key = new byte[BlockTokens.KEY_BYTES];
+    keyRandom.nextBytes(key);
+    return ByteString.copyFrom(key);
+  }
+
   <T> CompletableFuture<T> createNotLeaderFuture() {
     return CompletableFuture.failedFuture(createNotLeaderError());
   }

@@ -1,5 +1,7 @@
 package io.chainfs.metadata.state;
 
+import com.google.protobuf.ByteString;
+import java.util.List;
 import io.chainfs.metadata.message.StateSummary;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -14,8 +16,7 @@ public final class ClusterIdentity {
 
   /** Returns an empty string until the first log entry is applied. */
   public static String getUuid(StateSummary summary) {
-    if (summary.getTokenKey().isEmpty()) {
-      return "";
+    if (!summary.getClusterUuid().isEmpty() || summary.getTokenKey().isEmpty()) { return summary.getClusterUuid();
     }
     try {
       byte[] hash =
@@ -34,5 +35,10 @@ public final class ClusterIdentity {
     return clusterUuid.isEmpty()
         ? view.getNode(storageId) != null
         : clusterUuid.equals(getUuid(view.getSummary()));
+  }
+
+  /** Returns the keys whose block tokens storage nodes accept, the signing key first. */
+  public static List<ByteString> listTokenKeys(StateSummary summary) {
+    return summary.getNextTokenKey().isEmpty() ? List.of(summary.getTokenKey()) : List.of(summary.getTokenKey(), summary.getNextTokenKey());
   }
 }

@@ -114,6 +114,8 @@ final class CommandDispatcher {
           command.getRecordSequences().getSequencesList().forEach(tables.nodes::recordSequence);
       case SET_DECOMMISSIONING -> nodes.setDecommissioning(command.getSetDecommissioning());
       case FINISH_VERIFICATION -> nodes.finishVerification(command.getFinishVerification());
+      case ANNOUNCE_TOKEN_KEY -> tables.counters.announceTokenKey(command.getAnnounceTokenKey());
+      case ACTIVATE_TOKEN_KEY -> tables.counters.activateTokenKey(command.getActivateTokenKey());
       case REMOVE_NODE -> nodes.removeNode(command.getRemoveNode().getStorageId());
       case INVALIDATE_REPLICAS -> replicas.invalidateReplicas(command.getInvalidateReplicas());
       case RECORD_LIVENESS ->

@@ -1,5 +1,8 @@
 package io.chainfs.metadata.state;
 
+import com.google.protobuf.ByteString;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
@@ -81,6 +84,17 @@ final class Counters {
     if (summary.getTokenKey().isEmpty()) {
       summary.setTokenKey(entry.getTokenKey());
     }
+  }
+
+  void announceTokenKey(ByteString key) {
+    summary.setNextTokenKey(key);
+  }
+
+  void activateTokenKey(ByteString key) throws ChainFsException {
+    if (!key.equals(summary.getNextTokenKey())) {
+      throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, "a concurrent rotation of the token key has superseded this one");
+    }
+    summary.setClusterUuid(ClusterIdentity.getUuid(getSummary())).setTokenKey(key).clearNextTokenKey();
   }
 
   long getElapsedMillis() {

@@ -39,7 +39,7 @@ final class NodeCommands {
 
   RegisterNodeResponse registerNode(RegisterNodeRequest request) throws ChainFsException {
     NodeRecord node = nodes.findNode(request.getStorageId());
-    // A duplicate changes nothing: the node may be serving, so its report may be outdated.
+    
     if (node == null || node.getBootId() != request.getBootId()) {
       checkRegistration(node, request);
       if (node != null
@@ -48,6 +48,10 @@ final class NodeCommands {
         return RegisterNodeResponse.newBuilder().setRecordedBootId(node.getBootId()).build();
       }
       node = recordBoot(node, request);
+      checkOpenReplicas(request, Long.MAX_VALUE);
+    } else {
+      // A duplicate changes nothing: the node may be serving, so its report may be outdated.
+      checkOpenReplicas(request, node.getLowestReportedReplicaId());
     }
     return createResponse(node, request);
   }
@@ -125,10 +129,20 @@ final class NodeCommands {
           .listOpenReplicaIds(storageId)
           .forEach(replicaId -> invalidateRolledBackReplica(node, replicaId));
     }
-    for (ReplicaReport report : request.getOpenReplicasList()) {
-      checkOpenReplica(request, report);
-    }
     return node;
+  }
+
+  private void checkOpenReplicas(RegisterNodeRequest request, long endReplicaId) throws ChainFsException {
+    long lowestReplicaId = endReplicaId;
+    for (ReplicaReport report : request.getOpenReplicasList()) {
+      if (report.getReplicaId() < endReplicaId) {
+        checkOpenReplica(request, report);
+        lowestReplicaId = Math.min(lowestReplicaId, report.getReplicaId());
+      }
+    }
+    if (lowestReplicaId < endReplicaId) {
+      nodes.updateNode(nodes.requireNode(request.getStorageId()).toBuilder().setLowestReportedReplicaId(lowestReplicaId).build());
+    }
   }
 
   /** The journal states from {@code minimumSequence} on descend from the old disk. */
@@ -198,7 +212,7 @@ final class NodeCommands {
     RegisterNodeResponse.Builder response =
         RegisterNodeResponse.newBuilder()
             .setMinimumSequence(node.getMinimumSequence())
-            .setTokenKey(tables.counters.getSummary().getTokenKey());
+            .addAllTokenKeys(ClusterIdentity.listTokenKeys(tables.counters.getSummary()));
     // Deletions beyond this batch follow once the node serves.
     Set<Long> deletedReplicaIds =
         Set.copyOf(

@@ -1,5 +1,8 @@
 package io.chainfs.metadata.leader;
 
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ListNodesRequest;
+import io.chainfs.protocol.message.ListNodesResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
@@ -152,5 +155,28 @@ class AdminTest {
 
   private static DecommissionNodeRequest createDecommission(String node, boolean cancel) {
     return DecommissionNodeRequest.newBuilder().setNode(node).setCancel(cancel).build();
+  }
+
+  @Test
+  void nodeListIsPaged() {
+    LeaderFixture large = new LeaderFixture(Limits.MAX_PAGE_ENTRIES + 1);
+
+    ListNodesResponse first = large.call(AdminMethods.LIST_NODES, ListNodesRequest.getDefaultInstance());
+    ListNodesResponse second = large.call(AdminMethods.LIST_NODES, ListNodesRequest.newBuilder().setStartAfterStorageId(Limits.MAX_PAGE_ENTRIES).build());
+
+    assertThat(first.getNodesList()).hasSize(Limits.MAX_PAGE_ENTRIES);
+    assertThat(first.getHasMore()).isTrue();
+    assertThat(second.getNodesList()).hasSize(1);
+    assertThat(second.getHasMore()).isFalse();
+  }
+
+  @Test
+  void decommissionAcceptsAHostWithOneNode() {
+    LeaderFixture shared = new LeaderFixture(4);
+    shared.addNodes(2, node -> node.host = "shared");
+    DecommissionNodeRequest.Builder request = DecommissionNodeRequest.newBuilder();
+
+    assertThat(shared.call(AdminMethods.DECOMMISSION_NODE, request.setNode("storage-2").build()).getStorageId()).isEqualTo(2);
+    assertThat(shared.callExpectingError(AdminMethods.DECOMMISSION_NODE, request.setNode("shared").build())).hasMessageContaining("has 2 storage nodes");
   }
 }

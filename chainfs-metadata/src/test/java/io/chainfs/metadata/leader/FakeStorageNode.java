@@ -76,6 +76,7 @@ final class FakeStorageNode {
   private final Set<Long> deletedReplicaIds = new TreeSet<>();
   private CompletableFuture<Void> lastCopy = CompletableFuture.completedFuture(null);
   private MetadataChannel channel;
+private boolean serving;
 
   FakeStorageNode(LeaderFixture cluster, long storageId) {
     this.cluster = cluster;
@@ -93,7 +94,7 @@ final class FakeStorageNode {
   }
 
   void start() {
-    bootId++;
+    bootId++; serving = false;
     process = cluster.startProcess(address);
     channel = LeaderFixture.createChannel(process);
     RpcServer server = LeaderFixture.startServer(process, address);
@@ -109,7 +110,7 @@ final class FakeStorageNode {
             LeaderFixture.CALL_TIMEOUT)
         .thenAccept(
             response -> {
-              durableSequence = response.getMinimumSequence();
+              durableSequence = response.getMinimumSequence(); serving = true;
               response.getObsoleteReplicaIdsList().forEach(replicas::remove);
               sendHeartbeat();
             });
@@ -220,8 +221,8 @@ final class FakeStorageNode {
   }
 
   private CompletableFuture<Empty> checkReady(Authority authority) throws ChainFsException {
-    if (authority.getStorageId() != storageId) {
-      throw new ChainFsException(ErrorCode.UNAVAILABLE, "wrong addressee");
+    if (!serving || authority.getStorageId() != storageId) {
+      throw new ChainFsException(ErrorCode.UNAVAILABLE, "not registered, or wrong addressee");
     }
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader;
 
+import io.chainfs.protocol.message.ListNodesRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -193,7 +194,7 @@ final class LeaderFixture {
   }
 
   List<FakeStorageNode> listNodes(NodeState state) {
-    return call(AdminMethods.LIST_NODES, Empty.getDefaultInstance()).getNodesList().stream()
+    return call(AdminMethods.LIST_NODES, ListNodesRequest.getDefaultInstance()).getNodesList().stream()
         .filter(node -> node.getState() == state)
         .map(node -> nodes.get((int) node.getStorageId() - 1))
         .toList();

@@ -1,5 +1,6 @@
 package io.chainfs.simulation.cluster;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.config.Settings;
@@ -31,7 +32,8 @@ public final class SimulatedCluster {
   private final List<MetadataHost> metadataHosts;
   private final List<StorageHost> storageHosts;
   private final List<ClientHost> clientHosts = new ArrayList<>();
-  private final ClientHost defaultClient;
+  private final Map<String, StorageHost> copiesByName = new LinkedHashMap<>();
+private final ClientHost defaultClient;
 
   private SimulatedCluster(Simulation simulation, ClusterOptions options) {
     this.simulation = simulation;
@@ -79,6 +81,14 @@ public final class SimulatedCluster {
     return client;
   }
 
+  /** Starts a node on copies of the disks of {@code original}. No list of hosts includes it. */
+  public StorageHost startCopy(StorageHost original) {
+    StorageHost copy = original.createCopy(simulation, "storage-copy-" + copiesByName.size());
+    copiesByName.put(copy.getName(), copy);
+    copy.start();
+    return copy;
+  }
+
   /** Returns the client that every cluster starts with. */
   public ClientHost getDefaultClient() {
     return defaultClient;
@@ -101,7 +111,7 @@ public final class SimulatedCluster {
   }
 
   public SimulatedHost getHost(String name) {
-    return requireNonNull(hostsByName.get(name), name);
+    return requireNonNull(hostsByName.getOrDefault(name, copiesByName.get(name)), name);
   }
 
   public StorageHost getStorageHost(String name) {
@@ -109,8 +119,7 @@ public final class SimulatedCluster {
   }
 
   public StorageHost getStorageHost(ReplicaLocation replica) {
-    return storageHosts.stream()
-        .filter(host -> host.getAddress().equals(replica.getAddress()))
+    return Stream.concat(storageHosts.stream(), copiesByName.values().stream()).filter(host -> host.getAddress().equals(replica.getAddress()))
         .findFirst()
         .orElseThrow();
   }

@@ -1,5 +1,6 @@
 package io.chainfs.simulation.cluster;
 
+import java.util.LinkedHashMap;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
@@ -26,6 +27,10 @@ public final class StorageHost extends SimulatedHost {
   private final Settings settings;
   private final MeterRegistry meters;
   private final List<SimulatedDisk> disks = new ArrayList<>();
+  
+  /** The empty mount points that the node finds in place of disks. */
+  private final Map<SimulatedDisk, SimulatedDisk> mountPoints = new LinkedHashMap<>();
+
   private ReplicaStore store;
   private StorageNode node;
   private ChainFsException exitCause;
@@ -113,6 +118,25 @@ public final class StorageHost extends SimulatedHost {
     disks.forEach(SimulatedDisk::wipe);
   }
 
+  /** Stops the host. Until {@link #mountDisks}, it finds an empty directory in place of the disk. */
+  public void unmountDisk(SimulatedDisk disk) {
+    crash();
+    mountPoints.putIfAbsent(disk, new SimulatedDisk(disk.getName(), 0));
+  }
+
+  /** Stops the host if a disk was unmounted. */
+  public void mountDisks() {
+    if (hasUnmountedDisk()) {
+      crash();
+      mountPoints.clear();
+      exitCause = null;
+    }
+  }
+
+  public boolean hasUnmountedDisk() {
+    return !mountPoints.isEmpty();
+  }
+
   public List<SimulatedDisk.Snapshot> takeSnapshot() {
     return disks.stream().map(SimulatedDisk::takeSnapshot).toList();
   }
@@ -125,12 +149,18 @@ public final class StorageHost extends SimulatedHost {
     }
   }
 
+  StorageHost createCopy(Simulation simulation, String name) {
+    StorageHost copy = new StorageHost(simulation, name, options, settings, meters);
+    copy.rollBack(takeSnapshot());
+    return copy;
+  }
+
   @Override
   void onStarted() {
     node = null;
     exitCause = null;
-    Disk journalDisk = options.journalDiskDecorator.apply(getJournalDisk());
-    List<? extends Disk> dataDisks = disks.size() == 1 ? List.of(journalDisk) : getDataDisks();
+    Disk journalDisk = options.journalDiskDecorator.apply(resolveMount(getJournalDisk()));
+    List<? extends Disk> dataDisks = disks.size() == 1 ? List.of(journalDisk) : getDataDisks().stream().map(this::resolveMount).toList();
     ReplicaStores.open(
             getProcess().getEventLoop(),
             getProcess().getAllocator(),
@@ -150,6 +180,7 @@ public final class StorageHost extends SimulatedHost {
   @Override
   void onCrashed() {
     disks.forEach(SimulatedDisk::killProcess);
+mountPoints.values().forEach(SimulatedDisk::killProcess);
   }
 
   @Override
@@ -157,7 +188,9 @@ public final class StorageHost extends SimulatedHost {
     disks.forEach(SimulatedDisk::losePower);
   }
 
-  private void startNode(ReplicaStore openedStore) {
+  private SimulatedDisk resolveMount(SimulatedDisk disk) { return mountPoints.getOrDefault(disk, disk); }
+
+private void startNode(ReplicaStore openedStore) {
     store = openedStore;
     node =
         new StorageNode(

@@ -83,7 +83,9 @@ final class DiskFaults {
         new Fault("disk rollback", 4, this::scheduleRollback),
         new Fault("disk rollback during an outage", 4, this::scheduleRollbackAndOutage),
         new Fault("damaged replica file", 4, this::damageReplicaFiles),
-        new Fault("damaged journal", 2, this::damageJournal));
+        new Fault("start without one mount", 2, this::unmountOneDisk),
+ new Fault("start without any mount", 1, this::unmountAllDisks),
+ new Fault("copied node directory", 2, this::startCopy), new Fault("damaged journal", 2, this::damageJournal));
   }
 
   private void delayDisk(Injection injection) {
@@ -211,6 +213,42 @@ final class DiskFaults {
       }
     }
     host.getJournalDisk().declareReplaced();
+  }
+
+  /** The node must refuse to start, so this loses nothing and is not within the budget. */
+  private void unmountOneDisk(Injection injection) {
+    for (StorageHost host : sampler.chooseSubset(cluster.getStorageHosts(), sampler.choose(List.of(0.3, 1.0)))) {
+      if (host.getDisks().size() > 1 && !host.hasUnmountedDisk()) {
+        startWithoutDisks(injection, host, List.of(sampler.choose(host.getDisks())));
+      }
+    }
+  }
+
+  /** The node joins as a new one, whose replicas vanish when the disks are mounted. */
+  private void unmountAllDisks(Injection injection) {
+    StorageHost host = chooseDamagedHost(injection);
+    startWithoutDisks(injection, host, host.getDisks());
+  }
+
+  private void startWithoutDisks(Injection injection, StorageHost host, List<SimulatedDisk> disks) {
+    disks.forEach(host::unmountDisk);
+    supervisor.startHost(host);
+    injection.addRevert(() -> {
+          host.mountDisks();
+          supervisor.startHost(host);
+        });
+  }
+
+  /** A copy replaces an original that is unreachable, which is an unrecorded loss. */
+  private void startCopy(Injection injection) {
+    if (budget.allowsUnrecordedLoss()) {
+      StorageHost copy = cluster.startCopy(publishFault(injection, chooseDamagedHost(injection), DiskFault.COPIED_STORE));
+      history.publish(listener -> listener.onDiskDamaged(copy));
+      injection.addRevert(() -> {
+            budget.removeCopy(copy);
+            copy.crash();
+          });
+    }
   }
 
   private void damageFile(SimulatedDisk disk, String name) {

@@ -22,7 +22,8 @@ final class FaultBudget {
   private final List<StorageHost> damageableHosts;
   private final Set<SimulatedHost> destroyedHosts = new HashSet<>();
   private final List<ClientHost> crashExemptClients;
-  private final int spareHostCount;
+  private final Set<SimulatedHost> removedCopies = new HashSet<>();
+private final int spareHostCount;
   private final boolean longOutagesAllowed;
 
   FaultBudget(List<StorageHost> hosts, List<ClientHost> crashExemptClients, Sampler sampler) {
@@ -59,7 +60,9 @@ final class FaultBudget {
     return destroyedHosts.size() < spareHostCount && destroyedHosts.add(host);
   }
 
-  boolean isDestroyed(SimulatedHost host) {
-    return destroyedHosts.contains(host);
+  void removeCopy(StorageHost copy) { removedCopies.add(copy); }
+
+boolean isDestroyed(SimulatedHost host) {
+    return destroyedHosts.contains(host) || removedCopies.contains(host);
   }
 }

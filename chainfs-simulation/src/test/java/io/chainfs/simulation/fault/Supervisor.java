@@ -62,7 +62,7 @@ final class Supervisor {
   private void restartExitedNodes() {
     for (StorageHost host : cluster.getStorageHosts()) {
       if (host.getExitCause().isPresent()) {
-        if (wipeCandidates.remove(host)) {
+        if (!host.hasUnmountedDisk() && !host.hasOpenedStore() && wipeCandidates.remove(host)) {
           host.wipe();
         }
         startHost(host);

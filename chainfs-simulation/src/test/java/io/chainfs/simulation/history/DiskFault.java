@@ -7,5 +7,7 @@ public enum DiskFault {
   /** Fails one later sync. */
   FAILED_SYNC,
   /** Missing, outdated or corrupt files, which the node finds at its next start. */
-  DAMAGED_STORE
+  DAMAGED_STORE,
+/** Another process runs on a copy of the disks. */
+COPIED_STORE
 }

@@ -1,5 +1,6 @@
 package io.chainfs.simulation.invariant;
 
+import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -13,7 +14,10 @@ import java.util.List;
 public final class NoUnexplainedExits implements HistoryListener {
   private record HostFault(String hostName, DiskFault fault) {}
 
-  private final List<HostFault> faults = new ArrayList<>();
+  private final SimulatedCluster cluster;
+private final List<HostFault> faults = new ArrayList<>();
+
+public NoUnexplainedExits(SimulatedCluster cluster) { this.cluster = cluster; }
 
   @Override
   public void onDiskFaultStarted(StorageHost host, DiskFault fault) {
@@ -28,7 +32,7 @@ public final class NoUnexplainedExits implements HistoryListener {
   /** A node that registers has accepted its store. */
   @Override
   public void onFrameSent(SimulatedFrame frame) {
-    if (frame.isRequest(MembershipMethods.REGISTER_NODE)) {
+    if (frame.isRequest(MembershipMethods.REGISTER_NODE) && !cluster.getStorageHost(frame.getSource()).hasUnmountedDisk()) {
       faults.removeIf(new HostFault(frame.getSource(), DiskFault.DAMAGED_STORE)::equals);
     }
   }
@@ -37,7 +41,7 @@ public final class NoUnexplainedExits implements HistoryListener {
   public void onNodeExited(StorageHost host, ChainFsException cause) {
     String name = host.getName();
     boolean explained =
-        faults.contains(new HostFault(name, DiskFault.DAMAGED_STORE))
+        host.hasUnmountedDisk() || faults.contains(new HostFault(name, DiskFault.DAMAGED_STORE))
             || switch (cause.getCode()) {
               // A full disk may prevent a start, but never stops a node that serves.
               case NO_SPACE ->
@@ -46,7 +50,8 @@ public final class NoUnexplainedExits implements HistoryListener {
               case DISK_FAILED ->
                   faults.contains(new HostFault(name, DiskFault.FAILED_DISK))
                       || faults.remove(new HostFault(name, DiskFault.FAILED_SYNC));
-              default -> false;
+              case STORAGE_ID_IN_USE -> faults.contains(new HostFault(name, DiskFault.COPIED_STORE));
+default -> false;
             };
     if (!explained) {
       throw new Violation(

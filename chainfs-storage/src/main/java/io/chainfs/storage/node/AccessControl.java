@@ -1,5 +1,6 @@
 package io.chainfs.storage.node;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
@@ -26,8 +27,8 @@ final class AccessControl {
     witnessedLogIndex = store.getWitnessedLogIndex();
   }
 
-  void startServing(ByteString tokenKey) {
-    tokens = new BlockTokens(tokenKey);
+  /** Also replaces the keys of a node that serves. */
+  void startServing(List<ByteString> tokenKeys) { if (tokens == null || !tokens.getKeys().equals(tokenKeys)) { tokens = new BlockTokens(tokenKeys); }
   }
 
   void stopServing() {

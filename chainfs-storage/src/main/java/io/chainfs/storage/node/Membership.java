@@ -1,5 +1,6 @@
 package io.chainfs.storage.node;
 
+import io.micrometer.core.instrument.Timer;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.MembershipMethods;
@@ -122,16 +123,18 @@ final class Membership {
         .registerNode(bootId, monitor.collectLoad())
         .whenComplete(
             loop.guardCallback(
-                (tokenKey, error) -> {
+                (response, error) -> {
                   if (closed) {
                     return;
                   }
                   if (error == null) {
-                    access.startServing(tokenKey);
+                    access.startServing(response.getTokenKeysList());
                     registered = true;
                     sendHeartbeat();
                   } else {
-                    retryCall("Registration", ChainFsException.from(error), this::registerNode);
+                    ChainFsException cause = ChainFsException.from(error);
+boolean superseded = cause.getCode() == ErrorCode.NOT_REGISTERED;
+retryCall("Registration", cause, superseded ? this::startRegistration : this::registerNode);
                   }
                 }));
   }
@@ -195,6 +198,9 @@ final class Membership {
 
   private void applyResponse(HeartbeatRequest request, HeartbeatResponse response) {
     replicas.confirmDamageReported(request.getDamagedReplicaIdsList());
+    if (response.getAuthority().getLogIndex() >= access.getWitnessedLogIndex()) {
+      access.startServing(response.getTokenKeysList());
+    }
     witnessLogIndex(response.getAuthority().getLogIndex());
     streams.requestReplacements(response.getLeavePipelines(), response.getSlowPeerStorageIdsList());
     monitor.applyInstructions(response);
@@ -230,7 +236,7 @@ final class Membership {
 
   private void retryCall(String callName, ChainFsException error, Runnable retry) {
     if (error.getCode() == ErrorCode.WRONG_CLUSTER
-        || error.getCode() == ErrorCode.PERMISSION_DENIED) {
+        || error.getCode() == ErrorCode.STORAGE_ID_IN_USE || error.getCode() == ErrorCode.PERMISSION_DENIED) {
       fatalErrorHandler.accept(error);
     } else {
       logger.warn("{} failed: {}", callName, error.getMessage());

@@ -1,5 +1,8 @@
 package io.chainfs.storage.node;
 
+import io.chainfs.protocol.message.ReplicaReport;
+import java.util.Comparator;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
@@ -20,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Registration {
   private static final Logger logger = LoggerFactory.getLogger(Registration.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+private static final int REPLICAS_PER_PAGE = 4096;
 
   private final MetadataChannel metadata;
   private final ReplicaStore store;
@@ -40,8 +44,8 @@ final class Registration {
     this.settings = settings;
   }
 
-  /** Completes with the block token key once the reconciled state is durable. */
-  CompletableFuture<ByteString> registerNode(long bootId, NodeLoad load) {
+  /** Completes with the merged responses once the reconciled state is durable. */
+  CompletableFuture<RegisterNodeResponse> registerNode(long bootId, NodeLoad load) {
     String address = TransportSettings.getAdvertisedAddress(settings);
     String host = settings.get(NodeSettings.HOST);
     ClusterReference cluster = access.getCluster();
@@ -60,25 +64,28 @@ final class Registration {
             .setDurableSequence(store.getDurableSequence())
             .setJournalLost(store.isJournalLost())
             .setWitnessedLogIndex(access.getWitnessedLogIndex())
-            .addAllOpenReplicas(
-                store.listOpenReplicas().stream().map(ReplicaTable::createReport).toList())
+            .setExpectedBootId(0)
             .setLoad(load)
             .build();
-    return sendRequest(request, 0);
+    // The first page has the highest ID, which shows whether the metadata history is too short.
+    List<ReplicaReport> reports =
+        store.listOpenReplicas().stream().map(ReplicaTable::createReport).sorted(Comparator.comparingLong(ReplicaReport::getReplicaId).reversed()).toList();
+    return sendPages(request, reports, 0, RegisterNodeResponse.newBuilder())
+        .thenCompose(response -> reconcileReplicas(response).thenApply(reconciled -> response));
   }
 
-  private CompletableFuture<ByteString> sendRequest(
-      RegisterNodeRequest request, long expectedBootId) {
+  private CompletableFuture<RegisterNodeResponse> sendPages(RegisterNodeRequest request, List<ReplicaReport> reports, int startIndex, RegisterNodeResponse.Builder merged) {
+    int endIndex = Math.min(reports.size(), startIndex + REPLICAS_PER_PAGE);
     return metadata
-        .call(
-            MembershipMethods.REGISTER_NODE,
-            request.toBuilder().setExpectedBootId(expectedBootId).build(),
-            CALL_TIMEOUT)
+        .call(MembershipMethods.REGISTER_NODE, request.toBuilder().addAllOpenReplicas(reports.subList(startIndex, endIndex)).build(), CALL_TIMEOUT)
         .thenCompose(
-            response ->
-                response.getRecordedBootId() != 0
-                    ? sendRequest(request, response.getRecordedBootId())
-                    : reconcileReplicas(response).thenApply(reconciled -> response.getTokenKey()));
+            response -> {
+              if (response.getRecordedBootId() != 0) {
+                return sendPages(request.toBuilder().setExpectedBootId(response.getRecordedBootId()).build(), reports, 0, merged.clear());
+              }
+              merged.clearTokenKeys().mergeFrom(response);
+              return endIndex < reports.size() ? sendPages(request, reports, endIndex, merged) : CompletableFuture.completedFuture(merged.build());
+            });
   }
 
   private CompletableFuture<Void> reconcileReplicas(RegisterNodeResponse response) {

@@ -1,5 +1,6 @@
 package io.chainfs.transport.rpc;
 
+import io.chainfs.protocol.message.ListNodesRequest;
 import static io.chainfs.protocol.NamespaceMethods.GET_STATUS;
 import static io.chainfs.protocol.StorageMethods.READ_REPLICA;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -79,7 +80,7 @@ class RpcTest {
             simulation
                 .awaitFailure(
                     client.call(
-                        ADDRESS, AdminMethods.LIST_NODES, Empty.getDefaultInstance(), TIMEOUT))
+                        ADDRESS, AdminMethods.LIST_NODES, ListNodesRequest.getDefaultInstance(), TIMEOUT))
                 .getCode();
     clientProcess.setIdentity(new PeerIdentity("reader", List.of(), Role.USER, true));
     assertThat(listNodes.get()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);

@@ -1,5 +1,10 @@
 package io.chainfs.metadata.leader.admin;
 
+import com.google.protobuf.ByteString;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ListNodesRequest;
+import java.time.Duration;
+import java.util.Comparator;
 import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
@@ -41,6 +46,7 @@ public final class AdminService {
   private static final int OPEN_FILES_PER_PAGE = 500;
 
   private static final Duration MAX_MAINTENANCE_DURATION = Duration.ofDays(7);
+private static final int MAX_NODE_PAGE_BYTES = 1 << 20;
 
   private interface Query<Q, R> {
     R run(PeerIdentity peer, Q request) throws ChainFsException;
@@ -61,7 +67,8 @@ public final class AdminService {
     registerQuery(
         AdminMethods.LIST_NODES,
         (peer, request) ->
-            ListNodesResponse.newBuilder().addAllNodes(reporter.listNodes()).build());
+            listNodes(request));
+    runtime.getContext().register(AdminMethods.ROTATE_TOKEN_KEY, (peer, request) -> rotateTokenKey());
     registerQuery(
         AdminMethods.LIST_OPEN_FILES,
         (peer, request) -> reporter.listOpenFiles(request, OPEN_FILES_PER_PAGE));
@@ -169,6 +176,35 @@ public final class AdminService {
                   .formatted(name, nodes.size()));
     }
     return nodes.get(0);
+  }
+
+  private ListNodesResponse listNodes(ListNodesRequest request) {
+    ListNodesResponse.Builder page = ListNodesResponse.newBuilder();
+    int pageBytes = 0;
+    for (Node node : registry.getNodes().stream().sorted(Comparator.comparingLong(Node::getStorageId)).toList()) {
+      if (pageBytes >= MAX_NODE_PAGE_BYTES || page.getNodesCount() == Limits.MAX_PAGE_ENTRIES) {
+        return page.setHasMore(true).build();
+      }
+      if (!request.hasStartAfterStorageId() || node.getStorageId() > request.getStartAfterStorageId()) {
+        NodeInfo info = registry.describeNode(node);
+        page.addNodes(info);
+        pageBytes += info.getSerializedSize();
+      }
+    }
+    return page.build();
+  }
+
+  /** Nodes accept the new key, from their next heartbeat on, before it signs any token. */
+  private CompletableFuture<Empty> rotateTokenKey() {
+    ByteString key = runtime.getContext().generateTokenKey();
+    Duration delay = Duration.ofMillis(2L * registry.getIdleHeartbeatMillis());
+    return runtime.propose(Command.newBuilder().setAnnounceTokenKey(key), RequestClass.MEMBERSHIP)
+        .thenCompose(announced -> runtime.getContext().getEventLoop().sleep(delay))
+        .thenCompose(elapsed -> runtime.propose(Command.newBuilder().setActivateTokenKey(key), RequestClass.MEMBERSHIP))
+        .thenApply(activated -> {
+              logger.info("Rotated the block token key");
+              return Empty.getDefaultInstance();
+            });
   }
 
   private CheckFileResponse checkFile(PeerIdentity peer, CheckFileRequest request)

@@ -194,4 +194,8 @@ public final class NodeRegistry {
     nodeCountsByRack.merge(record.getRack(), increment, Integer::sum);
     nodeCountsByRack.remove(record.getRack(), 0);
   }
+
+  public int getIdleHeartbeatMillis() {
+    return heartbeatIntervals.getIdleMillis(getNodes().size());
+  }
 }
