@@ -1,7 +1,5 @@
 package io.chainfs.client;
 
-import io.chainfs.protocol.message.ListNodesRequest;
-import io.chainfs.protocol.message.ListNodesResponse;
 import com.google.protobuf.MessageLite;
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.AdminMethods;
@@ -12,6 +10,8 @@ import io.chainfs.protocol.message.CheckFileResponse;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ListNodesRequest;
+import io.chainfs.protocol.message.ListNodesResponse;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.ListOpenFilesResponse;
 import io.chainfs.protocol.message.MemberStatus;

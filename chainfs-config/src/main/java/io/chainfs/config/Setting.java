@@ -22,6 +22,7 @@ public final class Setting<T> {
   private final Function<String, T> parser;
   private final @Nullable Comparator<T> comparator;
   private final T defaultValue;
+  private final boolean reloadable;
 
   private Setting(
       String key,
@@ -30,6 +31,18 @@ public final class Setting<T> {
       String acceptedValues,
       Function<String, T> parser,
       @Nullable Comparator<T> comparator) {
+    this(key, defaultText, description, acceptedValues, parser, comparator, false);
+  }
+
+  private Setting(
+      String key,
+      String defaultText,
+      String description,
+      String acceptedValues,
+      Function<String, T> parser,
+      @Nullable Comparator<T> comparator,
+      boolean reloadable) {
+    this.reloadable = reloadable;
     this.key = key;
     this.defaultText = defaultText;
     this.description = description;
@@ -97,7 +110,17 @@ public final class Setting<T> {
           }
           return value;
         };
-    return new Setting<>(key, defaultText, description, range, boundedParser, order);
+    return new Setting<>(key, defaultText, description, range, boundedParser, order, reloadable);
+  }
+
+  /** Returns a copy that may change while a server runs, so its readers must not keep the value. */
+  public Setting<T> asReloadable() {
+    return new Setting<>(
+        key, defaultText, description + " Reloadable.", acceptedValues, parser, comparator, true);
+  }
+
+  boolean isReloadable() {
+    return reloadable;
   }
 
   public String key() {

@@ -8,17 +8,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** Immutable configuration values, read through their {@link Setting} declarations. */
+/**
+ * Configuration values, read through their {@link Setting} declarations. Thread-safe. Only {@link
+ * #reloadValue} changes one.
+ */
 public final class Settings {
   private final SortedMap<String, String> values;
 
-  private Settings(SortedMap<String, String> values) {
+  private final @Nullable Source source;
+
+  /** Takes precedence over {@link #values}, and is shared with derived instances. */
+  private final Map<String, String> reloadedValues;
+
+  private record Source(Path file, Map<String, String> overrides) {}
+
+  private Settings(
+      SortedMap<String, String> values,
+      @Nullable Source source,
+      Map<String, String> reloadedValues) {
+    this.source = source;
+    this.reloadedValues = reloadedValues;
     this.values = Collections.unmodifiableSortedMap(values);
   }
 
   public static Settings empty() {
-    return new Settings(new TreeMap<>());
+    return new Settings(new TreeMap<>(), null, new ConcurrentHashMap<>());
   }
 
   public static Settings of(Map<String, String> values) {
@@ -31,7 +48,26 @@ public final class Settings {
    * @throws ConfigurationException if the file is malformed or assigns two values to one key
    */
   public static Settings load(Path file, Map<String, String> overrides) throws IOException {
-    return of(PropertiesFile.read(file)).withOverrides(overrides);
+    return new Settings(
+        of(PropertiesFile.read(file)).withOverrides(overrides).values,
+        new Source(file, Map.copyOf(overrides)),
+        new ConcurrentHashMap<>());
+  }
+
+  /** Repeats the {@link #load} call that created this instance, if there was one. */
+  public Settings readSource() throws IOException {
+    return source == null ? this : load(source.file(), source.overrides());
+  }
+
+  /**
+   * Takes the value of {@code setting} from {@code current}. Returns false if that needs a restart.
+   */
+  public boolean reloadValue(Setting<?> setting, Settings current) {
+    if (setting.isReloadable()) {
+      reloadedValues.put(
+          setting.key(), current.values.getOrDefault(setting.key(), setting.defaultText()));
+    }
+    return setting.isReloadable();
   }
 
   /** Writes the explicit values to {@code file} in the format that {@link #load} reads. */
@@ -43,7 +79,7 @@ public final class Settings {
   public Settings withOverrides(Map<String, String> overrides) {
     SortedMap<String, String> merged = new TreeMap<>(values);
     overrides.forEach((key, value) -> merged.put(key.strip(), value.strip()));
-    return new Settings(merged);
+    return new Settings(merged, source, reloadedValues);
   }
 
   /**
@@ -53,7 +89,7 @@ public final class Settings {
    * @throws ConfigurationException if the configured value is invalid
    */
   public <T> T get(Setting<T> setting) {
-    String text = values.get(setting.key());
+    String text = reloadedValues.getOrDefault(setting.key(), values.get(setting.key()));
     return text == null ? setting.defaultValue() : setting.parse(text);
   }
 

@@ -54,12 +54,6 @@ public final class HttpEndpoint implements AutoCloseable {
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
-    transport
-        .getCertificateExpiry(settings)
-        .ifPresent(
-            expiry ->
-                Gauge.builder("chainfs.certificate.expiry.seconds", expiry::getEpochSecond)
-                    .register(registry));
     routes.put(
         "/metrics",
         () ->
@@ -73,6 +67,14 @@ public final class HttpEndpoint implements AutoCloseable {
             settings,
             MAX_CONNECTIONS,
             pipeline -> pipeline.addLast(new HttpServerCodec(), new HttpRequestHandler(routes)));
+    transport
+        .findTlsContext()
+        .ifPresent(
+            tls ->
+                Gauge.builder(
+                        "chainfs.certificate.expiry.seconds",
+                        () -> tls.getExpiry().getEpochSecond())
+                    .register(registry));
     return new HttpEndpoint(registry, routes, listener);
   }
 

@@ -1,11 +1,11 @@
 package io.chainfs.protocol;
 
-import io.chainfs.protocol.message.ListNodesRequest;
 import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CheckFileResponse;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ListNodesRequest;
 import io.chainfs.protocol.message.ListNodesResponse;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.ListOpenFilesResponse;
@@ -14,6 +14,7 @@ import io.chainfs.protocol.message.ListQuarantineResponse;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.PurgeQuarantineRequest;
 import io.chainfs.protocol.message.PurgeQuarantineResponse;
+import io.chainfs.protocol.message.ReloadResponse;
 import io.chainfs.protocol.message.SetMaintenanceRequest;
 
 /** Operators' calls to the metadata leader. */
@@ -21,7 +22,8 @@ public final class AdminMethods {
   public static final RpcMethod<Empty, ClusterSummary> GET_CLUSTER_SUMMARY =
       new RpcMethod<>(300, "GetClusterSummary", Role.USER, Empty.parser(), ClusterSummary.parser());
   public static final RpcMethod<ListNodesRequest, ListNodesResponse> LIST_NODES =
-      new RpcMethod<>(301, "ListNodes", Role.ADMIN, ListNodesRequest.parser(), ListNodesResponse.parser());
+      new RpcMethod<>(
+          301, "ListNodes", Role.ADMIN, ListNodesRequest.parser(), ListNodesResponse.parser());
   public static final RpcMethod<ListOpenFilesRequest, ListOpenFilesResponse> LIST_OPEN_FILES =
       new RpcMethod<>(
           302,
@@ -29,10 +31,16 @@ public final class AdminMethods {
           Role.ADMIN,
           ListOpenFilesRequest.parser(),
           ListOpenFilesResponse.parser());
-  public static final RpcMethod<Empty, Empty> ROTATE_TOKEN_KEY = new RpcMethod<>(361, "RotateTokenKey", Role.ADMIN, Empty.parser(), Empty.parser());
-public static final RpcMethod<DecommissionNodeRequest, NodeInfo> DECOMMISSION_NODE =
+  public static final RpcMethod<Empty, Empty> ROTATE_TOKEN_KEY =
+      new RpcMethod<>(361, "RotateTokenKey", Role.ADMIN, Empty.parser(), Empty.parser());
+  public static final RpcMethod<DecommissionNodeRequest, NodeInfo> DECOMMISSION_NODE =
       new RpcMethod<>(
           303, "DecommissionNode", Role.ADMIN, DecommissionNodeRequest.parser(), NodeInfo.parser());
+
+  /** Served by every server, not only the leader. */
+  public static final RpcMethod<Empty, ReloadResponse> RELOAD =
+      new RpcMethod<>(360, "Reload", Role.ADMIN, Empty.parser(), ReloadResponse.parser());
+
   public static final RpcMethod<CheckFileRequest, CheckFileResponse> CHECK_FILE =
       new RpcMethod<>(
           304, "CheckFile", Role.USER, CheckFileRequest.parser(), CheckFileResponse.parser());

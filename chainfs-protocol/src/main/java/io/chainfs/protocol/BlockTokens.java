@@ -1,6 +1,5 @@
 package io.chainfs.protocol;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
@@ -9,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -42,7 +42,8 @@ public final class BlockTokens {
   }
 
   public ByteString createReadToken(long blockId, long nowMillis) {
-    return createToken(macs.get(0), READ_SCOPE, encodeLong(blockId), nowMillis + LIFETIME.toMillis());
+    return createToken(
+        macs.get(0), READ_SCOPE, encodeLong(blockId), nowMillis + LIFETIME.toMillis());
   }
 
   /** Returns the pipeline with a token that covers its members, sources and stamps. */
@@ -56,7 +57,8 @@ public final class BlockTokens {
   /** Returns the length with a signature, which proves to metadata that a node reported it. */
   public ReplicaLength signLength(long blockId, ReplicaLength length) {
     return length.toBuilder()
-        .setSignature(createToken(LENGTH_SCOPE, encodeLength(blockId, length), Long.MAX_VALUE))
+        .setSignature(
+            createToken(macs.get(0), LENGTH_SCOPE, encodeLength(blockId, length), Long.MAX_VALUE))
         .build();
   }
 
@@ -82,7 +84,10 @@ public final class BlockTokens {
       ByteString token, byte scope, byte[] subject, long blockId, long nowMillis)
       throws ChainFsException {
     long expiryMillis = token.size() == TOKEN_BYTES ? token.asReadOnlyByteBuffer().getLong() : 0;
-    if (macs.stream().map(mac -> createToken(mac, scope, subject, expiryMillis)).noneMatch(expected -> MessageDigest.isEqual(expected.toByteArray(), token.toByteArray()))) {
+    if (macs.stream()
+        .map(mac -> createToken(mac, scope, subject, expiryMillis))
+        .noneMatch(
+            expected -> MessageDigest.isEqual(expected.toByteArray(), token.toByteArray()))) {
       throw new ChainFsException(
           ErrorCode.PERMISSION_DENIED, "invalid block token for blockId=" + blockId);
     }

@@ -11,6 +11,7 @@ import io.chainfs.simulation.invariant.CleanShutdown;
 import io.chainfs.simulation.invariant.Durability;
 import io.chainfs.simulation.invariant.LinearizableNamespace;
 import io.chainfs.simulation.invariant.Liveness;
+import io.chainfs.simulation.invariant.MonotonicLength;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
 import io.chainfs.simulation.invariant.NoUnexpectedErrors;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
@@ -121,6 +122,7 @@ public final class SeededRun {
         pipelines,
         new Durability(),
         new Visibility(),
+        new MonotonicLength(cluster),
         new SingleWriter(simulation, leaseTimeout),
         new Prefix(),
         new ThreeCopies(cluster, pipelines),

@@ -15,7 +15,9 @@ import picocli.CommandLine.Command;
       MaintenanceCommand.class,
       QuarantineCommand.class,
       MembersCommand.class,
-      ReplaceMemberCommand.class, RotateTokenKeyCommand.class,
+      ReloadCommand.class,
+      ReplaceMemberCommand.class,
+      RotateTokenKeyCommand.class,
       BackupCommand.class
     },
     footer = "  chainfs admin nodes")

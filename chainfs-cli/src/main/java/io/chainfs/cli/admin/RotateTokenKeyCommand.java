@@ -9,7 +9,8 @@ import picocli.CommandLine.Command;
 /** The {@code admin rotate-token-key} command. */
 @Command(
     name = "rotate-token-key",
-    description = "Replace the block token key. Existing tokens become invalid, and clients fetch new ones.",
+    description =
+        "Replace the block token key. Existing tokens become invalid, and clients fetch new ones.",
     footer = "  chainfs admin rotate-token-key")
 final class RotateTokenKeyCommand extends ClientCommand {
   @Override

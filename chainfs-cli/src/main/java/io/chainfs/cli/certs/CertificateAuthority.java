@@ -5,8 +5,11 @@ import io.chainfs.protocol.Role;
 import io.chainfs.transport.netty.TlsContext;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -17,14 +20,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
@@ -35,6 +42,9 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** A cluster's CA. Its directory also holds the issued certificates, under {@code ROLE/NAME}. */
 public final class CertificateAuthority {
   static final String KEY_FILE = "ca-key.pem";
+
+  /** Keeps a replaced certificate, so that it can still be revoked. */
+  private static final String PREVIOUS_CERTIFICATE_FILE = "previous-certificate.pem";
 
   /**
    * The JDK verifies the CA's signature on the event loop during a handshake, and does so much
@@ -70,7 +80,8 @@ public final class CertificateAuthority {
       X509CertificateHolder certificate =
           createBuilder(subject, subject, keys.getPublic(), Instant.now().plus(validity))
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+              .addExtension(
+                  Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
               .build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(keys.getPrivate()));
       PrivateDirectories.createDirectories(directory);
       // Exclusive creation lets only one of several concurrent commands continue.
@@ -116,11 +127,69 @@ public final class CertificateAuthority {
       Path tlsDirectory = getTlsDirectory(directory, request.role(), request.name());
       PrivateDirectories.createDirectories(tlsDirectory);
       PemFiles.writeCertificate(tlsDirectory.resolve(TlsContext.CA_FILE), certificate);
+      Path revocationFile = directory.resolve(TlsContext.REVOCATION_FILE);
+      if (Files.exists(revocationFile)) {
+        PemFiles.writeRevocationList(
+            tlsDirectory.resolve(TlsContext.REVOCATION_FILE),
+            PemFiles.readObject(revocationFile, X509CRLHolder.class));
+      }
+      Path certificateFile = tlsDirectory.resolve(TlsContext.CERTIFICATE_FILE);
+      if (Files.exists(certificateFile)) {
+        Files.copy(
+            certificateFile,
+            tlsDirectory.resolve(PREVIOUS_CERTIFICATE_FILE),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
       PemFiles.writeKey(tlsDirectory.resolve(TlsContext.KEY_FILE), keys.getPrivate());
-      PemFiles.writeCertificate(tlsDirectory.resolve(TlsContext.CERTIFICATE_FILE), issued);
+      PemFiles.writeCertificate(certificateFile, issued);
       return tlsDirectory;
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot issue a certificate: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Adds a certificate to the revocation list, copies the list into the directory of every issued
+   * identity, and returns the CA's own copy.
+   */
+  public Path revokeCertificate(Path certificateFile) throws IOException {
+    X509CertificateHolder revoked =
+        PemFiles.readObject(certificateFile, X509CertificateHolder.class);
+    if (!revoked.getIssuer().equals(certificate.getSubject()) || revoked.equals(certificate)) {
+      throw new IOException(
+          "%s is not a node, admin or user certificate of the CA in %s"
+              .formatted(certificateFile, directory));
+    }
+    Path listFile = directory.resolve(TlsContext.REVOCATION_FILE);
+    // Without the lock, one of two concurrent revocations would be lost.
+    try (FileChannel lockFile =
+        FileChannel.open(
+            directory.resolve("crl.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      lockFile.lock();
+      Date now = Date.from(Instant.now());
+      X509v2CRLBuilder builder =
+          new X509v2CRLBuilder(certificate.getSubject(), now)
+              .setNextUpdate(certificate.getNotAfter());
+      X509CRLHolder previous =
+          Files.exists(listFile) ? PemFiles.readObject(listFile, X509CRLHolder.class) : null;
+      if (previous != null) {
+        builder.addCRL(previous);
+      }
+      if (previous == null || previous.getRevokedCertificate(revoked.getSerialNumber()) == null) {
+        builder.addCRLEntry(revoked.getSerialNumber(), now, CRLReason.unspecified);
+      }
+      X509CRLHolder list =
+          builder.build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(key));
+      PemFiles.writeRevocationList(listFile, list);
+      try (Stream<Path> paths = Files.walk(directory.toRealPath(), 3)) {
+        for (Path issued :
+            paths.filter(path -> path.endsWith(TlsContext.CERTIFICATE_FILE)).toList()) {
+          PemFiles.writeRevocationList(issued.resolveSibling(TlsContext.REVOCATION_FILE), list);
+        }
+      }
+      return listFile;
+    } catch (OperatorCreationException e) {
+      throw new IOException("cannot sign the revocation list: " + e.getMessage(), e);
     }
   }
 

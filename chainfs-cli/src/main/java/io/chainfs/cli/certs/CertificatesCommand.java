@@ -133,4 +133,25 @@ public final class CertificatesCommand {
       throws IOException {
     options.issueCertificate(Role.USER, Objects.requireNonNullElse(groups, List.of()), List.of());
   }
+
+  @Command(
+      name = "revoke",
+      description =
+          "Add a certificate to crl.pem. Copy that file into each server's tls.directory, then run 'admin reload'.",
+      footer = "  chainfs certs revoke ~/chainfs-ca/user/ingest/certificate.pem -d ~/chainfs-ca")
+  void revokeCertificate(
+      @Mixin DirectoryOption directory,
+      @Mixin OutputOptions output,
+      @Parameters(paramLabel = "FILE", description = "The certificate, in PEM format.")
+          Path certificateFile)
+      throws IOException {
+    String listFile =
+        CertificateAuthority.open(directory.path)
+            .revokeCertificate(certificateFile)
+            .toAbsolutePath()
+            .toString();
+    output.printReport(
+        Map.of("revocation_list", listFile),
+        writer -> writer.println(TerminalText.escape(listFile)));
+  }
 }

@@ -8,6 +8,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.PrivateKey;
+import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.util.encoders.DecoderException;
@@ -36,6 +37,10 @@ final class PemFiles {
 
   static void writeCertificate(Path file, X509CertificateHolder certificate) throws IOException {
     writeObject(file, new PemObject("CERTIFICATE", certificate.getEncoded()), "rw-r--r--");
+  }
+
+  static void writeRevocationList(Path file, X509CRLHolder list) throws IOException {
+    writeObject(file, new PemObject("X509 CRL", list.getEncoded()), "rw-r--r--");
   }
 
   private static void writeObject(Path file, PemObject object, String permissions)

@@ -1,6 +1,5 @@
 package io.chainfs.cli.faults;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.bench.support.Directories;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -68,7 +68,8 @@ class IdentityIT {
     Directories.deleteRecursively(copy.getDataDirectory());
     try (Stream<Path> paths = Files.walk(original.getDataDirectory())) {
       for (Path path : paths.toList()) {
-        Files.copy(path, copy.getDataDirectory().resolve(original.getDataDirectory().relativize(path)));
+        Files.copy(
+            path, copy.getDataDirectory().resolve(original.getDataDirectory().relativize(path)));
       }
     }
     cluster.startNode(original);

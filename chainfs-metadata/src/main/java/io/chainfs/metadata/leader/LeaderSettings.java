@@ -88,7 +88,8 @@ public final class LeaderSettings {
               "inventory.rate",
               "20000",
               "Replicas per second in periodic comparisons. Those after a registration read each block record, and run at a quarter of it.")
-          .withRange("100", "1000000");
+          .withRange("100", "1000000")
+          .asReloadable();
   public static final Setting<Duration> QUARANTINE_RETENTION =
       Setting.ofDuration(
               "quarantine.retention",
@@ -107,7 +108,8 @@ public final class LeaderSettings {
               "rebalance.rate",
               "16MiB",
               "Bytes per second that rebalancing moves from or to one node.")
-          .withRange("1KiB", "64GiB");
+          .withRange("1KiB", "64GiB")
+          .asReloadable();
 
   public static final List<Setting<?>> ALL =
       List.of(

@@ -14,6 +14,7 @@ import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.netty.NettyTransport;
+import io.chainfs.transport.netty.ReloadHandler;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -109,7 +110,12 @@ public final class MetadataServer implements AutoCloseable {
   private synchronized void startComponents() throws IOException {
     httpEndpoint = HttpEndpoint.start(settings, transport, this::isReady);
     Network serviceNetwork = transport.createNetwork(settings);
-    ServiceHost host = new ServiceHost(settings, serviceNetwork, httpEndpoint);
+    ServiceHost host =
+        new ServiceHost(
+            settings,
+            serviceNetwork,
+            httpEndpoint,
+            new ReloadHandler(transport, serviceNetwork.getEventLoop(), settings, SETTINGS));
     serviceHost = host;
     GroupMember newMember =
         new GroupMember(

@@ -8,11 +8,13 @@ import io.chainfs.metadata.log.GroupMember;
 import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.service.MetadataService;
+import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.netty.ReloadHandler;
 import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -29,10 +31,13 @@ final class ServiceHost implements GroupMember.Service {
   private final Network network;
   private final EventLoop loop;
   private final HttpEndpoint httpEndpoint;
+  private final ReloadHandler reloadHandler;
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private @Nullable MetadataService service;
 
-  ServiceHost(Settings settings, Network network, HttpEndpoint httpEndpoint) {
+  ServiceHost(
+      Settings settings, Network network, HttpEndpoint httpEndpoint, ReloadHandler reloadHandler) {
+    this.reloadHandler = reloadHandler;
     this.settings = settings;
     this.network = network;
     this.httpEndpoint = httpEndpoint;
@@ -46,6 +51,7 @@ final class ServiceHost implements GroupMember.Service {
     rpcServer.register(
         GroupMethods.REPLACE_MEMBER, (peer, request) -> member.replaceMember(request));
 
+    rpcServer.register(AdminMethods.RELOAD, reloadHandler);
     BackupHandlers backups =
         new BackupHandlers(
             loop, member, GroupSettings.getDirectory(settings).resolve("backup.tmp"), clusterId);

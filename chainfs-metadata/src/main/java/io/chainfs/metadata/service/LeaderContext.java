@@ -41,7 +41,7 @@ public interface LeaderContext {
 
   ByteString generateTokenKey();
 
-String getLeaderAddress();
+  String getLeaderAddress();
 
   List<String> getMemberAddresses();
 

@@ -1,8 +1,8 @@
 package io.chainfs.metadata.service;
 
-import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.message.Command;
@@ -106,9 +106,12 @@ final class LeadershipContext implements LeaderContext {
     return dependencies.registry();
   }
 
-  @Override public ByteString generateTokenKey() { return dependencies.generateTokenKey(); }
+  @Override
+  public ByteString generateTokenKey() {
+    return dependencies.generateTokenKey();
+  }
 
-@Override
+  @Override
   public String getClusterId() {
     return dependencies.clusterId();
   }

@@ -349,7 +349,8 @@ final class NamespaceHandlers {
   /** The first log entry sets the key, so it exists whenever a block does. */
   private BlockTokens getTokens() {
     ByteString key = state.getSummary().getTokenKey();
-if (tokens == null || !tokens.getKeys().contains(key)) { tokens = new BlockTokens(key);
+    if (tokens == null || !tokens.getKeys().contains(key)) {
+      tokens = new BlockTokens(key);
     }
     return tokens;
   }

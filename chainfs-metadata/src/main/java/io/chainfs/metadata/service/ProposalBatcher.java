@@ -2,12 +2,10 @@ package io.chainfs.metadata.service;
 
 import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
 
-import com.google.protobuf.ByteString;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.state.MetadataState;
-import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package io.chainfs.metadata.service;
 
-import com.google.protobuf.ByteString;
-import io.chainfs.protocol.BlockTokens;
 import static io.chainfs.protocol.message.ErrorCode.NOT_LEADER;
 
+import com.google.protobuf.ByteString;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.log.ReplicatedLog;
+import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorResponse;
 import io.chainfs.transport.Network;

@@ -1,10 +1,10 @@
 package io.chainfs.metadata.state;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import io.chainfs.metadata.message.StateSummary;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -16,7 +16,8 @@ public final class ClusterIdentity {
 
   /** Returns an empty string until the first log entry is applied. */
   public static String getUuid(StateSummary summary) {
-    if (!summary.getClusterUuid().isEmpty() || summary.getTokenKey().isEmpty()) { return summary.getClusterUuid();
+    if (!summary.getClusterUuid().isEmpty() || summary.getTokenKey().isEmpty()) {
+      return summary.getClusterUuid();
     }
     try {
       byte[] hash =
@@ -39,6 +40,8 @@ public final class ClusterIdentity {
 
   /** Returns the keys whose block tokens storage nodes accept, the signing key first. */
   public static List<ByteString> listTokenKeys(StateSummary summary) {
-    return summary.getNextTokenKey().isEmpty() ? List.of(summary.getTokenKey()) : List.of(summary.getTokenKey(), summary.getNextTokenKey());
+    return summary.getNextTokenKey().isEmpty()
+        ? List.of(summary.getTokenKey())
+        : List.of(summary.getTokenKey(), summary.getNextTokenKey());
   }
 }

@@ -1,11 +1,11 @@
 package io.chainfs.metadata.state;
 
 import com.google.protobuf.ByteString;
-import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaReport;
 
 /** The summary record: identifier counters, object counts, the token key and the state's clock. */
@@ -92,9 +92,14 @@ final class Counters {
 
   void activateTokenKey(ByteString key) throws ChainFsException {
     if (!key.equals(summary.getNextTokenKey())) {
-      throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, "a concurrent rotation of the token key has superseded this one");
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a concurrent rotation of the token key has superseded this one");
     }
-    summary.setClusterUuid(ClusterIdentity.getUuid(getSummary())).setTokenKey(key).clearNextTokenKey();
+    summary
+        .setClusterUuid(ClusterIdentity.getUuid(getSummary()))
+        .setTokenKey(key)
+        .clearNextTokenKey();
   }
 
   long getElapsedMillis() {

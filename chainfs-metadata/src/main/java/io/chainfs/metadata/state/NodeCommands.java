@@ -39,7 +39,7 @@ final class NodeCommands {
 
   RegisterNodeResponse registerNode(RegisterNodeRequest request) throws ChainFsException {
     NodeRecord node = nodes.findNode(request.getStorageId());
-    
+
     if (node == null || node.getBootId() != request.getBootId()) {
       checkRegistration(node, request);
       if (node != null
@@ -132,7 +132,8 @@ final class NodeCommands {
     return node;
   }
 
-  private void checkOpenReplicas(RegisterNodeRequest request, long endReplicaId) throws ChainFsException {
+  private void checkOpenReplicas(RegisterNodeRequest request, long endReplicaId)
+      throws ChainFsException {
     long lowestReplicaId = endReplicaId;
     for (ReplicaReport report : request.getOpenReplicasList()) {
       if (report.getReplicaId() < endReplicaId) {
@@ -141,7 +142,10 @@ final class NodeCommands {
       }
     }
     if (lowestReplicaId < endReplicaId) {
-      nodes.updateNode(nodes.requireNode(request.getStorageId()).toBuilder().setLowestReportedReplicaId(lowestReplicaId).build());
+      nodes.updateNode(
+          nodes.requireNode(request.getStorageId()).toBuilder()
+              .setLowestReportedReplicaId(lowestReplicaId)
+              .build());
     }
   }
 

@@ -1,17 +1,17 @@
 package io.chainfs.metadata.leader;
 
-import io.chainfs.protocol.Limits;
-import io.chainfs.protocol.message.ListNodesRequest;
-import io.chainfs.protocol.message.ListNodesResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.BlockProblem;
 import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CheckFileResponse;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ListNodesRequest;
+import io.chainfs.protocol.message.ListNodesResponse;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.ListOpenFilesResponse;
 import io.chainfs.protocol.message.NodeState;
@@ -161,8 +161,12 @@ class AdminTest {
   void nodeListIsPaged() {
     LeaderFixture large = new LeaderFixture(Limits.MAX_PAGE_ENTRIES + 1);
 
-    ListNodesResponse first = large.call(AdminMethods.LIST_NODES, ListNodesRequest.getDefaultInstance());
-    ListNodesResponse second = large.call(AdminMethods.LIST_NODES, ListNodesRequest.newBuilder().setStartAfterStorageId(Limits.MAX_PAGE_ENTRIES).build());
+    ListNodesResponse first =
+        large.call(AdminMethods.LIST_NODES, ListNodesRequest.getDefaultInstance());
+    ListNodesResponse second =
+        large.call(
+            AdminMethods.LIST_NODES,
+            ListNodesRequest.newBuilder().setStartAfterStorageId(Limits.MAX_PAGE_ENTRIES).build());
 
     assertThat(first.getNodesList()).hasSize(Limits.MAX_PAGE_ENTRIES);
     assertThat(first.getHasMore()).isTrue();
@@ -176,7 +180,14 @@ class AdminTest {
     shared.addNodes(2, node -> node.host = "shared");
     DecommissionNodeRequest.Builder request = DecommissionNodeRequest.newBuilder();
 
-    assertThat(shared.call(AdminMethods.DECOMMISSION_NODE, request.setNode("storage-2").build()).getStorageId()).isEqualTo(2);
-    assertThat(shared.callExpectingError(AdminMethods.DECOMMISSION_NODE, request.setNode("shared").build())).hasMessageContaining("has 2 storage nodes");
+    assertThat(
+            shared
+                .call(AdminMethods.DECOMMISSION_NODE, request.setNode("storage-2").build())
+                .getStorageId())
+        .isEqualTo(2);
+    assertThat(
+            shared.callExpectingError(
+                AdminMethods.DECOMMISSION_NODE, request.setNode("shared").build()))
+        .hasMessageContaining("has 2 storage nodes");
   }
 }

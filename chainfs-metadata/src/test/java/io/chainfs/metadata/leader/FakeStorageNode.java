@@ -76,7 +76,7 @@ final class FakeStorageNode {
   private final Set<Long> deletedReplicaIds = new TreeSet<>();
   private CompletableFuture<Void> lastCopy = CompletableFuture.completedFuture(null);
   private MetadataChannel channel;
-private boolean serving;
+  private boolean serving;
 
   FakeStorageNode(LeaderFixture cluster, long storageId) {
     this.cluster = cluster;
@@ -94,7 +94,8 @@ private boolean serving;
   }
 
   void start() {
-    bootId++; serving = false;
+    bootId++;
+    serving = false;
     process = cluster.startProcess(address);
     channel = LeaderFixture.createChannel(process);
     RpcServer server = LeaderFixture.startServer(process, address);
@@ -110,7 +111,8 @@ private boolean serving;
             LeaderFixture.CALL_TIMEOUT)
         .thenAccept(
             response -> {
-              durableSequence = response.getMinimumSequence(); serving = true;
+              durableSequence = response.getMinimumSequence();
+              serving = true;
               response.getObsoleteReplicaIdsList().forEach(replicas::remove);
               sendHeartbeat();
             });

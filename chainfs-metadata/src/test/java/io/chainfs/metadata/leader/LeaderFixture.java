@@ -1,6 +1,5 @@
 package io.chainfs.metadata.leader;
 
-import io.chainfs.protocol.message.ListNodesRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -19,6 +18,7 @@ import io.chainfs.protocol.message.CommitRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ListNodesRequest;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.LocatedBlock;
@@ -194,7 +194,9 @@ final class LeaderFixture {
   }
 
   List<FakeStorageNode> listNodes(NodeState state) {
-    return call(AdminMethods.LIST_NODES, ListNodesRequest.getDefaultInstance()).getNodesList().stream()
+    return call(AdminMethods.LIST_NODES, ListNodesRequest.getDefaultInstance())
+        .getNodesList()
+        .stream()
         .filter(node -> node.getState() == state)
         .map(node -> nodes.get((int) node.getStorageId() - 1))
         .toList();

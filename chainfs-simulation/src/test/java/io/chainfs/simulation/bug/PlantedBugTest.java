@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.simulation.SeedRunner;
 import io.chainfs.simulation.SeededRun;
 import io.chainfs.simulation.invariant.Durability;
+import io.chainfs.simulation.invariant.MonotonicLength;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
 import io.chainfs.simulation.invariant.SingleWriter;
@@ -50,6 +51,11 @@ class PlantedBugTest {
   @Test
   void exitWithoutAFaultIsReported() {
     assertDetected(ExitWithoutFault::new, NoUnexplainedExits.class);
+  }
+
+  @Test
+  void unrecordedLengthDecreases() {
+    assertDetected(UnreplicatedLengthNotRecorded::new, MonotonicLength.class);
   }
 
   private static void assertDetected(Supplier<PlantedBug> bugFactory, Class<?> expectedInvariant) {

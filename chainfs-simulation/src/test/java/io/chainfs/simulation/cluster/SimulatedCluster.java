@@ -1,6 +1,5 @@
 package io.chainfs.simulation.cluster;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.config.Settings;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A whole cluster of production state machines in virtual time. Its hosts are named {@code
@@ -33,7 +33,7 @@ public final class SimulatedCluster {
   private final List<StorageHost> storageHosts;
   private final List<ClientHost> clientHosts = new ArrayList<>();
   private final Map<String, StorageHost> copiesByName = new LinkedHashMap<>();
-private final ClientHost defaultClient;
+  private final ClientHost defaultClient;
 
   private SimulatedCluster(Simulation simulation, ClusterOptions options) {
     this.simulation = simulation;
@@ -119,7 +119,8 @@ private final ClientHost defaultClient;
   }
 
   public StorageHost getStorageHost(ReplicaLocation replica) {
-    return Stream.concat(storageHosts.stream(), copiesByName.values().stream()).filter(host -> host.getAddress().equals(replica.getAddress()))
+    return Stream.concat(storageHosts.stream(), copiesByName.values().stream())
+        .filter(host -> host.getAddress().equals(replica.getAddress()))
         .findFirst()
         .orElseThrow();
   }

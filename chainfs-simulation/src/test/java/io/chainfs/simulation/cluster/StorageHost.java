@@ -1,6 +1,5 @@
 package io.chainfs.simulation.cluster;
 
-import java.util.LinkedHashMap;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
@@ -16,6 +15,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +27,7 @@ public final class StorageHost extends SimulatedHost {
   private final Settings settings;
   private final MeterRegistry meters;
   private final List<SimulatedDisk> disks = new ArrayList<>();
-  
+
   /** The empty mount points that the node finds in place of disks. */
   private final Map<SimulatedDisk, SimulatedDisk> mountPoints = new LinkedHashMap<>();
 
@@ -118,7 +118,9 @@ public final class StorageHost extends SimulatedHost {
     disks.forEach(SimulatedDisk::wipe);
   }
 
-  /** Stops the host. Until {@link #mountDisks}, it finds an empty directory in place of the disk. */
+  /**
+   * Stops the host. Until {@link #mountDisks}, it finds an empty directory in place of the disk.
+   */
   public void unmountDisk(SimulatedDisk disk) {
     crash();
     mountPoints.putIfAbsent(disk, new SimulatedDisk(disk.getName(), 0));
@@ -160,7 +162,10 @@ public final class StorageHost extends SimulatedHost {
     node = null;
     exitCause = null;
     Disk journalDisk = options.journalDiskDecorator.apply(resolveMount(getJournalDisk()));
-    List<? extends Disk> dataDisks = disks.size() == 1 ? List.of(journalDisk) : getDataDisks().stream().map(this::resolveMount).toList();
+    List<? extends Disk> dataDisks =
+        disks.size() == 1
+            ? List.of(journalDisk)
+            : getDataDisks().stream().map(this::resolveMount).toList();
     ReplicaStores.open(
             getProcess().getEventLoop(),
             getProcess().getAllocator(),
@@ -180,7 +185,7 @@ public final class StorageHost extends SimulatedHost {
   @Override
   void onCrashed() {
     disks.forEach(SimulatedDisk::killProcess);
-mountPoints.values().forEach(SimulatedDisk::killProcess);
+    mountPoints.values().forEach(SimulatedDisk::killProcess);
   }
 
   @Override
@@ -188,9 +193,11 @@ mountPoints.values().forEach(SimulatedDisk::killProcess);
     disks.forEach(SimulatedDisk::losePower);
   }
 
-  private SimulatedDisk resolveMount(SimulatedDisk disk) { return mountPoints.getOrDefault(disk, disk); }
+  private SimulatedDisk resolveMount(SimulatedDisk disk) {
+    return mountPoints.getOrDefault(disk, disk);
+  }
 
-private void startNode(ReplicaStore openedStore) {
+  private void startNode(ReplicaStore openedStore) {
     store = openedStore;
     node =
         new StorageNode(

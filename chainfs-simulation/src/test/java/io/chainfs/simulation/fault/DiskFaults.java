@@ -84,8 +84,9 @@ final class DiskFaults {
         new Fault("disk rollback during an outage", 4, this::scheduleRollbackAndOutage),
         new Fault("damaged replica file", 4, this::damageReplicaFiles),
         new Fault("start without one mount", 2, this::unmountOneDisk),
- new Fault("start without any mount", 1, this::unmountAllDisks),
- new Fault("copied node directory", 2, this::startCopy), new Fault("damaged journal", 2, this::damageJournal));
+        new Fault("start without any mount", 1, this::unmountAllDisks),
+        new Fault("copied node directory", 2, this::startCopy),
+        new Fault("damaged journal", 2, this::damageJournal));
   }
 
   private void delayDisk(Injection injection) {
@@ -217,7 +218,8 @@ final class DiskFaults {
 
   /** The node must refuse to start, so this loses nothing and is not within the budget. */
   private void unmountOneDisk(Injection injection) {
-    for (StorageHost host : sampler.chooseSubset(cluster.getStorageHosts(), sampler.choose(List.of(0.3, 1.0)))) {
+    for (StorageHost host :
+        sampler.chooseSubset(cluster.getStorageHosts(), sampler.choose(List.of(0.3, 1.0)))) {
       if (host.getDisks().size() > 1 && !host.hasUnmountedDisk()) {
         startWithoutDisks(injection, host, List.of(sampler.choose(host.getDisks())));
       }
@@ -233,7 +235,8 @@ final class DiskFaults {
   private void startWithoutDisks(Injection injection, StorageHost host, List<SimulatedDisk> disks) {
     disks.forEach(host::unmountDisk);
     supervisor.startHost(host);
-    injection.addRevert(() -> {
+    injection.addRevert(
+        () -> {
           host.mountDisks();
           supervisor.startHost(host);
         });
@@ -242,9 +245,12 @@ final class DiskFaults {
   /** A copy replaces an original that is unreachable, which is an unrecorded loss. */
   private void startCopy(Injection injection) {
     if (budget.allowsUnrecordedLoss()) {
-      StorageHost copy = cluster.startCopy(publishFault(injection, chooseDamagedHost(injection), DiskFault.COPIED_STORE));
+      StorageHost copy =
+          cluster.startCopy(
+              publishFault(injection, chooseDamagedHost(injection), DiskFault.COPIED_STORE));
       history.publish(listener -> listener.onDiskDamaged(copy));
-      injection.addRevert(() -> {
+      injection.addRevert(
+          () -> {
             budget.removeCopy(copy);
             copy.crash();
           });

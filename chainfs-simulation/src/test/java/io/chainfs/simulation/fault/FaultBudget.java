@@ -23,7 +23,7 @@ final class FaultBudget {
   private final Set<SimulatedHost> destroyedHosts = new HashSet<>();
   private final List<ClientHost> crashExemptClients;
   private final Set<SimulatedHost> removedCopies = new HashSet<>();
-private final int spareHostCount;
+  private final int spareHostCount;
   private final boolean longOutagesAllowed;
 
   FaultBudget(List<StorageHost> hosts, List<ClientHost> crashExemptClients, Sampler sampler) {
@@ -60,9 +60,11 @@ private final int spareHostCount;
     return destroyedHosts.size() < spareHostCount && destroyedHosts.add(host);
   }
 
-  void removeCopy(StorageHost copy) { removedCopies.add(copy); }
+  void removeCopy(StorageHost copy) {
+    removedCopies.add(copy);
+  }
 
-boolean isDestroyed(SimulatedHost host) {
+  boolean isDestroyed(SimulatedHost host) {
     return destroyedHosts.contains(host) || removedCopies.contains(host);
   }
 }

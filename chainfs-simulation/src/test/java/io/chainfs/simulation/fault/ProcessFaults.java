@@ -1,8 +1,8 @@
 package io.chainfs.simulation.fault;
 
-import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
+import io.chainfs.protocol.message.Empty;
 import io.chainfs.simulation.Sampler;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.SimulatedHost;
@@ -38,8 +38,15 @@ record ProcessFaults(
         new Fault("drain", 3, this::drainHost),
         new Fault("leader change", 4, injection -> cluster.changeLeader()),
         new Fault("decommission", 1, this::decommissionHost),
-        new Fault("token key rotation", 1, injection -> cluster.getDefaultClient().getClient().call(AdminMethods.ROTATE_TOKEN_KEY, Empty.getDefaultInstance())),
-new Fault("clock jump", 1, this::jumpClock));
+        new Fault(
+            "token key rotation",
+            1,
+            injection ->
+                cluster
+                    .getDefaultClient()
+                    .getClient()
+                    .call(AdminMethods.ROTATE_TOKEN_KEY, Empty.getDefaultInstance())),
+        new Fault("clock jump", 1, this::jumpClock));
   }
 
   private void decommissionHost(Injection injection) {

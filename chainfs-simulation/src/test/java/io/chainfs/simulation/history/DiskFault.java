@@ -8,6 +8,6 @@ public enum DiskFault {
   FAILED_SYNC,
   /** Missing, outdated or corrupt files, which the node finds at its next start. */
   DAMAGED_STORE,
-/** Another process runs on a copy of the disks. */
-COPIED_STORE
+  /** Another process runs on a copy of the disks. */
+  COPIED_STORE
 }

@@ -1,8 +1,8 @@
 package io.chainfs.simulation.invariant;
 
-import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.DiskFault;
 import io.chainfs.simulation.history.HistoryListener;
@@ -15,9 +15,11 @@ public final class NoUnexplainedExits implements HistoryListener {
   private record HostFault(String hostName, DiskFault fault) {}
 
   private final SimulatedCluster cluster;
-private final List<HostFault> faults = new ArrayList<>();
+  private final List<HostFault> faults = new ArrayList<>();
 
-public NoUnexplainedExits(SimulatedCluster cluster) { this.cluster = cluster; }
+  public NoUnexplainedExits(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
 
   @Override
   public void onDiskFaultStarted(StorageHost host, DiskFault fault) {
@@ -32,7 +34,8 @@ public NoUnexplainedExits(SimulatedCluster cluster) { this.cluster = cluster; }
   /** A node that registers has accepted its store. */
   @Override
   public void onFrameSent(SimulatedFrame frame) {
-    if (frame.isRequest(MembershipMethods.REGISTER_NODE) && !cluster.getStorageHost(frame.getSource()).hasUnmountedDisk()) {
+    if (frame.isRequest(MembershipMethods.REGISTER_NODE)
+        && !cluster.getStorageHost(frame.getSource()).hasUnmountedDisk()) {
       faults.removeIf(new HostFault(frame.getSource(), DiskFault.DAMAGED_STORE)::equals);
     }
   }
@@ -41,7 +44,8 @@ public NoUnexplainedExits(SimulatedCluster cluster) { this.cluster = cluster; }
   public void onNodeExited(StorageHost host, ChainFsException cause) {
     String name = host.getName();
     boolean explained =
-        host.hasUnmountedDisk() || faults.contains(new HostFault(name, DiskFault.DAMAGED_STORE))
+        host.hasUnmountedDisk()
+            || faults.contains(new HostFault(name, DiskFault.DAMAGED_STORE))
             || switch (cause.getCode()) {
               // A full disk may prevent a start, but never stops a node that serves.
               case NO_SPACE ->
@@ -50,8 +54,9 @@ public NoUnexplainedExits(SimulatedCluster cluster) { this.cluster = cluster; }
               case DISK_FAILED ->
                   faults.contains(new HostFault(name, DiskFault.FAILED_DISK))
                       || faults.remove(new HostFault(name, DiskFault.FAILED_SYNC));
-              case STORAGE_ID_IN_USE -> faults.contains(new HostFault(name, DiskFault.COPIED_STORE));
-default -> false;
+              case STORAGE_ID_IN_USE ->
+                  faults.contains(new HostFault(name, DiskFault.COPIED_STORE));
+              default -> false;
             };
     if (!explained) {
       throw new Violation(

@@ -1,6 +1,5 @@
 package io.chainfs.storage.node;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
@@ -12,6 +11,7 @@ import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.PeerIdentity;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether the node may serve a request. It serves none before it has registered. */
@@ -28,7 +28,10 @@ final class AccessControl {
   }
 
   /** Also replaces the keys of a node that serves. */
-  void startServing(List<ByteString> tokenKeys) { if (tokens == null || !tokens.getKeys().equals(tokenKeys)) { tokens = new BlockTokens(tokenKeys); }
+  void startServing(List<ByteString> tokenKeys) {
+    if (tokens == null || !tokens.getKeys().equals(tokenKeys)) {
+      tokens = new BlockTokens(tokenKeys);
+    }
   }
 
   void stopServing() {

@@ -1,6 +1,5 @@
 package io.chainfs.storage.node;
 
-import io.micrometer.core.instrument.Timer;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.MembershipMethods;
@@ -133,8 +132,11 @@ final class Membership {
                     sendHeartbeat();
                   } else {
                     ChainFsException cause = ChainFsException.from(error);
-boolean superseded = cause.getCode() == ErrorCode.NOT_REGISTERED;
-retryCall("Registration", cause, superseded ? this::startRegistration : this::registerNode);
+                    boolean superseded = cause.getCode() == ErrorCode.NOT_REGISTERED;
+                    retryCall(
+                        "Registration",
+                        cause,
+                        superseded ? this::startRegistration : this::registerNode);
                   }
                 }));
   }
@@ -236,7 +238,8 @@ retryCall("Registration", cause, superseded ? this::startRegistration : this::re
 
   private void retryCall(String callName, ChainFsException error, Runnable retry) {
     if (error.getCode() == ErrorCode.WRONG_CLUSTER
-        || error.getCode() == ErrorCode.STORAGE_ID_IN_USE || error.getCode() == ErrorCode.PERMISSION_DENIED) {
+        || error.getCode() == ErrorCode.STORAGE_ID_IN_USE
+        || error.getCode() == ErrorCode.PERMISSION_DENIED) {
       fatalErrorHandler.accept(error);
     } else {
       logger.warn("{} failed: {}", callName, error.getMessage());

@@ -22,7 +22,8 @@ public final class NodeSettings {
               "storage.repair.rate",
               "64MiB",
               "Bytes per second that this node copies for repair and rebalancing.")
-          .withRange("64KiB", "64GiB");
+          .withRange("64KiB", "64GiB")
+          .asReloadable();
   public static final Setting<Long> TRANSFER_BUFFER_SIZE =
       Setting.ofSize(
               "storage.transfer.buffer.size",

@@ -1,20 +1,19 @@
 package io.chainfs.storage.node;
 
-import io.chainfs.protocol.message.ReplicaReport;
-import java.util.Comparator;
-import java.util.List;
-import com.google.protobuf.ByteString;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.RegisterNodeResponse;
+import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.rpc.MetadataChannel;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Registration {
   private static final Logger logger = LoggerFactory.getLogger(Registration.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
-private static final int REPLICAS_PER_PAGE = 4096;
+  private static final int REPLICAS_PER_PAGE = 4096;
 
   private final MetadataChannel metadata;
   private final ReplicaStore store;
@@ -69,22 +68,38 @@ private static final int REPLICAS_PER_PAGE = 4096;
             .build();
     // The first page has the highest ID, which shows whether the metadata history is too short.
     List<ReplicaReport> reports =
-        store.listOpenReplicas().stream().map(ReplicaTable::createReport).sorted(Comparator.comparingLong(ReplicaReport::getReplicaId).reversed()).toList();
+        store.listOpenReplicas().stream()
+            .map(ReplicaTable::createReport)
+            .sorted(Comparator.comparingLong(ReplicaReport::getReplicaId).reversed())
+            .toList();
     return sendPages(request, reports, 0, RegisterNodeResponse.newBuilder())
         .thenCompose(response -> reconcileReplicas(response).thenApply(reconciled -> response));
   }
 
-  private CompletableFuture<RegisterNodeResponse> sendPages(RegisterNodeRequest request, List<ReplicaReport> reports, int startIndex, RegisterNodeResponse.Builder merged) {
+  private CompletableFuture<RegisterNodeResponse> sendPages(
+      RegisterNodeRequest request,
+      List<ReplicaReport> reports,
+      int startIndex,
+      RegisterNodeResponse.Builder merged) {
     int endIndex = Math.min(reports.size(), startIndex + REPLICAS_PER_PAGE);
     return metadata
-        .call(MembershipMethods.REGISTER_NODE, request.toBuilder().addAllOpenReplicas(reports.subList(startIndex, endIndex)).build(), CALL_TIMEOUT)
+        .call(
+            MembershipMethods.REGISTER_NODE,
+            request.toBuilder().addAllOpenReplicas(reports.subList(startIndex, endIndex)).build(),
+            CALL_TIMEOUT)
         .thenCompose(
             response -> {
               if (response.getRecordedBootId() != 0) {
-                return sendPages(request.toBuilder().setExpectedBootId(response.getRecordedBootId()).build(), reports, 0, merged.clear());
+                return sendPages(
+                    request.toBuilder().setExpectedBootId(response.getRecordedBootId()).build(),
+                    reports,
+                    0,
+                    merged.clear());
               }
               merged.clearTokenKeys().mergeFrom(response);
-              return endIndex < reports.size() ? sendPages(request, reports, endIndex, merged) : CompletableFuture.completedFuture(merged.build());
+              return endIndex < reports.size()
+                  ? sendPages(request, reports, endIndex, merged)
+                  : CompletableFuture.completedFuture(merged.build());
             });
   }
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 
 /**
  * Starts copies within a memory budget. A copy that stalls a writer is unpaced, and never waits for
@@ -27,7 +28,7 @@ final class ReplicaCopier {
   private final EventLoop loop;
   private final RpcClient rpc;
 
-  private final long repairBytesPerSecond;
+  private final LongSupplier repairBytesPerSecond;
   private final CopyQueue recoveryQueue;
   private final CopyQueue precopyQueue;
   private final CopyQueue repairQueue;
@@ -38,7 +39,7 @@ final class ReplicaCopier {
     this.loop = loop;
     this.rpc = rpc;
 
-    repairBytesPerSecond = settings.get(NodeSettings.REPAIR_RATE);
+    repairBytesPerSecond = () -> settings.get(NodeSettings.REPAIR_RATE);
     long bufferBytes = settings.get(NodeSettings.TRANSFER_BUFFER_SIZE);
     recoveryQueue =
         new CopyQueue(
@@ -94,7 +95,8 @@ final class ReplicaCopier {
   private long reserveRepairBandwidth(int byteCount) {
     long nowNanos = loop.nanoTime();
     long delayNanos = Math.max(0, nextRepairNanos - nowNanos);
-    nextRepairNanos = nowNanos + delayNanos + byteCount * 1_000_000_000L / repairBytesPerSecond;
+    nextRepairNanos =
+        nowNanos + delayNanos + byteCount * 1_000_000_000L / repairBytesPerSecond.getAsLong();
     return delayNanos;
   }
 

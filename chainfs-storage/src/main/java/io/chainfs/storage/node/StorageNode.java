@@ -1,7 +1,9 @@
 package io.chainfs.storage.node;
 
+import com.google.protobuf.MessageLite;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.RpcMethod;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.transport.EventLoop;
@@ -78,6 +80,12 @@ public final class StorageNode {
     streams.registerHandlers(rpcServer);
     new ReadService(loop, access, replicas, meters).registerHandlers(rpcServer);
     new CommandService(access, store, replicas, copier).registerHandlers(rpcServer);
+  }
+
+  /** Adds a method of the surrounding server, before {@link #start}. */
+  public <Q extends MessageLite, R extends MessageLite> void registerHandler(
+      RpcMethod<Q, R> method, RpcServer.Handler<Q, R> handler) {
+    rpcServer.register(method, handler);
   }
 
   /** Listens and starts to register. */

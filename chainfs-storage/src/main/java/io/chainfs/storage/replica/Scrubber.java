@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads every replica at a limited rate. The reads themselves detect and report damage. */
@@ -17,7 +18,7 @@ final class Scrubber {
 
   private final ReplicaStore store;
   private final EventLoop loop;
-  private final long bytesPerSecond;
+  private final LongSupplier bytesPerSecond;
   private final Duration passDelay;
   private final Counter scrubbedBytes;
   private final Set<Long> suspectReplicaIds = new LinkedHashSet<>();
@@ -30,7 +31,7 @@ final class Scrubber {
   Scrubber(ReplicaStore store, StoreEnvironment environment) {
     this.store = store;
     loop = environment.loop();
-    bytesPerSecond = environment.settings().get(StoreSettings.SCRUB_RATE);
+    bytesPerSecond = () -> environment.settings().get(StoreSettings.SCRUB_RATE);
     passDelay = environment.settings().get(StoreSettings.SCRUB_DELAY);
     scrubbedBytes = environment.meters().counter("chainfs.storage.scrubbed.bytes");
   }
@@ -100,7 +101,8 @@ final class Scrubber {
   private void scrubRange(Replica replica, long offset, long end) {
     int length = (int) Math.min(READ_BYTES, end - offset);
     Duration delay =
-        Duration.ofSeconds(Math.max(length, MIN_CHARGED_BYTES)).dividedBy(bytesPerSecond);
+        Duration.ofSeconds(Math.max(length, MIN_CHARGED_BYTES))
+            .dividedBy(bytesPerSecond.getAsLong());
     replica
         .read(offset, length)
         .whenComplete(

@@ -71,7 +71,8 @@ public final class StoreSettings {
 
   public static final Setting<Long> SCRUB_RATE =
       Setting.ofSize("storage.scrub.rate", "16MiB", "Bytes that the scrubber verifies per second.")
-          .withRange("4KiB", "16GiB");
+          .withRange("4KiB", "16GiB")
+          .asReloadable();
 
   public static final Setting<Duration> SCRUB_DELAY =
       Setting.ofDuration("storage.scrub.delay", "600s", "Delay before each pass of the scrubber.")

@@ -4,6 +4,7 @@ import io.chainfs.config.ConfigurationException;
 import io.chainfs.config.Setting;
 import io.chainfs.config.Settings;
 import io.chainfs.http.HttpEndpoint;
+import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.storage.node.NodeSettings;
 import io.chainfs.storage.node.StorageNode;
@@ -14,6 +15,7 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.netty.NettyTransport;
+import io.chainfs.transport.netty.ReloadHandler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
@@ -76,6 +78,9 @@ public final class StorageServer implements AutoCloseable {
                             settings,
                             meters,
                             termination::completeExceptionally);
+                    newNode.registerHandler(
+                        AdminMethods.RELOAD,
+                        new ReloadHandler(transport, network.getEventLoop(), settings, SETTINGS));
                     newNode.start();
                     startedNode.complete(newNode);
                     return startedNode;

@@ -14,6 +14,7 @@ final class FrameDecoder {
   static final int LENGTH_BYTES = Integer.BYTES;
 
   private static final int MIN_RESERVATION_BYTES = 4096;
+  private static final int HTTP_RESPONSE_PREFIX = 0x48545450; // "HTTP"
 
   interface FrameConsumer {
     void accept(ByteBuf frame) throws IOException;
@@ -95,8 +96,10 @@ final class FrameDecoder {
     int frameBytes = buffer.getInt(buffer.readerIndex());
     if (frameBytes < 1 || frameBytes > maxFrameBytes) {
       throw new IOException(
-          "frameBytes=%d is outside the range 1 to %d; the peer may use another protocol or TLS setting"
-              .formatted(frameBytes, maxFrameBytes));
+          frameBytes == HTTP_RESPONSE_PREFIX
+              ? "the port serves HTTP (http.address); use the server's listen.address"
+              : "frameBytes=%d is outside the range 1 to %d; the peer may use another protocol or TLS setting"
+                  .formatted(frameBytes, maxFrameBytes));
     }
     return LENGTH_BYTES + frameBytes;
   }

@@ -11,7 +11,6 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -130,9 +129,18 @@ public final class NettyTransport implements AutoCloseable {
         });
   }
 
-  /** Returns when the certificate in {@code tls.directory} expires, or nothing without TLS. */
-  public Optional<Instant> getCertificateExpiry(Settings settings) {
-    return Optional.ofNullable(getTlsContext(settings)).map(TlsContext::getExpiry);
+  /**
+   * Reads {@code tls.directory} again for all networks and listeners. Blocks.
+   *
+   * @throws ConfigurationException if the files are invalid, in which case nothing changes
+   */
+  public void reloadTlsFiles() {
+    tlsContexts.values().forEach(TlsContext::reloadFiles);
+  }
+
+  /** Returns a server's TLS context, or nothing without TLS or before its first network. */
+  public Optional<TlsContext> findTlsContext() {
+    return tlsContexts.values().stream().findAny();
   }
 
   /** Closes all sockets and waits for the threads to end, unless one of them is the caller. */

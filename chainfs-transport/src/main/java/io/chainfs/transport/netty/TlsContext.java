@@ -7,25 +7,18 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TransportSettings;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.ssl.ClientAuth;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.OpenSsl;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateExpiredException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.naming.InvalidNameException;
 import javax.naming.NamingException;
 import javax.naming.directory.Attribute;
@@ -46,42 +39,18 @@ public final class TlsContext {
   /** An unencrypted PKCS #8 key. */
   public static final String KEY_FILE = "key.pem";
 
-  private static final Logger LOG = LoggerFactory.getLogger(TlsContext.class);
-  private static final String PROTOCOL = "TLSv1.3";
+  /** Optional: the CA's certificate revocation list. */
+  public static final String REVOCATION_FILE = "crl.pem";
 
-  private final SslContext clientContext;
-  private final SslContext serverContext;
-  private final Instant expiry;
+  private static final Logger LOG = LoggerFactory.getLogger(TlsContext.class);
+
+  private final Path directory;
+  private final Map<Channel, Certificate> peerCertificates = new ConcurrentHashMap<>();
+  private volatile TlsCredentials credentials;
 
   TlsContext(Path directory) {
-    File ca = getReadableFile(directory, CA_FILE);
-    File certificate = getReadableFile(directory, CERTIFICATE_FILE);
-    File key = getReadableFile(directory, KEY_FILE);
-    try {
-      expiry = readExpiry(certificate);
-      if (expiry.isBefore(Instant.now())) {
-        throw new CertificateExpiredException(CERTIFICATE_FILE + " expired at " + expiry);
-      }
-      // Servers are verified by role, not by host name: all nodes have the same privileges.
-      clientContext =
-          SslContextBuilder.forClient()
-              .keyManager(certificate, key)
-              .trustManager(ca)
-              .protocols(PROTOCOL)
-              .endpointIdentificationAlgorithm(null)
-              .build();
-      serverContext =
-          SslContextBuilder.forServer(certificate, key)
-              .trustManager(ca)
-              .protocols(PROTOCOL)
-              .clientAuth(ClientAuth.REQUIRE)
-              .build();
-    } catch (IOException | CertificateException | IllegalArgumentException e) {
-      throw new ConfigurationException(
-          "invalid files in %s=%s: %s"
-              .formatted(TransportSettings.TLS_DIRECTORY, directory, e.getMessage()),
-          e);
-    }
+    this.directory = directory;
+    credentials = TlsCredentials.load(directory);
     if (!OpenSsl.isAvailable()) {
       LOG.warn(
           "TLS uses the slower JDK provider, because BoringSSL did not load: {}",
@@ -110,32 +79,63 @@ public final class TlsContext {
     }
   }
 
-  Instant getExpiry() {
-    return expiry;
+  public Instant getExpiry() {
+    return credentials.expiry();
+  }
+
+  public int getRevokedCount() {
+    return credentials.revocations().getRevokedCount();
+  }
+
+  /**
+   * Uses a server's current files for new connections, and closes those with revoked peers.
+   *
+   * @throws ConfigurationException if the files are invalid, in which case nothing changes
+   */
+  synchronized void reloadFiles() {
+    TlsCredentials loaded = TlsCredentials.load(directory);
+    Throwable error = loaded.findHandshakeError();
+    if (error != null) {
+      throw new ConfigurationException(
+          "the files in %s=%s do not complete a handshake with each other: %s"
+              .formatted(TransportSettings.TLS_DIRECTORY, directory, error.getMessage()),
+          error);
+    }
+    credentials = loaded;
+    peerCertificates.forEach(this::closeIfRevoked);
   }
 
   SslHandler createClientHandler(ByteBufAllocator allocator) {
-    return clientContext.newHandler(allocator);
+    return trackPeer(credentials.clientContext().newHandler(allocator));
   }
 
   SslHandler createServerHandler(ByteBufAllocator allocator) {
-    return serverContext.newHandler(allocator);
+    return trackPeer(credentials.serverContext().newHandler(allocator));
   }
 
-  private static Instant readExpiry(File certificateFile) throws IOException, CertificateException {
-    try (InputStream input = Files.newInputStream(certificateFile.toPath())) {
-      Certificate certificate = CertificateFactory.getInstance("X.509").generateCertificate(input);
-      return ((X509Certificate) certificate).getNotAfter().toInstant();
-    }
+  private SslHandler trackPeer(SslHandler handler) {
+    handler
+        .handshakeFuture()
+        .addListener(
+            handshake -> {
+              if (handshake.isSuccess()) {
+                Channel channel = handler.handshakeFuture().getNow();
+                Certificate certificate = handler.engine().getSession().getPeerCertificates()[0];
+                peerCertificates.put(channel, certificate);
+                channel.closeFuture().addListener(closure -> peerCertificates.remove(channel));
+                // The handshake may have started before a reload.
+                closeIfRevoked(channel, certificate);
+              }
+            });
+    return handler;
   }
 
-  private static File getReadableFile(Path directory, String name) {
-    Path file = directory.resolve(name);
-    if (!Files.isReadable(file)) {
-      throw new ConfigurationException(
-          "%s=%s has no readable %s".formatted(TransportSettings.TLS_DIRECTORY, directory, name));
+  private void closeIfRevoked(Channel channel, Certificate certificate) {
+    if (credentials.revocations().isRevoked(certificate)) {
+      LOG.warn(
+          "Closing the connection with {}, whose certificate is revoked", channel.remoteAddress());
+      channel.close();
     }
-    return file.toFile();
   }
 
   private static String getOnlyValue(List<Rdn> attributes, String type) throws NamingException {

@@ -1,6 +1,5 @@
 package io.chainfs.transport.rpc;
 
-import io.chainfs.protocol.message.ListNodesRequest;
 import static io.chainfs.protocol.NamespaceMethods.GET_STATUS;
 import static io.chainfs.protocol.StorageMethods.READ_REPLICA;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +9,9 @@ import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Role;
-import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.ListNodesRequest;
 import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaResponse;
@@ -80,7 +79,10 @@ class RpcTest {
             simulation
                 .awaitFailure(
                     client.call(
-                        ADDRESS, AdminMethods.LIST_NODES, ListNodesRequest.getDefaultInstance(), TIMEOUT))
+                        ADDRESS,
+                        AdminMethods.LIST_NODES,
+                        ListNodesRequest.getDefaultInstance(),
+                        TIMEOUT))
                 .getCode();
     clientProcess.setIdentity(new PeerIdentity("reader", List.of(), Role.USER, true));
     assertThat(listNodes.get()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);

@@ -93,6 +93,11 @@ final class Follower {
         .start()
         .exceptionally(error -> query.getLongestRestartedAnswer())
         .thenCompose(answer -> query.publishLength(answer, /* restartSettled= */ false))
+        .exceptionallyCompose(
+            error ->
+                LengthQuery.isSignatureRefused(error)
+                    ? completedFuture(0L)
+                    : CompletableFuture.failedFuture(error))
         .thenCompose(
             replicaLength -> {
               blocks.raiseLength(block, replicaLength);

@@ -124,4 +124,9 @@ final class LengthQuery implements HedgedCall.Operation<ReplicaLength> {
         new ChainFsException(
             ErrorCode.STALE_REPLICA, "length=" + answer.getLength() + " " + reason));
   }
+
+  /** Returns whether {@link #publishLength} failed for a member that signs with a rotated key. */
+  static boolean isSignatureRefused(Throwable error) {
+    return ChainFsException.from(error).getCode() == ErrorCode.PERMISSION_DENIED;
+  }
 }

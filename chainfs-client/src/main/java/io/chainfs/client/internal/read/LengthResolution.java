@@ -71,6 +71,10 @@ final class LengthResolution {
         (length, error) -> {
           if (error == null) {
             finishBlock(block, length);
+          } else if (LengthQuery.isSignatureRefused(error)
+              && !retries.hasElapsed(context.readTimeout())) {
+            longestRestartedAnswer = null;
+            retries.awaitBackoff().thenRun(this::startRound);
           } else {
             result.completeExceptionally(error);
           }

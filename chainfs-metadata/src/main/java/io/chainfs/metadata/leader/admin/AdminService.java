@@ -1,10 +1,6 @@
 package io.chainfs.metadata.leader.admin;
 
 import com.google.protobuf.ByteString;
-import io.chainfs.protocol.message.Empty;
-import io.chainfs.protocol.message.ListNodesRequest;
-import java.time.Duration;
-import java.util.Comparator;
 import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
@@ -26,12 +22,15 @@ import io.chainfs.protocol.message.BlockProblem;
 import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CheckFileResponse;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
+import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ListNodesRequest;
 import io.chainfs.protocol.message.ListNodesResponse;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.SetMaintenanceRequest;
 import io.chainfs.transport.PeerIdentity;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -46,7 +45,7 @@ public final class AdminService {
   private static final int OPEN_FILES_PER_PAGE = 500;
 
   private static final Duration MAX_MAINTENANCE_DURATION = Duration.ofDays(7);
-private static final int MAX_NODE_PAGE_BYTES = 1 << 20;
+  private static final int MAX_NODE_PAGE_BYTES = 1 << 20;
 
   private interface Query<Q, R> {
     R run(PeerIdentity peer, Q request) throws ChainFsException;
@@ -64,11 +63,10 @@ private static final int MAX_NODE_PAGE_BYTES = 1 << 20;
 
   public void registerHandlers() {
     registerQuery(AdminMethods.GET_CLUSTER_SUMMARY, (peer, request) -> reporter.summarizeCluster());
-    registerQuery(
-        AdminMethods.LIST_NODES,
-        (peer, request) ->
-            listNodes(request));
-    runtime.getContext().register(AdminMethods.ROTATE_TOKEN_KEY, (peer, request) -> rotateTokenKey());
+    registerQuery(AdminMethods.LIST_NODES, (peer, request) -> listNodes(request));
+    runtime
+        .getContext()
+        .register(AdminMethods.ROTATE_TOKEN_KEY, (peer, request) -> rotateTokenKey());
     registerQuery(
         AdminMethods.LIST_OPEN_FILES,
         (peer, request) -> reporter.listOpenFiles(request, OPEN_FILES_PER_PAGE));
@@ -181,11 +179,15 @@ private static final int MAX_NODE_PAGE_BYTES = 1 << 20;
   private ListNodesResponse listNodes(ListNodesRequest request) {
     ListNodesResponse.Builder page = ListNodesResponse.newBuilder();
     int pageBytes = 0;
-    for (Node node : registry.getNodes().stream().sorted(Comparator.comparingLong(Node::getStorageId)).toList()) {
+    for (Node node :
+        registry.getNodes().stream()
+            .sorted(Comparator.comparingLong(Node::getStorageId))
+            .toList()) {
       if (pageBytes >= MAX_NODE_PAGE_BYTES || page.getNodesCount() == Limits.MAX_PAGE_ENTRIES) {
         return page.setHasMore(true).build();
       }
-      if (!request.hasStartAfterStorageId() || node.getStorageId() > request.getStartAfterStorageId()) {
+      if (!request.hasStartAfterStorageId()
+          || node.getStorageId() > request.getStartAfterStorageId()) {
         NodeInfo info = registry.describeNode(node);
         page.addNodes(info);
         pageBytes += info.getSerializedSize();
@@ -198,10 +200,15 @@ private static final int MAX_NODE_PAGE_BYTES = 1 << 20;
   private CompletableFuture<Empty> rotateTokenKey() {
     ByteString key = runtime.getContext().generateTokenKey();
     Duration delay = Duration.ofMillis(2L * registry.getIdleHeartbeatMillis());
-    return runtime.propose(Command.newBuilder().setAnnounceTokenKey(key), RequestClass.MEMBERSHIP)
+    return runtime
+        .propose(Command.newBuilder().setAnnounceTokenKey(key), RequestClass.MEMBERSHIP)
         .thenCompose(announced -> runtime.getContext().getEventLoop().sleep(delay))
-        .thenCompose(elapsed -> runtime.propose(Command.newBuilder().setActivateTokenKey(key), RequestClass.MEMBERSHIP))
-        .thenApply(activated -> {
+        .thenCompose(
+            elapsed ->
+                runtime.propose(
+                    Command.newBuilder().setActivateTokenKey(key), RequestClass.MEMBERSHIP))
+        .thenApply(
+            activated -> {
               logger.info("Rotated the block token key");
               return Empty.getDefaultInstance();
             });

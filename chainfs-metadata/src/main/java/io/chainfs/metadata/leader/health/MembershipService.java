@@ -70,20 +70,25 @@ public final class MembershipService {
     Node node = registry.findNode(request.getStorageId());
     if (node == null
         || node.record.getBootId() == request.getBootId()
-        || (request.hasExpectedBootId() && request.getExpectedBootId() != node.record.getBootId())) {
+        || (request.hasExpectedBootId()
+            && request.getExpectedBootId() != node.record.getBootId())) {
       return CompletableFuture.completedFuture(null);
     }
     String address = node.getAddress();
-    return liveness.checkReady(node)
+    return liveness
+        .checkReady(node)
         .handle((ready, error) -> error == null && node.record.getBootId() != request.getBootId())
         .thenCompose(
             inUse -> {
               if (!inUse) {
                 return CompletableFuture.completedFuture(null);
               }
-              String message = "storageId=%d is in use by the running node at %s, so the node at %s has a copy of its directories; start a new node on empty ones".formatted(request.getStorageId(), address, request.getAddress());
+              String message =
+                  "storageId=%d is in use by the running node at %s, so the node at %s has a copy of its directories; start a new node on empty ones"
+                      .formatted(request.getStorageId(), address, request.getAddress());
               logger.warn("Refused a storage node: {}", message);
-              return CompletableFuture.failedFuture(new ChainFsException(ErrorCode.STORAGE_ID_IN_USE, message));
+              return CompletableFuture.failedFuture(
+                  new ChainFsException(ErrorCode.STORAGE_ID_IN_USE, message));
             });
   }
 
@@ -138,7 +143,10 @@ public final class MembershipService {
     return recordDamage(request)
         .thenApply(
             recorded ->
-                response.setAuthority(context.createAuthority(node.getStorageId())).addAllTokenKeys(ClusterIdentity.listTokenKeys(runtime.getView().getSummary())).build());
+                response
+                    .setAuthority(context.createAuthority(node.getStorageId()))
+                    .addAllTokenKeys(ClusterIdentity.listTokenKeys(runtime.getView().getSummary()))
+                    .build());
   }
 
   private HeartbeatResponse.Builder applyHeartbeat(Node node, HeartbeatRequest request) {

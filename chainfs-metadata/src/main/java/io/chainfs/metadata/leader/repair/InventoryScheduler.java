@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when each node's inventory is compared, within one rate limit for the cluster. */
@@ -52,7 +53,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
   private final ReplicaUpdateSender updateSender;
   private final BlockUpdateBatcher batcher;
   private final long intervalMillis;
-  private final long replicasPerStep;
+  private final LongSupplier replicasPerStep;
   private final Map<Long, Schedule> schedules = new LinkedHashMap<>();
 
   // The comparisons that are ready for their next page, in round-robin order.
@@ -73,7 +74,8 @@ final class InventoryScheduler implements NodeRegistry.Listener {
     this.updateSender = updateSender;
     this.batcher = batcher;
     intervalMillis = settings.get(LeaderSettings.INVENTORY_INTERVAL).toMillis();
-    replicasPerStep = settings.get(LeaderSettings.INVENTORY_RATE) * STEP_INTERVAL.toMillis() / 1000;
+    replicasPerStep =
+        () -> settings.get(LeaderSettings.INVENTORY_RATE) * STEP_INTERVAL.toMillis() / 1000;
     runtime.schedulePeriodic(CHECK_INTERVAL, this::startDueComparisons);
     runtime.schedulePeriodic(STEP_INTERVAL, this::runStep);
   }
@@ -157,7 +159,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
   }
 
   private void runStep() {
-    budget = Math.min(replicasPerStep, budget + replicasPerStep);
+    budget = Math.min(replicasPerStep.getAsLong(), budget + replicasPerStep.getAsLong());
     startPages(urgentQueue, URGENT_COST_FACTOR);
     startPages(periodicQueue, 1);
   }

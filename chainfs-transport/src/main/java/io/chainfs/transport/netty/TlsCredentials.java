@@ -1,0 +1,143 @@
+package io.chainfs.transport.netty;
+
+import io.chainfs.config.ConfigurationException;
+import io.chainfs.transport.TransportSettings;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import javax.net.ssl.CertPathTrustManagerParameters;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** The content of {@code tls.directory} at one time. */
+record TlsCredentials(
+    SslContext clientContext,
+    SslContext serverContext,
+    Instant expiry,
+    RevocationList revocations) {
+  private static final String PROTOCOL = "TLSv1.3";
+
+  /** Throws {@link ConfigurationException} if a file is missing or invalid. */
+  static TlsCredentials load(Path directory) {
+    File ca = getReadableFile(directory, TlsContext.CA_FILE);
+    File certificate = getReadableFile(directory, TlsContext.CERTIFICATE_FILE);
+    File key = getReadableFile(directory, TlsContext.KEY_FILE);
+    try {
+      X509Certificate ownCertificate = readCertificates(certificate).get(0);
+      Instant expiry = ownCertificate.getNotAfter().toInstant();
+      if (expiry.isBefore(Instant.now())) {
+        throw new CertificateExpiredException(
+            TlsContext.CERTIFICATE_FILE + " expired at " + expiry);
+      }
+      List<X509Certificate> authorities = readCertificates(ca);
+      RevocationList revocations =
+          new RevocationList(directory.resolve(TlsContext.REVOCATION_FILE), authorities);
+      if (revocations.isRevoked(ownCertificate)) {
+        throw new CertificateException(TlsContext.CERTIFICATE_FILE + " is revoked");
+      }
+      TrustManagerFactory trust = createTrustManagers(authorities, revocations);
+      // Servers are verified by role, not by host name: all nodes have the same privileges.
+      return new TlsCredentials(
+          SslContextBuilder.forClient()
+              .keyManager(certificate, key)
+              .trustManager(trust)
+              .protocols(PROTOCOL)
+              .endpointIdentificationAlgorithm(null)
+              .build(),
+          SslContextBuilder.forServer(certificate, key)
+              .trustManager(trust)
+              .protocols(PROTOCOL)
+              .clientAuth(ClientAuth.REQUIRE)
+              .build(),
+          expiry,
+          revocations);
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw new ConfigurationException(
+          "invalid files in %s=%s: %s"
+              .formatted(TransportSettings.TLS_DIRECTORY, directory, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Runs a handshake with itself, which fails if the CA, certificate and key do not match. */
+  @Nullable Throwable findHandshakeError() {
+    SslHandler serverHandler = serverContext.newHandler(ByteBufAllocator.DEFAULT);
+    EmbeddedChannel server = new EmbeddedChannel(serverHandler);
+    EmbeddedChannel client =
+        new EmbeddedChannel(clientContext.newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (!client.outboundMessages().isEmpty()) {
+        server.writeInbound(client.<Object>readOutbound());
+        while (!server.outboundMessages().isEmpty()) {
+          client.writeInbound(server.<Object>readOutbound());
+        }
+      }
+      return serverHandler.handshakeFuture().cause();
+    } catch (DecoderException e) {
+      return e;
+    } finally {
+      for (EmbeddedChannel channel : List.of(client, server)) {
+        channel.pipeline().close();
+        channel.releaseOutbound();
+      }
+    }
+  }
+
+  private static TrustManagerFactory createTrustManagers(
+      List<X509Certificate> authorities, RevocationList revocations)
+      throws GeneralSecurityException {
+    PKIXBuilderParameters parameters =
+        new PKIXBuilderParameters(
+            authorities.stream()
+                .map(authority -> new TrustAnchor(authority, null))
+                .collect(Collectors.toSet()),
+            null);
+    parameters.setRevocationEnabled(false);
+    parameters.addCertPathChecker(revocations);
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(new CertPathTrustManagerParameters(parameters));
+    return factory;
+  }
+
+  private static List<X509Certificate> readCertificates(File file)
+      throws IOException, CertificateException {
+    try (InputStream input = Files.newInputStream(file.toPath())) {
+      List<X509Certificate> certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (certificates.isEmpty()) {
+        throw new CertificateException(file.getName() + " contains no certificate");
+      }
+      return certificates;
+    }
+  }
+
+  private static File getReadableFile(Path directory, String name) {
+    Path file = directory.resolve(name);
+    if (!Files.isReadable(file)) {
+      throw new ConfigurationException(
+          "%s=%s has no readable %s".formatted(TransportSettings.TLS_DIRECTORY, directory, name));
+    }
+    return file.toFile();
+  }
+}
