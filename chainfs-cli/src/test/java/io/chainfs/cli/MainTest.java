@@ -7,6 +7,7 @@ import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.netty.LoopbackFixture;
 import io.chainfs.transport.rpc.RpcServer;
@@ -48,6 +49,12 @@ class MainTest {
     try (LoopbackFixture fixture = new LoopbackFixture("auto")) {
       Network network = fixture.getTransport().createNetwork(Settings.empty());
       RpcServer leader = new RpcServer(network.getEventLoop());
+      leader.setClusterUuid(() -> "uuid");
+      leader.register(
+          GroupMethods.GET_MEMBER_STATUS,
+          (peer, request) ->
+              CompletableFuture.completedFuture(
+                  MemberStatus.newBuilder().setClusterUuid("uuid").build()));
       leader.register(
           AdminMethods.GET_CLUSTER_SUMMARY,
           (peer, request) ->
@@ -79,7 +86,7 @@ class MainTest {
         "ls --uri= / | no cluster specified",
         "ls logs | invalid path 'logs'",
         "ls hdfs://127.0.0.1:1/logs | expected chainfs://host:port",
-        "ls chainfs://127.0.0.1/logs | expected host:port",
+        "ls chainfs://127.0.0.1/logs | expected chainfs://host:port, or a name",
         "chmod u+x /a | invalid mode 'u+x'",
         "tail -n +5 /a | expected an unsigned integer",
         "storage --set storage.journal.size=8MB | invalid value '8MB' for storage.journal.size",

@@ -10,9 +10,12 @@ import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.netty.NettyTransport;
 import io.chainfs.transport.rpc.PinnedNetwork;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -50,6 +53,7 @@ final class ClientRuntime {
   private final NettyTransport transport;
   private final WriteBudget writeBudget = WriteBudget.createDefault();
   private final ReadResources readResources;
+  private final CompletableFuture<String> hostName;
   private final Map<EventLoop, WakeupQueue> wakeupQueues = new ConcurrentHashMap<>();
 
   private ClientRuntime(Settings settings) {
@@ -67,6 +71,7 @@ final class ClientRuntime {
             new Semaphore((int) budgetBytes),
             new ForkJoinPool(
                 bulkThreadCount, ClientRuntime::createWorkerThread, null, /* asyncMode= */ true));
+    hostName = CompletableFuture.supplyAsync(ClientRuntime::findHostName, getWorkerExecutor());
   }
 
   static synchronized ClientRuntime getInstance() {
@@ -99,12 +104,23 @@ final class ClientRuntime {
   }
 
   AsyncClient createClient(PinnedNetwork network, Settings settings) {
-    return new AsyncClient(network, settings, writeBudget, readResources);
+    AsyncClient client = new AsyncClient(network, settings, writeBudget, readResources);
+    hostName.thenAccept(client.getWriteSession()::setHostName);
+    return client;
   }
 
   /** Returns the threads for checksums and copies. */
   Executor getWorkerExecutor() {
     return readResources.checksumExecutor();
+  }
+
+  /** May wait for the name service. */
+  private static String findHostName() {
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (UnknownHostException e) {
+      return "";
+    }
   }
 
   private static void handleUncaughtError(Throwable throwable) {

@@ -5,6 +5,7 @@ import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.HeartbeatResponse;
@@ -48,7 +49,8 @@ record RecoveryPathCounter(Coverage coverage) implements HistoryListener {
 
   private void countOpenStream(OpenStream request) {
     Pipeline pipeline = request.getPipeline();
-    if (request.getMemberIndex() == 0 && request.getStartLength() > 0) {
+    countIf(request.getResume(), RecoveryPath.STREAM_CHANGED_CLASS);
+    if (!request.getResume() && request.getMemberIndex() == 0 && request.getStartLength() > 0) {
       long replacementCount =
           pipeline.getMembersList().stream()
               .filter(member -> !pipeline.getSourcesList().contains(member))
@@ -57,6 +59,7 @@ record RecoveryPathCounter(Coverage coverage) implements HistoryListener {
       countIf(replacementCount == 1, RecoveryPath.PIPELINE_REBUILT_WITH_ONE_REPLACEMENT);
       countIf(replacementCount == 2, RecoveryPath.PIPELINE_REBUILT_WITH_TWO_REPLACEMENTS);
       countIf(request.getBulk(), RecoveryPath.BULK_PIPELINE_REBUILT);
+      countIf(request.getFanOut(), RecoveryPath.FAN_OUT_PIPELINE_REBUILT);
     }
   }
 
@@ -96,6 +99,10 @@ record RecoveryPathCounter(Coverage coverage) implements HistoryListener {
           !frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE).getCause().isEmpty()
               && frame.parseResponse(NamespaceMethods.ALLOCATE_PIPELINE).getCommittedStamp() == 0,
           RecoveryPath.SETUP_RETRIED);
+      AllocatePipelineRequest request = frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE);
+      countIf(
+          request.getSpeculative() && request.getSuspectLinksCount() > 0,
+          RecoveryPath.REPLACEMENT_PREPARED_FOR_SILENT_MEMBER);
     } else if (frame.isResponse(StorageMethods.FENCE_REPLICA)) {
       ReplicaLength answer = frame.parseResponse(StorageMethods.FENCE_REPLICA);
       countIf(!answer.getRestarted() && !answer.getSealed(), RecoveryPath.REPLICA_FENCED);
@@ -110,7 +117,7 @@ record RecoveryPathCounter(Coverage coverage) implements HistoryListener {
           frame.parseResponse(StorageMethods.GET_REPLICA_LENGTH).getRestarted(),
           RecoveryPath.LENGTH_FROM_RESTARTED_REPLICA);
     } else {
-      countIf(frame.isResponse(StorageMethods.PROBE_STREAM), RecoveryPath.STALLED_CHAIN_PROBED);
+
       countIf(frame.isResponse(StorageMethods.PRECOPY_REPLICA), RecoveryPath.REPLACEMENT_PRECOPIED);
     }
   }

@@ -111,6 +111,8 @@ public final class SeededRun {
             .set("repair.delay", sampler.choose(List.of("1s", "5s")))
             .set("storage.journal.size", sampler.choose(List.of("64KiB", "128KiB", "256KiB")))
             .set("storage.scrub.delay", sampler.choose(List.of("5s", "600s")))
+            .set("client.write.log.block.size", sampler.choose(List.of("8KiB", "8MiB")))
+            .set("client.write.fan.out", String.valueOf(sampler.chooseBoolean(0.2)))
             .set("client.write.window.size", sampler.choose(List.of("64KiB", "32MiB")));
     bug.configureCluster(options);
     return options;

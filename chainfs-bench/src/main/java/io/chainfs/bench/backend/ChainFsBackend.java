@@ -4,7 +4,7 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
-import io.chainfs.client.internal.write.PipelineRecovery;
+import io.chainfs.client.PipelineRecovery;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -21,9 +21,11 @@ import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.protocol.message.CommitRequest;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.SuspectLink;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The commands of a lease holder. Each validates completely before its first write. */
 final class WriterCommands {
@@ -62,7 +64,7 @@ final class WriterCommands {
     if (tables.nodes.isValidChain(storageIds)) {
       try {
         response.setPipeline(
-            addBlock(file, inode, chooseCapacity(file, inode, requestedCapacity), storageIds));
+            addBlock(file, inode, chooseCapacity(file, inode, requestedCapacity, 0), storageIds));
       } catch (ChainFsException e) {
         // An empty file needs no block. A writer gets the error from AllocatePipeline.
       }
@@ -79,8 +81,7 @@ final class WriterCommands {
       Arguments.checkRange("ackedLength", request.getAckedLength(), 0, 0);
       Arguments.checkLimit(
           "open block count", file.getBlockIdsCount() + 1L, Limits.MAX_OPEN_BLOCKS_PER_FILE);
-      return addBlock(
-          file, inode, chooseCapacity(file, inode, request.getCapacity()), requireChain(command));
+      return addNextBlock(file, inode, command);
     }
     BlockRecord block = requireOpenBlock(file, inode, request.getBlockIndex());
     Arguments.checkRange(
@@ -98,7 +99,13 @@ final class WriterCommands {
     BlockRecord updated =
         addPendingPipeline(Blocks.dropUncommittedReplicas(block), requireChain(command));
     blocks.updateBlock(updated);
-    return describePendingPipeline(updated, request.getSuspectStorageIdsList());
+    // The upstream end of a failed link may be the one that is cut off, so it is no first choice.
+    return describePendingPipeline(
+        updated,
+        Stream.concat(
+                request.getSuspectLinksList().stream().map(SuspectLink::getUpstreamStorageId),
+                request.getSuspectStorageIdsList().stream())
+            .toList());
   }
 
   void commitWrite(Caller caller, CommitRequest request, long timeMillis) throws ChainFsException {
@@ -230,13 +237,47 @@ final class WriterCommands {
     return command.getStorageIdsList();
   }
 
-  private long chooseCapacity(OpenFile file, Inode inode, long requestedCapacity)
+  private long chooseCapacity(
+      OpenFile file, Inode inode, long requestedCapacity, long releasedBytes)
       throws ChainFsException {
-    long openBytes = blocks.getOpenBlocks(file).stream().mapToLong(BlockRecord::getCapacity).sum();
+    long openBytes =
+        blocks.getOpenBlocks(file).stream().mapToLong(BlockRecord::getCapacity).sum()
+            - releasedBytes;
     return tables.quotas.limitCapacity(
         file.getFileId(),
         openBytes,
         Limits.resolveCapacity(requestedCapacity, inode.getBlockSize()));
+  }
+
+  /** Also shortens the previous block, which determines the new block's file offset. */
+  private Pipeline addNextBlock(OpenFile file, Inode inode, AllocatePipelineCommand command)
+      throws ChainFsException {
+    AllocatePipelineRequest request = command.getRequest();
+    BlockRecord shortened = null;
+    long releasedBytes = 0;
+    if (request.getPreviousCapacity() != 0 && file.getBlockIdsCount() > 0) {
+      BlockRecord previous = requireOpenBlock(file, inode, request.getBlockIndex() - 1);
+      Arguments.checkRange(
+          "previousCapacity",
+          request.getPreviousCapacity(),
+          Math.max(previous.getLength(), previous.getVisibleLength()),
+          previous.getCapacity());
+      releasedBytes = previous.getCapacity() - request.getPreviousCapacity();
+      shortened =
+          releasedBytes == 0
+              ? null
+              : previous.toBuilder().setCapacity(request.getPreviousCapacity()).build();
+    }
+    Pipeline pipeline =
+        addBlock(
+            file,
+            inode,
+            chooseCapacity(file, inode, request.getCapacity(), releasedBytes),
+            requireChain(command));
+    if (shortened != null) {
+      blocks.updateBlock(shortened);
+    }
+    return pipeline;
   }
 
   private Pipeline addBlock(OpenFile file, Inode inode, long capacity, List<Long> storageIds) {

@@ -2,6 +2,7 @@ package io.chainfs.simulation.invariant;
 
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.CommitRequest;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.Pipeline;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Reconstructs from the wire which pipelines were opened, acked and committed. */
@@ -45,6 +47,7 @@ public final class PipelineTracker implements HistoryListener {
 
   private final Map<Long, ObservedPipeline> pipelinesByStamp = new HashMap<>();
   private final Map<BlockKey, Long> blockIds = new HashMap<>();
+  private final Map<BlockKey, Long> capacities = new HashMap<>();
   private final Map<Long, List<ObservedPipeline>> committedPipelinesByBlockId = new HashMap<>();
   private final Simulation simulation;
 
@@ -66,7 +69,19 @@ public final class PipelineTracker implements HistoryListener {
       pipelinesByStamp.putIfAbsent(pipeline.getStamp(), new ObservedPipeline(pipeline));
     } else if (frame.isSuccessfulResponse(NamespaceMethods.COMMIT)) {
       recordCommit(frame.parseRequest(NamespaceMethods.COMMIT));
+    } else if (frame.isRequest(NamespaceMethods.ALLOCATE_PIPELINE)) {
+      AllocatePipelineRequest request = frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE);
+      if (request.getPreviousCapacity() > 0) {
+        capacities.put(
+            new BlockKey(request.getHandle(), request.getBlockIndex() - 1),
+            request.getPreviousCapacity());
+      }
     }
+  }
+
+  /** Returns the final capacity of a block, which is known once the writer requests the next. */
+  Optional<Long> findCapacity(WriterHandle handle, int blockIndex) {
+    return Optional.ofNullable(capacities.get(new BlockKey(handle, blockIndex)));
   }
 
   Pipeline getPipeline(long stamp) {

@@ -23,7 +23,9 @@ import java.util.Map;
 public final class ThreeCopies implements HistoryListener {
   private final SimulatedCluster cluster;
   private final PipelineTracker pipelines;
-  private final Map<WriterRecord, Long> verifiedByteCounts = new HashMap<>();
+  private final Map<WriterRecord, BlockStart> lastVerifiedBlocks = new HashMap<>();
+
+  private record BlockStart(int blockIndex, long fileOffset) {}
 
   public ThreeCopies(SimulatedCluster cluster, PipelineTracker pipelines) {
     this.cluster = cluster;
@@ -32,17 +34,18 @@ public final class ThreeCopies implements HistoryListener {
 
   @Override
   public void onFlushReturned(WriterRecord writer, long requestedLength, long length) {
-    long blockSize = writer.getBlockSize();
-    long byteCount = length - writer.getStartOffset();
-    for (int index = (int) (verifiedByteCounts.getOrDefault(writer, 0L) / blockSize);
-        index * blockSize < byteCount;
-        index++) {
-      checkBlock(
-          writer,
-          writer.getFirstBlockIndex() + index,
-          Math.min(blockSize, byteCount - index * blockSize));
+    BlockStart block =
+        lastVerifiedBlocks.getOrDefault(
+            writer, new BlockStart(writer.getFirstBlockIndex(), writer.getStartOffset()));
+    while (block.fileOffset() < length) {
+      long capacity =
+          pipelines
+              .findCapacity(writer.getHandle(), block.blockIndex())
+              .orElse(writer.getBlockSize());
+      checkBlock(writer, block.blockIndex(), Math.min(capacity, length - block.fileOffset()));
+      lastVerifiedBlocks.put(writer, block);
+      block = new BlockStart(block.blockIndex() + 1, block.fileOffset() + capacity);
     }
-    verifiedByteCounts.put(writer, byteCount);
   }
 
   @Override

@@ -2,7 +2,7 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.client.internal.write.PipelineRecovery;
+import io.chainfs.client.PipelineRecovery;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.MembershipMethods;

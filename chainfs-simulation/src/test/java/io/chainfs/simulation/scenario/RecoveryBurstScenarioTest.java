@@ -15,7 +15,7 @@ class RecoveryBurstScenarioTest extends Scenario {
   private final StorageHost secondHost = cluster.getStorageHosts().get(1);
 
   @Test
-  void nodeThatCausedTheBurstGetsNoGracePeriod() {
+  void lateWritersLeaveAFrozenNodeAsFastAsTheFirst() {
     flushLogs(logs, Duration.ofSeconds(1));
     secondHost.pause();
     flushLogs(logs.subList(0, 170), Duration.ofSeconds(1));
@@ -24,13 +24,20 @@ class RecoveryBurstScenarioTest extends Scenario {
   }
 
   @Test
-  void shortPauseStartsNoSecondBurst() {
+  void shortPauseAfterABurstEvictsNoOtherNode() {
     pauseSecondHostAfterRecovery();
+    List<List<StorageHost>> healthyMembers =
+        logs.stream()
+            .map(
+                log -> log.locateChain().stream().filter(host -> !host.equals(secondHost)).toList())
+            .toList();
     simulation.schedule(Duration.ofMillis(900), secondHost::resume);
-    flushLogs(logs, Duration.ofSeconds(2));
+
+    flushLogs(logs, Duration.ofMillis(900));
+
     assertThat(logs)
-        .filteredOn(log -> log.locateChain().contains(secondHost))
-        .hasSizeGreaterThan(80);
+        .zipSatisfy(
+            healthyMembers, (log, members) -> assertThat(log.locateChain()).containsAll(members));
     logs.forEach(ScenarioFile::closeAndVerify);
   }
 

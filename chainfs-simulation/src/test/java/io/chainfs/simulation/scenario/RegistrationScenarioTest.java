@@ -2,8 +2,8 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.client.PipelineRecovery;
 import io.chainfs.client.internal.async.AsyncClient;
-import io.chainfs.client.internal.write.PipelineRecovery;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.protocol.AdminMethods;

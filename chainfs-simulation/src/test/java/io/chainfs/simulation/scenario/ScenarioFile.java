@@ -3,6 +3,7 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.client.internal.write.FileWriter;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.simulation.cluster.ClientHost;
@@ -127,10 +128,13 @@ final class ScenarioFile {
       for (ReplicaLocation location : block.getReplicasList()) {
         Replica replica =
             cluster.getStorageHost(location).getStore().getReplica(location.getReplicaId());
-        ByteBuf data = simulation.await(replica.read(0, length)).data();
-        assertThat(ByteBufUtil.getBytes(data, data.readerIndex(), length))
-            .isEqualTo(Arrays.copyOfRange(content, start, start + length));
-        data.release();
+        for (int offset = 0; offset < length; offset += Limits.MAX_READ_BYTES) {
+          int byteCount = Math.min(Limits.MAX_READ_BYTES, length - offset);
+          ByteBuf data = simulation.await(replica.read(offset, byteCount)).data();
+          assertThat(ByteBufUtil.getBytes(data, data.readerIndex(), byteCount))
+              .isEqualTo(Arrays.copyOfRange(content, start + offset, start + offset + byteCount));
+          data.release();
+        }
       }
     }
     return verifyContent();

@@ -89,14 +89,13 @@ class SlowMemberScenarioTest extends Scenario {
   }
 
   @Test
-  void pausedMemberIsNotBlamedWhileItsPeersPauseToo() {
+  void pauseOfAllMembersChangesNoChain() {
     List<ScenarioFile> logs = List.of(file);
     flushRepeatedly(logs, Duration.ofSeconds(1));
     List<StorageHost> chain = file.locateChain();
     chain.forEach(StorageHost::pause);
     simulation.runFor(Duration.ofMillis(200));
-    chain.subList(1, 3).forEach(StorageHost::resume);
-    simulation.schedule(Duration.ofMillis(800), chain.get(0)::resume);
+    simulation.schedule(Duration.ofMillis(800), () -> chain.forEach(StorageHost::resume));
 
     file.writeAndFlush(1000);
     assertThat(file.locateChain()).isEqualTo(chain);

@@ -1,5 +1,6 @@
 package io.chainfs.client.internal.write;
 
+import io.chainfs.client.PipelineRecovery;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
@@ -23,21 +24,22 @@ import org.jspecify.annotations.Nullable;
  * file's durable length, seals blocks in order and closes the file.
  */
 final class BlockSequence {
-  private static final int MAX_OPEN_BLOCKS = Limits.MAX_OPEN_BLOCKS_PER_FILE;
-  private static final long LOG_LOOKAHEAD_BYTES = 512 << 10;
-  private static final long BULK_LOOKAHEAD_BYTES = 16 << 20;
 
   private final WriteContext context;
   private final WriterHandle handle;
+  private final String path;
   private final long blockSize;
+  private final WriteDemand demand = new WriteDemand();
+  private final BlockPlanner planner;
   private final WriteBuffer buffer;
   private final LongConsumer durableLengthListener;
   private final List<BlockWriter> openBlocks = new ArrayList<>();
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private @Nullable Pipeline initialPipeline;
-  private WriteDemand demand;
-  private int nextBlockIndex;
-  private long nextBlockOffset;
+
+  /** Initially an empty range before the writer's first block. */
+  private BlockRange lastRange;
+
   private long durableLength;
   private boolean closeRequested;
   private boolean advancing;
@@ -56,10 +58,11 @@ final class BlockSequence {
     handle = file.getHandle();
     blockSize = file.getFile().getBlockSize();
     initialPipeline = file.hasPipeline() ? file.getPipeline() : null;
-    nextBlockIndex = file.getNextBlockIndex();
+    path = file.getFile().getPath();
     durableLength = file.getFile().getSealedLength();
-    nextBlockOffset = durableLength;
-    demand = new WriteDemand(durableLength, durableLength, false, false);
+    lastRange = new BlockRange(file.getNextBlockIndex() - 1, durableLength, 0, 0);
+    demand.sendLength = durableLength;
+    planner = new BlockPlanner(context, this, demand, blockSize);
   }
 
   /** Completes when the file is closed or the writer has failed. */
@@ -75,9 +78,16 @@ final class BlockSequence {
     return demand;
   }
 
-  void setDemand(WriteDemand newDemand) {
-    demand = newDemand;
-    advance();
+  WriteBuffer getBuffer() {
+    return buffer;
+  }
+
+  boolean isLastBlock(BlockRange range) {
+    return range.getBlockIndex() == lastRange.getBlockIndex();
+  }
+
+  void reportRecovery(PipelineRecovery recovery) {
+    context.statistics().recordRecovery(path, recovery);
   }
 
   /** Takes every step that the current state allows. Each event ends with a call to this. */
@@ -103,17 +113,17 @@ final class BlockSequence {
   CompletableFuture<Empty> commitBlock(BlockCommit commit, long blockOffset) {
     CommitRequest.Builder request = CommitRequest.newBuilder().setBlock(commit);
     boolean last =
-        commit.getSeal()
-            && demand.closing()
-            && blockOffset + commit.getLength() == demand.sendLength();
+        commit.getSeal() && demand.closing && blockOffset + commit.getLength() == demand.sendLength;
     return last ? closeFile(request) : sendCommit(request);
   }
 
   /** Called about once a second. */
   void checkProgress() {
-    openBlocks.forEach(BlockWriter::sendKeepaliveIfIdle);
+    planner.onTick();
+    openBlocks.forEach(BlockWriter::markDelayed);
+    advance();
     long nowNanos = context.loop().nanoTime();
-    boolean waiting = demand.closing() || durableLength < demand.sendLength();
+    boolean waiting = demand.closing || durableLength < demand.sendLength;
     if (!waiting || durableLength != lastCheckedLength) {
       lastCheckedLength = waiting ? durableLength : -1;
       stallStartNanos = nowNanos;
@@ -126,7 +136,7 @@ final class BlockSequence {
             .orElseGet(
                 () -> new ChainFsException(ErrorCode.TIMEOUT, "the cluster does not respond"));
     Duration stall = Duration.ofNanos(nowNanos - stallStartNanos);
-    if (stall.compareTo(context.writeTimeout()) >= 0) {
+    if (stall.compareTo(context.options().writeTimeout()) >= 0) {
       fail(
           new ChainFsException(
               cause.getCode(),
@@ -158,15 +168,15 @@ final class BlockSequence {
       publishDurableLength();
       openBlocks.remove(0);
     }
-    if (demand.closing()) {
+    if (demand.closing) {
       dropEmptyBlocks();
     }
-    addBlockIfNeeded();
     for (int index = 0; index < openBlocks.size(); index++) {
       openBlocks.get(index).advance(index == 0);
     }
+    addBlockIfNeeded();
     publishDurableLength();
-    if (demand.closing() && openBlocks.isEmpty() && !closeRequested && !result.isDone()) {
+    if (demand.closing && openBlocks.isEmpty() && !closeRequested && !result.isDone()) {
       closeFile(CommitRequest.newBuilder())
           .exceptionally(
               error -> {
@@ -181,8 +191,8 @@ final class BlockSequence {
     long length = durableLength;
     for (int index = 0; index < openBlocks.size(); index++) {
       BlockWriter block = openBlocks.get(index);
-      length = block.getRange().fileOffset() + block.getAckedLength();
-      if (block.getAckedLength() < blockSize) {
+      length = block.getRange().getFileOffset() + block.getAckedLength();
+      if (block.getAckedLength() < block.getRange().getCapacity()) {
         break;
       }
     }
@@ -198,35 +208,31 @@ final class BlockSequence {
 
   private void addBlockIfNeeded() {
     int count = openBlocks.size();
-    long lookaheadBytes = 0;
-    if (count > 0 && !demand.closing()) {
-      lookaheadBytes =
-          demand.bulk()
-              ? Math.min(BULK_LOOKAHEAD_BYTES, blockSize / 2)
-              : Math.min(LOG_LOOKAHEAD_BYTES, blockSize / 8);
-    }
-    // Metadata accepts new blocks only in order.
-    if (demand.sendLength() + lookaheadBytes > nextBlockOffset
-        && count < MAX_OPEN_BLOCKS
-        && (count == 0 || openBlocks.get(count - 1).isAllocated())) {
-      BlockRange range = new BlockRange(nextBlockIndex++, nextBlockOffset, blockSize, buffer);
-      openBlocks.add(new BlockWriter(context, this, range, initialPipeline));
+    // Metadata accepts new blocks only in order, and a quota may lower the capacity of each.
+    boolean needed =
+        count == 0
+            ? demand.sendLength > lastRange.getEndOffset()
+            : count < Limits.MAX_OPEN_BLOCKS_PER_FILE
+                && openBlocks.get(count - 1).isAllocated()
+                && planner.isNextBlockDue(lastRange);
+    if (needed && !result.isDone()) {
+      lastRange = lastRange.createNextRange(blockSize);
+      openBlocks.add(new BlockWriter(context, this, lastRange, initialPipeline));
       initialPipeline = null;
-      nextBlockOffset += blockSize;
       advanceRequested = true;
     }
   }
 
   private void dropEmptyBlocks() {
     while (!openBlocks.isEmpty()
-        && openBlocks.get(openBlocks.size() - 1).getRange().fileOffset() >= demand.sendLength()) {
+        && openBlocks.get(openBlocks.size() - 1).getRange().getFileOffset() >= demand.sendLength) {
       openBlocks.remove(openBlocks.size() - 1).abort();
     }
   }
 
   private CompletableFuture<Empty> closeFile(CommitRequest.Builder request) {
     closeRequested = true;
-    long length = demand.sendLength();
+    long length = demand.sendLength;
     return sendCommit(request.setCloseFile(true).setFileLength(length))
         .whenComplete(
             (response, error) -> {
@@ -244,6 +250,6 @@ final class BlockSequence {
         .mutate(
             NamespaceMethods.COMMIT,
             call -> request.setCall(call).setHandle(handle).build(),
-            context.writeTimeout());
+            context.options().writeTimeout());
   }
 }

@@ -1,82 +1,59 @@
 package io.chainfs.client.internal.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.NamespaceMethods;
-import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.BlockCommit;
-import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
-import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one block through a series of pipelines. Setup and recovery are the same cycle: allocate a
- * stamp, open the stream, commit the pipeline, send. At most one metadata call runs at a time, so
- * the committed stamp is always known.
+ * Writes one block through a series of pipelines. Setup, recovery and planned replacement are the
+ * same cycle: allocate a stamp, open the stream, commit the pipeline, send. See docs/protocol.md.
  */
-final class BlockWriter implements PipelineStream.Listener {
-  private static final int IMMEDIATE_RETRY_COUNT = 3;
-  private static final int MAX_RETRY_DELAY_MILLIS = 1000;
+final class BlockWriter {
+  private enum State {
+    /** The block was set up in advance and has lost its chain. Stalled blocks recover first. */
+    DEFERRED,
+    /** There is no chain. */
+    ALLOCATING,
+    /** The stream runs, but its acks do not count, because lease recovery would not find it. */
+    OPENING,
+    COMMITTING,
+    /** The stream of the committed pipeline runs. */
+    STREAMING,
+    /** Every byte is on all members of the committed pipeline. Earlier blocks are sealed first. */
+    COMPLETE,
+    SEALING,
+    SEALED,
+    ABORTED
+  }
 
-  /** If every attempt is corrupted for this long, the writer's own host is probably faulty. */
-  private static final Duration CORRUPTION_TIMEOUT = Duration.ofSeconds(20);
-
-  private static final int MIN_CORRUPT_ATTEMPT_COUNT = 10;
-
-  /** Lets the stalled blocks of all writers recover before those that were set up in advance. */
-  private static final Duration UNUSED_BLOCK_RECOVERY_DELAY = Duration.ofMillis(300);
-
-  private static final Set<ErrorCode> FATAL_ERRORS =
-      EnumSet.of(
-          ErrorCode.LEASE_LOST,
-          ErrorCode.FILE_NOT_FOUND,
-          ErrorCode.PERMISSION_DENIED,
-          ErrorCode.INVALID_ARGUMENT,
-          ErrorCode.LIMIT_EXCEEDED);
+  private static final Duration DEFERRAL = Duration.ofMillis(300);
 
   private final WriteContext context;
   private final BlockSequence file;
+  private final WriteDemand demand;
   private final BlockRange range;
-  private final PlannedReplacement replacement;
+  private final FailureHistory failures;
+  private final NextPipeline next;
+  private State state = State.ALLOCATING;
 
-  /** A pending pipeline that has not been opened. */
-  private @Nullable Pipeline nextPipeline;
-
+  /** The current or last stream; null until the block is allocated. */
   private @Nullable PipelineStream stream;
+
   private long committedStamp;
 
   /** Bytes that all members of the committed pipeline have acked. Only these count as flushed. */
   private long ackedLength;
 
-  /**
-   * Bytes sent on earlier streams. Readers may have seen them, so a new pipeline acks them before
-   * its commit.
-   */
+  /** Readers may have seen what earlier streams sent, so a pipeline acks that before its commit. */
   private long resendLength;
 
-  /** A metadata call or a retry delay is running. */
-  private boolean busy;
-
-  private boolean recoveryDeferred;
-  private boolean allocated;
-  private boolean sealed;
-  private boolean aborted;
-
-  // These describe the failures since the last progress.
   private @Nullable RecoveryTimeline recovery;
-  private @Nullable ChainFsException lastError;
-  private int failureCount;
-  private int checksumFailureCount;
-  private long firstChecksumFailureNanos;
-  private long lastReporterStorageId;
 
   BlockWriter(
       WriteContext context,
@@ -86,9 +63,9 @@ final class BlockWriter implements PipelineStream.Listener {
     this.context = context;
     this.file = file;
     this.range = range;
-    nextPipeline = initialPipeline;
-    allocated = initialPipeline != null;
-    replacement = new PlannedReplacement(context);
+    demand = file.getDemand();
+    failures = new FailureHistory(context.loop());
+    next = new NextPipeline(context, file, range, failures, this::getAckedLength, initialPipeline);
   }
 
   BlockRange getRange() {
@@ -100,323 +77,256 @@ final class BlockWriter implements PipelineStream.Listener {
   }
 
   @Nullable ChainFsException getLastError() {
-    return lastError;
+    return failures.getLastError();
   }
 
   boolean isAllocated() {
-    return allocated;
+    return stream != null;
   }
 
   boolean isSealed() {
-    return sealed;
+    return state == State.SEALED;
   }
 
   /**
-   * Takes the next steps.
+   * Takes the next step.
    *
-   * @param maySeal whether all earlier blocks are sealed
+   * @param first whether all earlier blocks are sealed
    */
-  void advance(boolean maySeal) {
-    if (aborted || sealed) {
-      return;
-    }
-    WriteDemand demand = file.getDemand();
-    long length = range.toBlockLength(demand.sendLength());
-    boolean lengthFinal = length == range.capacity() || demand.closing();
-    if (lengthFinal && ackedLength == length) {
-      finishBlock(maySeal);
-      return;
-    }
-    if (stream == null && nextPipeline != null) {
-      enterPhase(RecoveryTimeline.Phase.COPY);
-      stream = new PipelineStream(context, range, nextPipeline, ackedLength, demand.bulk(), this);
-      nextPipeline = null;
-    }
-    if (stream != null) {
-      stream.sendPackets(
-          length,
-          lengthFinal ? length : Math.max(resendLength, range.toBlockLength(demand.syncLength())));
-    }
-    if (busy || (recoveryDeferred && length == 0 && !maySeal)) {
-      return;
-    }
-    if (stream == null) {
-      allocateNextPipeline();
-    } else if (stream.getStamp() != committedStamp) {
-      // A small file waits for its last ack, so that one call commits, seals and closes.
-      boolean seal = maySeal && demand.closing() && committedStamp == 0;
-      if (stream.getAckedLength() >= (seal ? length : resendLength)) {
-        commitPipeline(stream, seal);
+  void advance(boolean first) {
+    long length = range.toBlockLength(demand.sendLength);
+    boolean lengthFinal = length == range.getCapacity() || demand.closing;
+    switch (state) {
+      case DEFERRED -> {
+        if (length > 0 || first) {
+          enterState(State.ALLOCATING);
+        }
       }
-    } else if (replacement.isDue(stream)) {
-      replaceMembers(stream);
-    } else if (stream.isBulk() != demand.bulk() && !lengthFinal && !replacement.isRunning()) {
-      endStream(ChainFrames.ABORT);
-      allocateNextPipeline();
+      case ALLOCATING, OPENING, STREAMING -> advancePipeline(length, lengthFinal, first);
+      case COMMITTING -> sendPackets(length, lengthFinal);
+      case COMPLETE -> {
+        if (first) {
+          commitBlock(State.SEALING, committedStamp, ackedLength, /* seal= */ true);
+        }
+      }
+      case SEALING, SEALED, ABORTED -> {}
     }
   }
 
-  void sendKeepaliveIfIdle() {
+  void markDelayed() {
     if (stream != null) {
-      stream.sendKeepaliveIfIdle();
+      stream.markDelayed();
     }
   }
 
   void abort() {
-    aborted = true;
-    endStream(ChainFrames.ABORT);
+    state = State.ABORTED;
+    endPipelines(ChainFrames.ABORT);
   }
 
-  @Override
-  public void onAck(PipelineStream ackedStream) {
-    countAcks(ackedStream);
-    file.advance();
-  }
-
-  @Override
-  public void onFailure(PipelineStream failedStream, ChainFault fault) {
-    releaseStream(failedStream);
-    Pipeline pipeline = failedStream.getPipeline();
-    List<ReplicaLocation> blamedMembers =
-        fault.memberIndexes().stream().map(pipeline::getMembers).toList();
-    blamedMembers.forEach(context.suspects()::addNode);
-    suspectRepeatedReporter(pipeline, fault);
-    if (recovery == null) {
-      recovery =
-          new RecoveryTimeline(
-              pipeline,
-              blamedMembers,
-              fault.error().toResponse().getMessage(),
-              false,
-              failedStream.getWaitStartNanos());
+  private void advancePipeline(long length, boolean lengthFinal, boolean first) {
+    if (state == State.STREAMING) {
+      countAcks(length);
     }
-    enterPhase(RecoveryTimeline.Phase.STAMP);
-    recordFailure(fault.error());
-    if (file.getDemand().sendLength() < range.fileOffset()) {
-      deferRecovery();
-    }
-    file.advance();
-  }
-
-  /** Delays the recovery, at most until the block receives its first byte. */
-  private void deferRecovery() {
-    recoveryDeferred = true;
-    enterPhase(RecoveryTimeline.Phase.DEFERRED);
-    context
-        .loop()
-        .schedule(
-            UNUSED_BLOCK_RECOVERY_DELAY,
-            () -> {
-              recoveryDeferred = false;
-              file.advance();
-            });
-  }
-
-  /** A member whose downstream neighbors fail twice in a row may itself be cut off from them. */
-  private void suspectRepeatedReporter(Pipeline pipeline, ChainFault fault) {
-    if (fault.isLinkFault()) {
-      ReplicaLocation reporter = pipeline.getMembers(fault.memberIndexes().get(0) - 1);
-      if (reporter.getStorageId() == lastReporterStorageId) {
-        context.suspects().addNode(reporter);
+    ChainFsException fatalError = failures.findFatalError(length > 0 && first);
+    if (fatalError != null) {
+      file.fail(fatalError);
+    } else if (lengthFinal && ackedLength == length) {
+      endPipelines(state == State.STREAMING ? ChainFrames.SEAL : ChainFrames.ABORT);
+      enterState(State.COMPLETE);
+    } else if (state == State.ALLOCATING) {
+      openStream();
+    } else {
+      sendPackets(length, lengthFinal);
+      ChainFault fault = getStream().findFault();
+      if (fault != null || next.hasPipeline()) {
+        handleFault(fault);
       }
-      lastReporterStorageId = reporter.getStorageId();
+      // An allocation supersedes the uncommitted pipeline, unless the leader refuses it.
+      if (state == State.OPENING && next.getState() != NextPipeline.State.ALLOCATING) {
+        // A small file waits for its last ack, so that one call commits, seals and closes.
+        boolean seal = first && demand.closing && committedStamp == 0;
+        if (getStream().getAckedLength() >= (seal ? length : resendLength)) {
+          enterPhase(RecoveryTimeline.Phase.COMMIT);
+          commitBlock(
+              State.COMMITTING,
+              getStream().getPipeline().getStamp(),
+              getStream().getAckedLength(),
+              seal);
+        }
+      }
     }
   }
 
-  /** Acks of an uncommitted pipeline do not count, because lease recovery would not find it. */
-  private void countAcks(PipelineStream ackedStream) {
-    if (ackedStream.getStamp() != committedStamp) {
+  private void openStream() {
+    if (next.hasPipeline()) {
+      Pipeline pipeline = next.takePipeline();
+      range.limitCapacity(pipeline.getCapacity());
+      stream =
+          new PipelineStream(
+              context,
+              file,
+              range.getFileOffset(),
+              pipeline,
+              ackedLength,
+              failures.getTimeoutFactor());
+      if (recovery != null) {
+        recovery.startAttempt(context.loop().nanoTime());
+      }
+      enterState(State.OPENING);
+    } else if (next.getState() == NextPipeline.State.IDLE) {
+      enterPhase(RecoveryTimeline.Phase.STAMP);
+      next.requestPipeline();
+    }
+  }
+
+  private void sendPackets(long length, boolean lengthFinal) {
+    getStream()
+        .sendPackets(
+            length,
+            lengthFinal ? length : Math.max(resendLength, range.toBlockLength(demand.syncLength)));
+  }
+
+  private void countAcks(long length) {
+    long streamLength = getStream().getAckedLength();
+    if (streamLength == ackedLength && ackedLength < length) {
       return;
     }
-    boolean progressed = ackedStream.getAckedLength() > ackedLength;
-    ackedLength = Math.max(ackedLength, ackedStream.getAckedLength());
-    if (!ackedStream.equals(stream)
-        || !(progressed || ackedLength == range.toBlockLength(file.getDemand().sendLength()))) {
-      return;
-    }
-    if (failureCount > 0) {
-      lastError = null;
-      failureCount = 0;
-      checksumFailureCount = 0;
-      lastReporterStorageId = 0;
-    }
+    ackedLength = streamLength;
+    failures.clear();
     if (recovery != null) {
-      context.recoveryListener().accept(recovery.finish(committedStamp, context.loop().nanoTime()));
+      recovery.finish(committedStamp, context.loop().nanoTime()).ifPresent(file::reportRecovery);
       recovery = null;
     }
   }
 
-  private void allocateNextPipeline() {
-    enterPhase(RecoveryTimeline.Phase.STAMP);
-    String cause = lastError == null ? "" : lastError.toResponse().getMessage();
-    CompletableFuture<Pipeline> allocation;
-    if (failureCount <= IMMEDIATE_RETRY_COUNT) {
-      allocation = allocatePipeline(cause);
-    } else {
-      int maxMillis =
-          Math.min(
-              MAX_RETRY_DELAY_MILLIS, 10 << Math.min(10, failureCount - IMMEDIATE_RETRY_COUNT));
-      Duration delay =
-          Duration.ofMillis(context.loop().getRandom().nextInt(maxMillis / 2, maxMillis));
-      allocation =
-          context
-              .loop()
-              .sleep(delay)
-              .thenCompose(
-                  elapsed -> aborted ? new CompletableFuture<>() : allocatePipeline(cause));
+  /** Prepares a replacement while the chain is suspected, and uses whichever is ready first. */
+  private void handleFault(@Nullable ChainFault currentFault) {
+    ChainFault fault = currentFault;
+    if (fault == null
+        && (state == State.OPENING || next.getSuspicion().kind() == ChainFault.Kind.LEAVING)) {
+      fault = next.getSuspicion();
     }
-    awaitCall(
-        allocation,
-        pipeline -> {
-          allocated = true;
-          nextPipeline = pipeline;
-        },
-        this::recordFailure);
-  }
-
-  private CompletableFuture<Pipeline> allocatePipeline(String cause) {
-    AllocatePipelineRequest.Builder request =
-        AllocatePipelineRequest.newBuilder()
-            .setHandle(file.getHandle())
-            .setBlockIndex(range.blockIndex())
-            .addAllSuspectStorageIds(context.suspects().listStorageIds())
-            .setAckedLength(ackedLength)
-            .setCause(cause);
-    return context
-        .metadata()
-        .mutate(
-            NamespaceMethods.ALLOCATE_PIPELINE,
-            call -> request.setCall(call).build(),
-            context.writeTimeout());
-  }
-
-  private void commitPipeline(PipelineStream openedStream, boolean seal) {
-    awaitCall(
-        commitBlock(openedStream.getStamp(), openedStream.getAckedLength(), seal),
-        response -> {
-          committedStamp = openedStream.getStamp();
-          enterPhase(
-              openedStream.equals(stream)
-                  ? RecoveryTimeline.Phase.RESEND
-                  : RecoveryTimeline.Phase.STAMP);
-          countAcks(openedStream);
-          if (seal) {
-            sealed = true;
-            endStream(ChainFrames.SEAL);
-          }
-        },
-        error -> {
-          if (error.getCode() == ErrorCode.STALE_STAMP
-              || error.getCode() == ErrorCode.STALE_REPLICA) {
-            endStream(ChainFrames.ABORT);
-            recordFailure(error);
-          } else {
-            file.fail(error);
-          }
-        });
-    enterPhase(RecoveryTimeline.Phase.COMMIT);
-  }
-
-  /** Every byte is on all members of the committed pipeline, so no chain is needed anymore. */
-  private void finishBlock(boolean maySeal) {
-    if (stream != null) {
-      endStream(stream.getStamp() == committedStamp ? ChainFrames.SEAL : ChainFrames.ABORT);
-    }
-    if (maySeal && !busy) {
-      awaitCall(
-          commitBlock(committedStamp, ackedLength, true), response -> sealed = true, file::fail);
+    if (fault == null) {
+      next.discardPipeline();
+    } else if (fault.kind() == ChainFault.Kind.FAILED
+        || (state == State.OPENING && next.hasPipeline())) {
+      leaveChain(fault);
+    } else if (!next.hasPipeline()) {
+      requestReplacement(fault);
+    } else if (!fault.isAvoidedBy(next.getPipeline())) {
+      next.discardPipeline();
+    } else if (next.getState() == NextPipeline.State.COPIED || getStream().isOverdue()) {
+      leaveChain(fault);
+    } else if (next.getState() == NextPipeline.State.ALLOCATED) {
+      enterPhase(RecoveryTimeline.Phase.COPY);
+      next.copyPrefix(ackedLength, fault.kind() != ChainFault.Kind.LEAVING);
     }
   }
 
-  private CompletableFuture<Empty> commitBlock(long stamp, long length, boolean seal) {
-    return file.commitBlock(
+  private void requestReplacement(ChainFault fault) {
+    boolean planned = fault.kind() == ChainFault.Kind.LEAVING;
+    if (next.getState() != NextPipeline.State.IDLE || (planned && state == State.OPENING)) {
+      return;
+    }
+    if (!planned) {
+      startRecovery(fault);
+    }
+    boolean presumedFailed = fault.kind() == ChainFault.Kind.SILENT && getStream().isOverdue();
+    next.requestReplacement(fault, /* speculative= */ !presumedFailed);
+  }
+
+  private void leaveChain(ChainFault fault) {
+    startRecovery(fault);
+    getStream().end(ChainFrames.ABORT);
+    resendLength = Math.max(resendLength, getStream().getSentLength());
+    context.suspects().addFault(fault);
+    failures.addFailure(new ChainFsException(fault.code(), fault.describeCause()));
+    next.onChainEnded();
+    if (demand.sendLength >= range.getFileOffset() || next.hasPipeline()) {
+      enterState(State.ALLOCATING);
+      return;
+    }
+    enterPhase(RecoveryTimeline.Phase.DEFERRED);
+    enterState(State.DEFERRED);
+    context
+        .loop()
+        .schedule(
+            DEFERRAL,
+            () -> {
+              if (state == State.DEFERRED) {
+                enterState(State.ALLOCATING);
+              }
+            });
+  }
+
+  private void commitBlock(State callState, long stamp, long length, boolean seal) {
+    state = callState;
+    BlockCommit commit =
         BlockCommit.newBuilder()
-            .setBlockIndex(range.blockIndex())
+            .setBlockIndex(range.getBlockIndex())
             .setStamp(stamp)
             .setLength(length)
             .setSeal(seal)
-            .build(),
-        range.fileOffset());
-  }
-
-  /** Prepares a new pipeline while {@code oldStream} keeps running, and then switches to it. */
-  private void replaceMembers(PipelineStream oldStream) {
-    List<ReplicaLocation> leavingMembers = replacement.start(oldStream);
-    String cause = leavingMembers.get(0).getAddress() + " is slow or leaving";
-    awaitCall(
-        allocatePipeline(cause),
-        pipeline ->
-            replacement
-                .prepare(pipeline, leavingMembers, ackedLength)
-                .thenAccept(
-                    prepared -> {
-                      if (prepared && oldStream.equals(stream)) {
-                        endStream(ChainFrames.ABORT);
-                        nextPipeline = pipeline;
-                        recovery =
-                            new RecoveryTimeline(
-                                oldStream.getPipeline(),
-                                leavingMembers,
-                                cause,
-                                true,
-                                context.loop().nanoTime());
-                        file.advance();
+            .build();
+    file.commitBlock(commit, range.getFileOffset())
+        .whenComplete(
+            context
+                .loop()
+                .guardCallback(
+                    (response, error) -> {
+                      if (state != State.ABORTED) {
+                        finishCommit(commit, error == null ? null : ChainFsException.from(error));
                       }
-                    }),
-        error -> replacement.finish(false));
+                    }));
   }
 
-  private <T> void awaitCall(
-      CompletableFuture<T> call,
-      Consumer<T> resultHandler,
-      Consumer<ChainFsException> errorHandler) {
-    busy = true;
-    call.whenComplete(
-        context
-            .loop()
-            .guardCallback(
-                (response, error) -> {
-                  busy = false;
-                  if (aborted) {
-                    return;
-                  }
-                  if (error == null) {
-                    resultHandler.accept(response);
-                  } else {
-                    errorHandler.accept(ChainFsException.from(error));
-                  }
-                  file.advance();
-                }));
-  }
-
-  private void recordFailure(ChainFsException error) {
-    lastError = error;
-    failureCount++;
-    if (error.getCode() != ErrorCode.CHECKSUM_MISMATCH) {
-      checksumFailureCount = 0;
-    } else if (checksumFailureCount++ == 0) {
-      firstChecksumFailureNanos = context.loop().nanoTime();
-    }
-    if (FATAL_ERRORS.contains(error.getCode()) || isCorruptionPersistent()) {
+  private void finishCommit(BlockCommit commit, @Nullable ChainFsException error) {
+    if (error == null) {
+      committedStamp = commit.getStamp();
+      if (state == State.COMMITTING) {
+        countAcks(range.toBlockLength(demand.sendLength));
+      }
+      if (commit.getSeal()) {
+        endPipelines(ChainFrames.SEAL);
+      }
+      enterState(commit.getSeal() ? State.SEALED : State.STREAMING);
+    } else if (state == State.COMMITTING
+        && (error.getCode() == ErrorCode.STALE_STAMP
+            || error.getCode() == ErrorCode.STALE_REPLICA)) {
+      getStream().onFailure(-1, error);
+      leaveChain(requireNonNull(getStream().findFault()));
+    } else {
       file.fail(error);
     }
   }
 
-  private boolean isCorruptionPersistent() {
-    return checksumFailureCount >= MIN_CORRUPT_ATTEMPT_COUNT
-        && context.loop().nanoTime() - firstChecksumFailureNanos >= CORRUPTION_TIMEOUT.toNanos();
-  }
-
-  private void endStream(int finalPacketFlags) {
+  private void endPipelines(int finalPacketFlags) {
+    next.cancel();
     if (stream != null) {
       stream.end(finalPacketFlags);
-      releaseStream(stream);
     }
   }
 
-  private void releaseStream(PipelineStream endedStream) {
-    stream = null;
-    resendLength = Math.max(resendLength, endedStream.getSentLength());
+  private PipelineStream getStream() {
+    return requireNonNull(stream);
+  }
+
+  private void enterState(State nextState) {
+    state = nextState;
+    file.advance();
+  }
+
+  private void startRecovery(ChainFault fault) {
+    if (recovery == null) {
+      recovery =
+          new RecoveryTimeline(
+              fault,
+              fault.kind() == ChainFault.Kind.LEAVING
+                  ? context.loop().nanoTime()
+                  : getStream().getWaitStartNanos());
+    }
+    enterPhase(RecoveryTimeline.Phase.STAMP);
   }
 
   private void enterPhase(RecoveryTimeline.Phase phase) {

@@ -1,27 +1,70 @@
 package io.chainfs.client.internal.write;
 
-import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.SuspectLink;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The diagnosis of a failed stream.
+ * A reason to leave a chain.
  *
- * @param memberIndexes the members to replace; empty if none is known to be at fault
+ * @param memberMask bit {@code i} is set if member {@code i} should be replaced; may be 0
  */
-record ChainFault(List<Integer> memberIndexes, ChainFsException error) {
-  /** Blames one member, and names it in the error. */
-  static ChainFault blameMember(Pipeline pipeline, int memberIndex, ErrorCode code, String reason) {
-    String message =
-        "storage node " + pipeline.getMembers(memberIndex).getAddress() + ": " + reason;
-    return new ChainFault(List.of(memberIndex), new ChainFsException(code, message));
+record ChainFault(Kind kind, Pipeline pipeline, int memberMask, ErrorCode code, String reason) {
+  enum Kind {
+    /** The stream has ended. With every other kind, the chain may still answer. */
+    FAILED,
+    /** A member does not answer its upstream neighbor. */
+    SILENT,
+    /** The members answer, but acks make no progress. */
+    STALLED,
+    /** Members ask to be replaced. */
+    LEAVING
   }
 
-  /** Returns whether the blamed member's upstream neighbor could equally be the cause. */
-  boolean isLinkFault() {
-    return error.getCode() == ErrorCode.UNAVAILABLE
-        && memberIndexes.size() == 1
-        && memberIndexes.get(0) > 0;
+  List<ReplicaLocation> listMembers() {
+    return IntStream.range(0, pipeline.getMembersCount())
+        .filter(index -> (memberMask & (1 << index)) != 0)
+        .mapToObj(pipeline::getMembers)
+        .toList();
+  }
+
+  /** Returns the connection that may be the cause in place of the member, if any. */
+  @Nullable SuspectLink findLink() {
+    return code == ErrorCode.UNAVAILABLE && kind != Kind.LEAVING && memberMask != 0
+        ? getLink(pipeline, Integer.numberOfTrailingZeros(memberMask))
+        : null;
+  }
+
+  boolean isAvoidedBy(Pipeline replacement) {
+    SuspectLink link = findLink();
+    if (link != null) {
+      return IntStream.range(0, replacement.getMembersCount())
+          .noneMatch(index -> getLink(replacement, index).equals(link));
+    }
+    return memberMask == 0
+        || !listMembers().stream()
+            .allMatch(member -> containsNode(replacement.getMembersList(), member));
+  }
+
+  String describeCause() {
+    return memberMask == 0
+        ? reason
+        : "storage node " + listMembers().get(0).getAddress() + ": " + reason;
+  }
+
+  static boolean containsNode(List<ReplicaLocation> locations, ReplicaLocation node) {
+    return locations.stream().anyMatch(location -> location.getStorageId() == node.getStorageId());
+  }
+
+  private static SuspectLink getLink(Pipeline pipeline, int memberIndex) {
+    return SuspectLink.newBuilder()
+        .setUpstreamStorageId(
+            memberIndex == 0 ? 0 : pipeline.getMembers(memberIndex - 1).getStorageId())
+        .setDownstreamStorageId(pipeline.getMembers(memberIndex).getStorageId())
+        .build();
   }
 }

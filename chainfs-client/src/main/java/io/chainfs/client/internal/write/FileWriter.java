@@ -3,6 +3,7 @@ package io.chainfs.client.internal.write;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.WriterStatistics;
 import io.chainfs.transport.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -17,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class FileWriter {
   private static final class PendingFlush extends CompletableFuture<Long> {
     final long length;
+    final long startNanos;
 
-    PendingFlush(long length) {
+    PendingFlush(long length, long startNanos) {
+      this.startNanos = startNanos;
       this.length = length;
     }
   }
@@ -26,16 +29,17 @@ public final class FileWriter {
   private final EventLoop loop;
   private final WriteBuffer buffer;
   private final BlockSequence blocks;
+  private final FlushMeter meter;
   private final Runnable submitTask = this::submitDemand;
   private final CompletableFuture<Long> closeResult = new CompletableFuture<>();
 
   // The buffer's monitor guards the remaining fields.
-  private final TrafficClassifier classifier = new TrafficClassifier();
+  private final RateClassifier classifier;
   private final ArrayDeque<PendingFlush> pendingFlushes = new ArrayDeque<>();
   private @Nullable CompletableFuture<Void> writableSignal;
   private @Nullable ChainFsException failure;
   private long length;
-  private long flushLength;
+
   private long sendLength;
   private long syncLength;
   private long durableLength;
@@ -45,11 +49,14 @@ public final class FileWriter {
   FileWriter(WriteContext context, OpenWriterResponse file) {
     loop = context.loop();
     length = file.getFile().getSealedLength();
-    flushLength = length;
+    classifier = new RateClassifier(loop);
+    meter = new FlushMeter(context.statistics(), loop.nanoTime());
     sendLength = length;
     syncLength = length;
     durableLength = length;
-    buffer = new WriteBuffer(context.allocator(), context.budget(), context.windowBytes(), length);
+    buffer =
+        new WriteBuffer(
+            context.allocator(), context.budget(), context.options().windowBytes(), length);
     blocks = new BlockSequence(context, file, buffer, this::onDurableLengthGrown);
     blocks.getResult().whenComplete((finalLength, error) -> onFinished(error));
   }
@@ -70,12 +77,12 @@ public final class FileWriter {
         // An allocation may fail after some of the bytes were copied.
         length = buffer.getLength();
       }
-      classifier.recordWrite(length - flushLength);
+      classifier.recordWrite(byteCount, length - durableLength + source.remaining());
       if (source.hasRemaining()) {
         // Only acks free the buffer.
         requestSync();
       } else if (length - sendLength > WriteBuffer.MAX_SEGMENT_BYTES) {
-        sendLength = buffer.findSegment(length - 1).fileOffset();
+        sendLength = buffer.findSegment(length - 1).getFileOffset();
       } else {
         return byteCount;
       }
@@ -111,11 +118,8 @@ public final class FileWriter {
       if (length == durableLength) {
         return CompletableFuture.completedFuture(length);
       }
-      if (length > flushLength) {
-        classifier.recordFlush(length - flushLength);
-        flushLength = length;
-      }
-      flush = new PendingFlush(length);
+      classifier.recordFlush(length - durableLength);
+      flush = new PendingFlush(length, loop.nanoTime());
       pendingFlushes.addLast(flush);
       requestSync();
     }
@@ -161,6 +165,17 @@ public final class FileWriter {
     return blocks;
   }
 
+  WriterStatistics collectFlushStatistics() {
+    synchronized (buffer) {
+      PendingFlush oldest = pendingFlushes.peekFirst();
+      long nowNanos = loop.nanoTime();
+      return meter
+          .collectStatistics(nowNanos, oldest == null ? 0 : nowNanos - oldest.startNanos)
+          .setFileId(blocks.getHandle().getFileId())
+          .build();
+    }
+  }
+
   private void requestSync() {
     sendLength = length;
     syncLength = length;
@@ -177,15 +192,19 @@ public final class FileWriter {
   }
 
   private void submitDemand() {
-    WriteDemand demand;
+    WriteDemand demand = blocks.getDemand();
     synchronized (buffer) {
       submitScheduled = false;
       if (failure != null) {
         return;
       }
-      demand = new WriteDemand(sendLength, syncLength, classifier.isBulk(), closing);
+      demand.sendLength = sendLength;
+      demand.syncLength = syncLength;
+      demand.bulk = classifier.isBulk();
+      demand.flushed = classifier.wasFlushed();
+      demand.closing = closing;
     }
-    blocks.setDemand(demand);
+    blocks.advance();
   }
 
   private void onDurableLengthGrown(long newLength) {
@@ -198,6 +217,7 @@ public final class FileWriter {
     }
     // Futures run application callbacks, so they complete outside the monitor.
     for (PendingFlush flush; (flush = pollFlush(newLength)) != null; ) {
+      meter.recordFlush(loop.nanoTime() - flush.startNanos);
       flush.complete(newLength);
     }
     if (signal != null) {

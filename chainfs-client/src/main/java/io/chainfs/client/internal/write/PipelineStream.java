@@ -3,161 +3,163 @@ package io.chainfs.client.internal.write;
 import io.chainfs.protocol.AckFrames;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.Pipeline;
-import io.chainfs.protocol.message.ReplicaLocation;
-import io.chainfs.transport.chain.ChainLink;
-import java.util.List;
-import java.util.stream.IntStream;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
-/** The writer's end of one stream: it sends a block's packets to the head and receives the acks. */
-final class PipelineStream implements ChainLink.StreamListener {
-  /** The owner of a stream. No event follows a failure or {@link #end}. */
-  interface Listener {
-    void onAck(PipelineStream stream);
+/** The writer's end of one stream. It sends a block's bytes within the credit that acks grant. */
+final class PipelineStream implements StreamLinks.Listener {
+  private static final int MAX_LOG_PACKET_BYTES = 64 << 10;
 
-    void onFailure(PipelineStream stream, ChainFault fault);
-  }
+  /** Credit returns only with durability, so a window is synced in this many steps. */
+  private static final int STEPS_PER_WINDOW = 4;
 
-  private static final int LOW_LATENCY_PACKET_BYTES = 64 << 10;
-  private static final long BULK_SYNC_STEP_BYTES = 4 << 20;
+  /** A silent head sends no acks, so a timer lets the ack timeout and the deadline expire. */
+  private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofMillis(25);
 
-  private final BlockRange range;
-  private final Pipeline pipeline;
-  private final long stamp;
+  private final WriteContext context;
+  private final BlockSequence file;
+  private final long fileOffset;
+  private final OpenStream request;
   private final long startLength;
-  private final boolean bulk;
-  private final Listener listener;
-  private final ChainLink link;
-  private final StallDetector stallDetector;
+  private final ChainMonitor monitor;
+  private final StreamLinks links;
+  private boolean bulk;
+
+  // Block offsets: ackedLength <= syncLength <= sentLength <= requestedLength, except that acks may
+  // precede a request to sync.
+  private long ackedLength = AckFrames.NOT_ACKED;
+  private long syncLength;
   private long sentLength;
-  private long sendLimit;
-  private boolean awaitingCredit;
+  private long requestedLength;
 
-  /** The end of the last packet that requested a sync. */
-  private long awaitedLength;
+  /** Whether the current wait has seen an event without progress. */
+  private boolean delayed;
 
-  /** -1 until all members have opened the stream. */
-  private long ackedLength = -1;
-
-  private long sentFrameCount = 1;
-  private long frameCountAtLastTick;
-  private int leavingMemberMask;
-  private boolean keepalivePending;
+  private boolean checkScheduled;
   private boolean ended;
+  private @Nullable ChainFault failure;
 
   PipelineStream(
       WriteContext context,
-      BlockRange range,
+      BlockSequence file,
+      long fileOffset,
       Pipeline pipeline,
       long startLength,
-      boolean bulk,
-      Listener listener) {
-
-    this.range = range;
-    this.pipeline = pipeline;
+      int timeoutFactor) {
+    this.context = context;
+    this.file = file;
+    this.fileOffset = fileOffset;
     this.startLength = startLength;
-    this.bulk = bulk;
-    this.listener = listener;
-    stamp = pipeline.getStamp();
+    bulk = file.getDemand().bulk;
+    syncLength = startLength;
     sentLength = startLength;
-    awaitedLength = startLength;
-    link = context.links().acquireLink(pipeline, 0, bulk);
-    sendLimit = startLength + Limits.INITIAL_CREDIT_BYTES;
-    stallDetector = new StallDetector(context, this);
-    link.openStream(
+    request =
         OpenStream.newBuilder()
             .setPipeline(pipeline)
             .setStartLength(startLength)
             .setBulk(bulk)
-            .build(),
-        this);
-    stallDetector.startWaiting();
+            .setClientId(context.getClientId())
+            .setFanOut(context.options().fanOut() && !bulk)
+            .build();
+    monitor =
+        new ChainMonitor(
+            context.loop(), pipeline, startLength, context.getAckTimeout(bulk), timeoutFactor);
+    links = new StreamLinks(context.links(), request, this);
   }
 
-  /** Sends the block's bytes up to {@code length}, and requests a sync up to {@code syncLength}. */
-  void sendPackets(long length, long syncLength) {
-    if (startLength > 0 && ackedLength < 0) {
-      return; // A member may still be copying the prefix.
+  /**
+   * Sends the block's bytes up to {@code length}, and requests a sync up to {@code flushLength}.
+   */
+  void sendPackets(long length, long flushLength) {
+    if (ended) {
+      return;
     }
-    while (sentLength < Math.min(length, sendLimit)) {
-      sendPacket(Math.min(length, sendLimit), syncLength);
+    if (!isAwaitingAck()) {
+      if (sentLength == length && syncLength >= flushLength) {
+        return;
+      }
+      monitor.startWait();
     }
-    awaitingCredit = sentLength < length;
-    if (awaitingCredit) {
-      stallDetector.startWaiting();
+    requestedLength = length;
+    if (bulk != file.getDemand().bulk && ackedLength == sentLength) {
+      changeClass();
     }
-    if (awaitedLength < (awaitingCredit ? sentLength : Math.min(syncLength, sentLength))) {
-      sendEmptyPacket(ChainFrames.FLUSH);
+    long endLength = Math.min(length, getSendLimit());
+    while (sentLength < endLength) {
+      sendPacket(endLength, endLength < length ? endLength : flushLength);
     }
+    if (syncLength < (sentLength < length ? sentLength : flushLength)) {
+      links.requestSync(sentLength);
+      syncLength = sentLength;
+    }
+    watchSilence();
   }
 
-  /** Called periodically, so that an idle chain is repaired before the next flush needs it. */
-  void sendKeepaliveIfIdle() {
-    if (sentFrameCount == frameCountAtLastTick && !isAwaitingAck()) {
-      keepalivePending = true;
-      sendEmptyPacket(ChainFrames.FLUSH | ChainFrames.KEEPALIVE);
-    } else {
-      frameCountAtLastTick = sentFrameCount;
+  /** Returns the reason to leave this chain, if any. */
+  @Nullable ChainFault findFault() {
+    ChainFault fault = failure;
+    if (fault == null && delayed && isAwaitingAck()) {
+      fault =
+          monitor.findSuspicion(
+              links.findSilentMember(),
+              (links.getFlags() & AckFrames.COPYING) != 0,
+              links::getDiskNanos,
+              links::getQueueNanos);
     }
+    int leavingMask = AckFrames.getLeavingMembers(links.getFlags());
+    return fault != null || leavingMask == 0
+        ? fault
+        : new ChainFault(
+            ChainFault.Kind.LEAVING,
+            getPipeline(),
+            leavingMask,
+            ErrorCode.UNAVAILABLE,
+            "slow or leaving");
+  }
+
+  boolean isOverdue() {
+    return isAwaitingAck() && monitor.isOverdue();
+  }
+
+  /** Lets {@link #findFault} examine a wait during which nothing arrives. */
+  void markDelayed() {
+    delayed = true;
   }
 
   void end(int finalPacketFlags) {
-    ended = true;
-    stallDetector.stop();
-    link.endStream(stamp, finalPacketFlags, sentLength);
-    if (bulk && finalPacketFlags == ChainFrames.ABORT && ackedLength < sentLength) {
-      link.close(); // The next stream must not queue behind obsolete packets.
-    }
-  }
-
-  void fail(ChainFault fault) {
     if (!ended) {
-      end(ChainFrames.ABORT);
-      listener.onFailure(this, fault);
+      ended = true;
+      links.end(finalPacketFlags, sentLength);
     }
-  }
-
-  /** Fails the stream after a stall, and drops a connection that may be stuck. */
-  void failStalled(ChainFault fault) {
-    if (link.isSilent()) {
-      link.close();
-    }
-    fail(fault);
   }
 
   @Override
-  public void onAck(long length, long newSendLimit, int flags, long timings) {
-    sendLimit = newSendLimit;
-    if (length < 0 && ackedLength < 0) {
-      return;
-    }
-    if (length > sentLength || length < Math.max(startLength, ackedLength)) {
-      fail(
-          ChainFault.blameMember(
-              pipeline,
-              0,
+  public void onStatusChanged() {
+    long length = links.getAckedLength();
+    delayed = length == ackedLength;
+    if (delayed) {
+      watchSilence();
+    } else if (length > sentLength || length < Math.max(startLength, ackedLength)) {
+      onFailure(
+          0,
+          new ChainFsException(
               ErrorCode.INTERNAL,
               "ack with length=%d is outside [%d, %d]".formatted(length, ackedLength, sentLength)));
-      return;
+    } else {
+      if (isAwaitingAck()) {
+        monitor.recordProgress();
+      }
+      ackedLength = length;
     }
-    boolean keepalive = (flags & ChainFrames.KEEPALIVE) != 0;
-    boolean progressed = keepalive || length > ackedLength;
-    ackedLength = length;
-    keepalivePending &= !keepalive;
-    leavingMemberMask |= AckFrames.getLeavingMembers(flags);
-    if (progressed) {
-      stallDetector.recordProgress(isAwaitingAck());
-    }
-    listener.onAck(this);
+    file.advance();
   }
 
   @Override
-  public void onStreamError(int memberIndex, ChainFsException error) {
-    if (memberIndex < 0) {
-      fail(new ChainFault(List.of(), error));
+  public void onFailure(int memberIndex, ChainFsException error) {
+    if (ended) {
       return;
     }
     // Only metadata can end a writer. A node's refusal, as of an expired token, needs a new chain.
@@ -166,25 +168,27 @@ final class PipelineStream implements ChainLink.StreamListener {
           case PERMISSION_DENIED, INVALID_ARGUMENT, LIMIT_EXCEEDED -> ErrorCode.UNAVAILABLE;
           default -> error.getCode();
         };
-    fail(ChainFault.blameMember(pipeline, memberIndex, code, error.toResponse().getMessage()));
+    failure =
+        new ChainFault(
+            ChainFault.Kind.FAILED,
+            getPipeline(),
+            memberIndex < 0 ? 0 : 1 << memberIndex,
+            code,
+            error.toResponse().getMessage());
+    end(ChainFrames.ABORT);
+    file.advance();
   }
 
   @Override
-  public void onLinkClosed(ChainFsException cause) {
-    onStreamError(0, cause);
+  public boolean isAwaitingAck() {
+    return ackedLength < syncLength || sentLength < requestedLength;
   }
-
-  @Override
-  public void onLivenessChanged() {}
 
   Pipeline getPipeline() {
-    return pipeline;
+    return request.getPipeline();
   }
 
-  long getStamp() {
-    return stamp;
-  }
-
+  /** Returns {@link AckFrames#NOT_ACKED} until all members have opened the stream. */
   long getAckedLength() {
     return ackedLength;
   }
@@ -193,70 +197,69 @@ final class PipelineStream implements ChainLink.StreamListener {
     return sentLength;
   }
 
-  long getSentFrameCount() {
-    return sentFrameCount;
-  }
-
   long getWaitStartNanos() {
-    return stallDetector.getWaitStartNanos();
+    return isAwaitingAck() ? monitor.getWaitStartNanos() : context.loop().nanoTime();
   }
 
-  boolean isBulk() {
-    return bulk;
+  private long getSendLimit() {
+    // A member may still be copying the prefix, and a change of class waits for all acks.
+    if ((startLength > 0 && ackedLength < 0) || bulk != file.getDemand().bulk) {
+      return 0;
+    }
+    // Credit that returns in small amounts accumulates, so that waiting writes share a packet.
+    long limit = links.getSendLimit();
+    return limit >= requestedLength || limit - sentLength >= getStepBytes() ? limit : 0;
   }
 
-  boolean hasLeavingMembers() {
-    return leavingMemberMask != 0;
+  private long getStepBytes() {
+    return (links.getSendLimit() - ackedLength) / STEPS_PER_WINDOW;
   }
 
-  /** Returns and forgets the members that asked to be replaced. They repeat the request. */
-  List<ReplicaLocation> takeLeavingMembers() {
-    int mask = leavingMemberMask;
-    leavingMemberMask = 0;
-    return IntStream.range(0, pipeline.getMembersCount())
-        .filter(index -> (mask & (1 << index)) != 0)
-        .mapToObj(pipeline::getMembers)
-        .toList();
-  }
-
-  private void sendPacket(long length, long syncLength) {
-    long fileOffset = range.fileOffset() + sentLength;
-    WriteBuffer.Segment segment = range.buffer().findSegment(fileOffset);
-    int payloadIndex = (int) (fileOffset - segment.fileOffset());
-    int payloadBytes = (int) Math.min(length - sentLength, segment.getEndOffset() - fileOffset);
+  private void sendPacket(long length, long flushLength) {
+    long offset = fileOffset + sentLength;
+    WriteBuffer.Segment segment = file.getBuffer().findSegment(offset);
+    int payloadBytes = (int) Math.min(length - sentLength, segment.getEndOffset() - offset);
     if (!bulk) {
-      payloadBytes = Math.min(payloadBytes, LOW_LATENCY_PACKET_BYTES);
+      payloadBytes = Math.min(payloadBytes, MAX_LOG_PACKET_BYTES);
     }
     long endLength = sentLength + payloadBytes;
-    boolean flush =
+    boolean sync =
         !bulk
-            || endLength - awaitedLength
-                >= Math.min(BULK_SYNC_STEP_BYTES, (sendLimit - ackedLength) / 4)
-            || (awaitedLength < syncLength && endLength >= syncLength);
-    int flags = flush ? ChainFrames.FLUSH : 0;
-    link.sendPacket(stamp, flags, sentLength, segment.data(), payloadIndex, payloadBytes);
+            || endLength - syncLength >= getStepBytes()
+            || (syncLength < flushLength && endLength >= flushLength);
+    links.sendPacket(
+        sync ? ChainFrames.FLUSH : 0,
+        sentLength,
+        segment.getData(),
+        segment.toIndex(offset),
+        payloadBytes);
     sentLength = endLength;
-    sentFrameCount++;
-    if (flush) {
-      awaitAck();
+    if (sync) {
+      syncLength = endLength;
     }
   }
 
-  private void sendEmptyPacket(int flags) {
-    link.sendEmptyPacket(stamp, flags, sentLength);
-    sentFrameCount++;
-    awaitAck();
+  private void changeClass() {
+    bulk = !bulk;
+    monitor.setAckTimeout(context.getAckTimeout(bulk));
+    links.resume(
+        request.toBuilder().setStartLength(sentLength).setBulk(bulk).setResume(true).build());
   }
 
-  private void awaitAck() {
-    awaitedLength = sentLength;
-    if (isAwaitingAck()) {
-      stallDetector.startWaiting();
+  private void watchSilence() {
+    if (checkScheduled || ended || links.findSilentMember() < 0 || !isAwaitingAck()) {
+      return;
     }
-  }
-
-  @Override
-  public boolean isAwaitingAck() {
-    return awaitingCredit || keepalivePending || ackedLength < awaitedLength;
+    checkScheduled = true;
+    context
+        .loop()
+        .schedule(
+            SILENCE_CHECK_INTERVAL,
+            () -> {
+              checkScheduled = false;
+              if (!ended) {
+                onStatusChanged();
+              }
+            });
   }
 }

@@ -1,11 +1,11 @@
 package io.chainfs.client.internal.write;
 
-import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.client.PipelineRecovery;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Attributes the time of one pipeline recovery to its phases. */
 final class RecoveryTimeline {
@@ -19,25 +19,14 @@ final class RecoveryTimeline {
     RESEND
   }
 
-  private final Pipeline oldPipeline;
-  private final String blamedAddress;
-  private final String cause;
-  private final boolean planned;
+  private final ChainFault fault;
   private final Map<Phase, Long> phaseNanos = new EnumMap<>(Phase.class);
   private Phase phase = Phase.DETECTION;
   private long phaseStartNanos;
   private int attemptCount;
 
-  RecoveryTimeline(
-      Pipeline oldPipeline,
-      List<ReplicaLocation> blamedMembers,
-      String cause,
-      boolean planned,
-      long startNanos) {
-    this.oldPipeline = oldPipeline;
-    this.blamedAddress = blamedMembers.isEmpty() ? "" : blamedMembers.get(0).getAddress();
-    this.cause = cause;
-    this.planned = planned;
+  RecoveryTimeline(ChainFault fault, long startNanos) {
+    this.fault = fault;
     phaseStartNanos = startNanos;
   }
 
@@ -45,26 +34,33 @@ final class RecoveryTimeline {
     phaseNanos.merge(phase, nowNanos - phaseStartNanos, Long::sum);
     phase = nextPhase;
     phaseStartNanos = nowNanos;
-    if (nextPhase == Phase.COPY) {
-      attemptCount++;
-    }
   }
 
-  PipelineRecovery finish(long newStamp, long nowNanos) {
+  void startAttempt(long nowNanos) {
+    enterPhase(Phase.COPY, nowNanos);
+    attemptCount++;
+  }
+
+  /** Returns nothing if the old chain was kept. */
+  Optional<PipelineRecovery> finish(long newStamp, long nowNanos) {
+    if (attemptCount == 0) {
+      return Optional.empty();
+    }
     enterPhase(Phase.RESEND, nowNanos);
-    return new PipelineRecovery(
-        oldPipeline.getBlockId(),
-        oldPipeline.getStamp(),
-        newStamp,
-        blamedAddress,
-        cause,
-        planned,
-        attemptCount,
-        getDuration(Phase.DETECTION),
-        getDuration(Phase.STAMP),
-        getDuration(Phase.COPY),
-        getDuration(Phase.COMMIT),
-        getDuration(Phase.RESEND));
+    return Optional.of(
+        new PipelineRecovery(
+            fault.pipeline().getBlockId(),
+            fault.pipeline().getStamp(),
+            newStamp,
+            fault.listMembers().stream().findFirst().map(ReplicaLocation::getAddress).orElse(""),
+            fault.describeCause(),
+            fault.kind() == ChainFault.Kind.LEAVING,
+            attemptCount,
+            getDuration(Phase.DETECTION),
+            getDuration(Phase.STAMP),
+            getDuration(Phase.COPY),
+            getDuration(Phase.COMMIT),
+            getDuration(Phase.RESEND)));
   }
 
   private Duration getDuration(Phase measuredPhase) {

@@ -1,36 +1,96 @@
 package io.chainfs.client.internal.write;
 
-import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.SuspectLink;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Nodes that recently failed one of a client's chains, and that its new chains avoid. */
+/** The nodes and links that recently ended a client's chains, and that its new chains avoid. */
 final class SuspectList {
   private static final Duration RETENTION = Duration.ofSeconds(10);
   private static final int MAX_ENTRIES = 32;
 
+  /**
+   * A member, and the link to it if that may be the cause.
+   *
+   * @param silent whether the member is suspected only because its link is silent
+   */
+  private record Suspect(long storageId, @Nullable SuspectLink link, boolean silent) {}
+
   private final EventLoop loop;
-  private final Map<Long, Long> expiryNanosByStorageId = new LinkedHashMap<>();
+  private final Map<Suspect, Long> expiryNanosBySuspect = new LinkedHashMap<>();
 
   SuspectList(EventLoop loop) {
     this.loop = loop;
   }
 
-  void addNode(ReplicaLocation node) {
-    expiryNanosByStorageId.remove(node.getStorageId());
-    expiryNanosByStorageId.put(node.getStorageId(), loop.nanoTime() + RETENTION.toNanos());
-    if (expiryNanosByStorageId.size() > MAX_ENTRIES) {
-      expiryNanosByStorageId.remove(expiryNanosByStorageId.keySet().iterator().next());
+  void addFault(ChainFault fault) {
+    for (Suspect suspect : listSuspects(fault)) {
+      expiryNanosBySuspect.remove(suspect);
+      expiryNanosBySuspect.put(suspect, loop.nanoTime() + RETENTION.toNanos());
+      if (expiryNanosBySuspect.size() > MAX_ENTRIES) {
+        expiryNanosBySuspect.remove(expiryNanosBySuspect.keySet().iterator().next());
+      }
     }
   }
 
-  /** Returns the storage IDs, oldest suspicion first. */
-  List<Long> listStorageIds() {
+  /**
+   * Adds the suspects and those of {@code suspicion} to {@code request}, oldest first. Either end
+   * of a link may be at fault. The one with more failed links is named, or else the downstream one.
+   */
+  void fillRequest(AllocatePipelineRequest.Builder request, @Nullable ChainFault suspicion) {
     long nowNanos = loop.nanoTime();
-    expiryNanosByStorageId.values().removeIf(expiryNanos -> expiryNanos - nowNanos < 0);
-    return List.copyOf(expiryNanosByStorageId.keySet());
+    expiryNanosBySuspect.values().removeIf(expiryNanos -> expiryNanos - nowNanos < 0);
+    Set<Suspect> suspects = new LinkedHashSet<>(expiryNanosBySuspect.keySet());
+    if (suspicion != null) {
+      suspects.addAll(listSuspects(suspicion));
+    }
+    List<SuspectLink> links =
+        suspects.stream().flatMap(suspect -> Stream.ofNullable(suspect.link())).distinct().toList();
+    Set<Long> storageIds = new LinkedHashSet<>();
+    for (Suspect suspect : suspects) {
+      long upstreamId = suspect.link() == null ? 0 : suspect.link().getUpstreamStorageId();
+      boolean upstreamAtFault =
+          upstreamId != 0
+              && countLinks(suspects, suspect.silent(), upstreamId)
+                  > countLinks(suspects, suspect.silent(), suspect.storageId());
+      if (upstreamAtFault) {
+        storageIds.add(upstreamId);
+      }
+      if (!upstreamAtFault || !suspect.silent()) {
+        storageIds.add(suspect.storageId());
+      }
+    }
+    request.addAllSuspectStorageIds(storageIds).addAllSuspectLinks(links);
+  }
+
+  private static List<Suspect> listSuspects(ChainFault fault) {
+    return fault.listMembers().stream()
+        .map(
+            member ->
+                new Suspect(
+                    member.getStorageId(),
+                    fault.findLink(),
+                    fault.kind() == ChainFault.Kind.SILENT))
+        .toList();
+  }
+
+  /** A reset by one peer and the silence of another are no evidence of a common cause. */
+  private static long countLinks(Set<Suspect> suspects, boolean silent, long storageId) {
+    return suspects.stream()
+        .filter(suspect -> suspect.silent() == silent)
+        .flatMap(suspect -> Stream.ofNullable(suspect.link()))
+        .filter(
+            link ->
+                link.getUpstreamStorageId() == storageId
+                    || link.getDownstreamStorageId() == storageId)
+        .count();
   }
 }

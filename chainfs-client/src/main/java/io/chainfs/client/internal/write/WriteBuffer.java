@@ -7,13 +7,33 @@ import java.util.ArrayDeque;
 
 /**
  * The unacked bytes of one file, in pooled segments. Application threads append, and the event loop
- * sends and discards. Bytes are never overwritten, so a socket may keep a reference to them.
+ * sends and discards. Bytes are not overwritten while a socket has a reference to them.
  */
 final class WriteBuffer {
   /** A segment's bytes start at {@code fileOffset}. Only the event loop accesses {@code data}. */
-  record Segment(long fileOffset, ByteBuf data) {
+  static final class Segment {
+    private final ByteBuf data;
+    private long fileOffset;
+
+    private Segment(long fileOffset, ByteBuf data) {
+      this.fileOffset = fileOffset;
+      this.data = data;
+    }
+
+    ByteBuf getData() {
+      return data;
+    }
+
+    long getFileOffset() {
+      return fileOffset;
+    }
+
     long getEndOffset() {
       return fileOffset + data.writerIndex();
+    }
+
+    int toIndex(long offset) {
+      return (int) (offset - fileOffset);
     }
   }
 
@@ -41,6 +61,7 @@ final class WriteBuffer {
     this.windowBytes = windowBytes;
     discardedLength = initialLength;
     length = initialLength;
+    budget.addStream();
   }
 
   /** Copies as many bytes as fit and returns their count. */
@@ -66,13 +87,14 @@ final class WriteBuffer {
   synchronized boolean isWritable() {
     return appendView.hasRemaining()
         || length - discardedLength < MIN_SEGMENT_BYTES
-        || (allocatedBytes < windowBytes && budget.hasAvailable(MIN_SEGMENT_BYTES));
+        || (allocatedBytes < windowBytes
+            && budget.getAvailableBytes(allocatedBytes) >= MIN_SEGMENT_BYTES);
   }
 
   /** Returns the segment that holds a byte that was appended and not discarded. */
   synchronized Segment findSegment(long fileOffset) {
     for (Segment segment : segments) {
-      if (fileOffset >= segment.fileOffset() && fileOffset < segment.getEndOffset()) {
+      if (fileOffset >= segment.getFileOffset() && fileOffset < segment.getEndOffset()) {
         return segment;
       }
     }
@@ -83,10 +105,19 @@ final class WriteBuffer {
   synchronized void discardBefore(long fileOffset) {
     discardedLength = fileOffset;
     while (!segments.isEmpty() && segments.getFirst().getEndOffset() <= fileOffset) {
-      ByteBuf data = segments.removeFirst().data();
-      allocatedBytes -= data.writerIndex();
-      budget.release(data.writerIndex());
-      data.release();
+      removeSegment();
+    }
+    if (fileOffset != length || segments.isEmpty()) {
+      return;
+    }
+    // A log reuses the same few cache lines, and an idle stream keeps no large segment.
+    Segment segment = segments.getFirst();
+    if (allocatedBytes == MIN_SEGMENT_BYTES && segment.data.refCnt() == 1) {
+      segment.fileOffset = length;
+      appendView.clear();
+    } else {
+      appendView.position(appendView.limit());
+      removeSegment();
     }
   }
 
@@ -94,6 +125,18 @@ final class WriteBuffer {
   synchronized void release() {
     appendView = ByteBuffer.allocate(0);
     discardBefore(Long.MAX_VALUE);
+    budget.removeStream();
+  }
+
+  private void removeSegment() {
+    ByteBuf data = segments.removeFirst().data;
+    addAllocatedBytes(-data.writerIndex());
+    data.release();
+  }
+
+  private void addAllocatedBytes(long byteCount) {
+    budget.updateUsage(allocatedBytes, allocatedBytes + byteCount);
+    allocatedBytes += byteCount;
   }
 
   /**
@@ -101,16 +144,12 @@ final class WriteBuffer {
    */
   private void addSegment(int pendingBytes) {
     long backlogBytes = Math.min(length - discardedLength + pendingBytes, windowBytes / 2);
+    long limitBytes = Math.min(MAX_SEGMENT_BYTES, budget.getAvailableBytes(allocatedBytes));
     int capacity =
-        (int)
-            Math.max(
-                MIN_SEGMENT_BYTES, Math.min(MAX_SEGMENT_BYTES, Long.highestOneBit(backlogBytes)));
-    if (!budget.hasAvailable(capacity)) {
-      capacity = MIN_SEGMENT_BYTES;
-    }
+        Integer.highestOneBit(
+            (int) Math.max(MIN_SEGMENT_BYTES, Math.min(limitBytes, backlogBytes)));
     ByteBuf data = allocator.ioBuffer(capacity, capacity).writerIndex(capacity);
-    budget.acquire(capacity);
-    allocatedBytes += capacity;
+    addAllocatedBytes(capacity);
     appendView = data.nioBuffer(0, capacity);
     segments.addLast(new Segment(length, data));
   }

@@ -4,16 +4,10 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.chain.ChainLinkPool;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.time.Duration;
-import java.util.function.Consumer;
+import java.util.UUID;
 
-/**
- * What all writers of one client share.
- *
- * @param headerBuffer scratch space for one packet header
- */
+/** What the writers of one client share on one event loop. */
 record WriteContext(
     EventLoop loop,
     ByteBufAllocator allocator,
@@ -21,9 +15,18 @@ record WriteContext(
     MetadataChannel metadata,
     ChainLinkPool links,
     SuspectList suspects,
+    AckTimeout logAckTimeout,
+    AckTimeout bulkAckTimeout,
     WriteBudget budget,
-    ByteBuf headerBuffer,
-    long windowBytes,
-    Duration writeTimeout,
-    Duration ackTimeout,
-    Consumer<PipelineRecovery> recoveryListener) {}
+    WriteStatistics statistics,
+    WriteSettings.Options options) {
+
+  AckTimeout getAckTimeout(boolean bulk) {
+    return bulk ? bulkAckTimeout : logAckTimeout;
+  }
+
+  /** Returns the identity by which storage nodes divide their credit. */
+  long getClientId() {
+    return UUID.fromString(metadata.getClientId()).getLeastSignificantBits();
+  }
+}

@@ -1,10 +1,18 @@
 package io.chainfs.client.internal.write;
 
-/**
- * What the application has requested, in file offsets.
- *
- * @param sendLength bytes below this length are to be sent
- * @param syncLength a caller waits for the bytes below this length
- * @param closing whether {@code sendLength} is the file's final length
- */
-record WriteDemand(long sendLength, long syncLength, boolean bulk, boolean closing) {}
+/** The event loop's copy of what the application has requested, in file offsets. */
+final class WriteDemand {
+  /** The bytes below this length are to be sent. */
+  long sendLength;
+
+  /** A caller waits for the bytes below this length. */
+  long syncLength;
+
+  boolean bulk;
+
+  /** Whether the application has ever flushed the stream. */
+  boolean flushed;
+
+  /** Whether {@code sendLength} is the file's final length. */
+  boolean closing;
+}

@@ -1,7 +1,10 @@
 package io.chainfs.client.internal.write;
 
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.client.ClientMetrics;
+import io.chainfs.client.PipelineRecovery;
 import io.chainfs.config.Settings;
-import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
@@ -14,24 +17,25 @@ import io.chainfs.transport.Network;
 import io.chainfs.transport.chain.ChainLinkPool;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
-import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The open files of one client: it renews their leases and drives their periodic checks. */
 public final class WriteSession {
-  private static final Logger logger = LoggerFactory.getLogger(WriteSession.class);
-  private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+  static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
   private static final int RENEWALS_PER_LEASE_TIMEOUT = 4;
 
+  /**
+   * Disks serve bulk writes after logs, and replacing a member of a bulk chain costs a large copy.
+   */
+  private static final int BULK_TIMEOUT_FACTOR = 10;
+
   private final WriteContext context;
-  private final Map<WriterHandle, BlockSequence> openFiles = new LinkedHashMap<>();
-  private volatile Consumer<PipelineRecovery> recoveryListener = recovery -> {};
+  private final Map<WriterHandle, FileWriter> openFiles = new LinkedHashMap<>();
+  private volatile String hostName = "";
   private Duration renewalInterval = TICK_INTERVAL;
   private boolean tickScheduled;
   private boolean renewalScheduled;
@@ -53,22 +57,32 @@ public final class WriteSession {
             metadata,
             new ChainLinkPool(network),
             new SuspectList(loop),
+            new AckTimeout(settings.get(WriteSettings.ACK_TIMEOUT)),
+            new AckTimeout(
+                settings.get(WriteSettings.ACK_TIMEOUT).multipliedBy(BULK_TIMEOUT_FACTOR)),
             budget,
-            Unpooled.wrappedBuffer(new byte[ChainFrames.HEADER_BYTES]),
-            settings.get(WriteSettings.WINDOW_SIZE),
-            settings.get(WriteSettings.WRITE_TIMEOUT),
-            settings.get(WriteSettings.ACK_TIMEOUT),
-            this::reportRecovery);
+            new WriteStatistics(),
+            new WriteSettings.Options(settings));
   }
 
   /** Sets a listener that runs on the event loop after each pipeline recovery. */
   public void setRecoveryListener(Consumer<PipelineRecovery> listener) {
-    recoveryListener = listener;
+    context.statistics().setRecoveryListener(listener);
+  }
+
+  /** Sets the name under which operators see this client's open files. Thread-safe. */
+  public void setHostName(String hostName) {
+    this.hostName = hostName;
+  }
+
+  /** Thread-safe. */
+  public ClientMetrics getMetrics() {
+    return context.statistics().getMetrics();
   }
 
   public FileWriter openWriter(OpenWriterResponse file) {
     FileWriter writer = new FileWriter(context, file);
-    openFiles.put(file.getHandle(), writer.getBlocks());
+    openFiles.put(file.getHandle(), writer);
     writer.getBlocks().getResult().whenComplete((length, error) -> removeFile(file.getHandle()));
     renewalInterval =
         Duration.ofMillis(Math.max(10, file.getLeaseTimeoutMillis() / RENEWALS_PER_LEASE_TIMEOUT));
@@ -84,7 +98,7 @@ public final class WriteSession {
   public void close() {
     closed = true;
     ChainFsException cause = new ChainFsException(ErrorCode.LEASE_LOST, "the client is closed");
-    List.copyOf(openFiles.values()).forEach(file -> file.fail(cause));
+    List.copyOf(openFiles.values()).forEach(file -> file.getBlocks().fail(cause));
     // The packets that seal the last blocks may still be queued.
     context.loop().schedule(Duration.ofMillis(10), context.links()::close);
   }
@@ -119,7 +133,7 @@ public final class WriteSession {
 
   private void checkFiles() {
     tickScheduled = false;
-    List.copyOf(openFiles.values()).forEach(BlockSequence::checkProgress);
+    List.copyOf(openFiles.values()).forEach(file -> file.getBlocks().checkProgress());
     scheduleTimers();
   }
 
@@ -134,7 +148,16 @@ public final class WriteSession {
           .metadata()
           .call(
               NamespaceMethods.RENEW_LEASES,
-              RenewLeasesRequest.newBuilder().addAllHandles(page).build(),
+              RenewLeasesRequest.newBuilder()
+                  .addAllHandles(page)
+                  .addAllStatistics(
+                      page.stream()
+                          .map(
+                              handle ->
+                                  requireNonNull(openFiles.get(handle)).collectFlushStatistics())
+                          .toList())
+                  .setHost(hostName)
+                  .build(),
               renewalInterval)
           .thenAccept(
               response -> {
@@ -146,18 +169,9 @@ public final class WriteSession {
   }
 
   private void handleLostLease(WriterHandle handle) {
-    BlockSequence file = openFiles.get(handle);
+    FileWriter file = openFiles.get(handle);
     if (file != null) {
-      file.onLeaseLost();
-    }
-  }
-
-  private void reportRecovery(PipelineRecovery recovery) {
-    logger.info("{}", recovery);
-    try {
-      recoveryListener.accept(recovery);
-    } catch (RuntimeException e) {
-      logger.warn("The pipeline recovery listener failed", e);
+      file.getBlocks().onLeaseLost();
     }
   }
 }

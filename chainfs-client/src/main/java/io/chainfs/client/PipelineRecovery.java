@@ -1,4 +1,4 @@
-package io.chainfs.client.internal.write;
+package io.chainfs.client;
 
 import java.time.Duration;
 
@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param blamedAddress the first member that was replaced, or empty if none was at fault
  * @param planned whether a member asked to leave, so that the old chain ran until {@code copy}
- * @param detection from the last progress to the diagnosis
+ * @param detection from the last progress to the error or the first suspicion
  * @param stamp waiting for the new stamp and members
  * @param copy opening the new chain, which includes the copy to the replacement
  * @param commit committing the pipeline

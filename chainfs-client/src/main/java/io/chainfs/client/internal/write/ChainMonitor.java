@@ -1,0 +1,143 @@
+package io.chainfs.client.internal.write;
+
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives suspicions from what a stream's acks and link report. It sends nothing. A suspicion needs
+ * both an unusually long wait and a member that explains it. See docs/protocol.md.
+ */
+final class ChainMonitor {
+  private static final int DEADLINE_FACTOR = 9;
+  private static final int OUTLIER_FACTOR = 4;
+
+  /** The disk time allowed for the first sync of a copied prefix: 10 MB/s. */
+  private static final long PREFIX_NANOS_PER_BYTE = 100;
+
+  /** A stall of this length needs no explanation, unless all members wait for their disks. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
+
+  private final EventLoop loop;
+  private final Pipeline pipeline;
+  private final int timeoutFactor;
+  private AckTimeout ackTimeout;
+
+  /** The length of the prefix, until all members have opened the stream. */
+  private long prefixBytes;
+
+  private long waitStartNanos;
+
+  ChainMonitor(
+      EventLoop loop,
+      Pipeline pipeline,
+      long prefixBytes,
+      AckTimeout ackTimeout,
+      int timeoutFactor) {
+    this.loop = loop;
+    this.pipeline = pipeline;
+    this.prefixBytes = prefixBytes;
+    this.ackTimeout = ackTimeout;
+    this.timeoutFactor = timeoutFactor;
+    waitStartNanos = loop.nanoTime();
+  }
+
+  void setAckTimeout(AckTimeout newAckTimeout) {
+    ackTimeout = newAckTimeout;
+  }
+
+  void startWait() {
+    waitStartNanos = loop.nanoTime();
+  }
+
+  void recordProgress() {
+    long nowNanos = loop.nanoTime();
+    if (prefixBytes == 0) {
+      ackTimeout.recordWait(waitStartNanos, nowNanos);
+    }
+    prefixBytes = 0;
+    waitStartNanos = nowNanos;
+  }
+
+  long getWaitStartNanos() {
+    return waitStartNanos;
+  }
+
+  /**
+   * Returns whether the wait has passed the deadline after which a suspicion counts as a failure.
+   */
+  boolean isOverdue() {
+    return loop.nanoTime() - waitStartNanos >= DEADLINE_FACTOR * getTimeoutNanos();
+  }
+
+  /**
+   * Returns the suspected cause of the current wait, if any.
+   *
+   * @param silentMemberIndex the first member that does not answer, or -1
+   * @param diskNanos gives a member's running or last wait for durability
+   * @param queueNanos gives the time for which a member has withheld credit
+   */
+  @Nullable ChainFault findSuspicion(
+      int silentMemberIndex,
+      boolean copying,
+      IntToLongFunction diskNanos,
+      IntToLongFunction queueNanos) {
+    long waitNanos = loop.nanoTime() - waitStartNanos;
+    if (waitNanos < getTimeoutNanos()) {
+      return null;
+    }
+    if (silentMemberIndex >= 0) {
+      return new ChainFault(
+          ChainFault.Kind.SILENT,
+          pipeline,
+          1 << silentMemberIndex,
+          ErrorCode.UNAVAILABLE,
+          "no answer to a ping");
+    }
+    int memberMask =
+        findOutlier(diskNanos, 2 * getTimeoutNanos() + prefixBytes * PREFIX_NANOS_PER_BYTE);
+    if (memberMask != 0) {
+      return new ChainFault(
+          ChainFault.Kind.STALLED, pipeline, memberMask, ErrorCode.TIMEOUT, "no disk progress");
+    }
+    if (copying || waitNanos < STALL_TIMEOUT.toNanos()) {
+      return null;
+    }
+    for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+      memberMask |=
+          diskNanos.applyAsLong(index) + queueNanos.applyAsLong(index) > waitNanos / OUTLIER_FACTOR
+              ? 1 << index
+              : 0;
+    }
+    return Integer.bitCount(memberMask) == Limits.REPLICA_COUNT
+        ? null
+        : new ChainFault(
+            ChainFault.Kind.STALLED,
+            pipeline,
+            memberMask,
+            ErrorCode.TIMEOUT,
+            "no progress for " + STALL_TIMEOUT.toSeconds() + " s");
+  }
+
+  private long getTimeoutNanos() {
+    return timeoutFactor * ackTimeout.getNanos(waitStartNanos);
+  }
+
+  /** Returns the mask of the member whose time is far above that of both others, or 0. */
+  private static int findOutlier(IntToLongFunction memberNanos, long minNanos) {
+    for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+      long otherNanos =
+          Math.max(
+              memberNanos.applyAsLong((index + 1) % Limits.REPLICA_COUNT),
+              memberNanos.applyAsLong((index + 2) % Limits.REPLICA_COUNT));
+      if (memberNanos.applyAsLong(index) >= Math.max(minNanos, OUTLIER_FACTOR * otherNanos)) {
+        return 1 << index;
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,121 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.client.ClientMetrics;
+import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.WriterStatistics;
+import io.chainfs.simulation.cluster.StorageHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SuspicionScenarioTest extends Scenario {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void frozenMemberStallsAFlushForUnder300Milliseconds(int memberIndex) {
+    file.writeAndFlush(40_000);
+    StorageHost frozen = file.locateChain().get(memberIndex);
+    frozen.pause();
+
+    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofMillis(300));
+
+    assertThat(file.locateChain()).doesNotContain(frozen);
+    assertThat(getMetrics().recoveryCount()).isOne();
+    assertThat(getMetrics().flushLatency().getCount()).isEqualTo(2);
+    assertThat(getMetrics().flushLatency().getPercentile(50)).isLessThan(Duration.ofMillis(100));
+    assertThat(getMetrics().flushLatency().getPercentile(99))
+        .isBetween(Duration.ofMillis(100), Duration.ofMillis(340));
+    file.closeAndVerify();
+  }
+
+  @Test
+  void wrongSuspicionCostsACopyAndNoStall() {
+    file.writeAndFlush(40_000);
+    List<StorageHost> chain = file.locateChain();
+    chain.get(1).pause();
+    CompletableFuture<Long> flush = file.startFlush(300);
+    holdNextFrame(frame -> frame.isRequest(StorageMethods.READ_REPLICA));
+
+    chain.get(1).resume();
+
+    simulation.runUntil(flush::isDone, Duration.ofMillis(30));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(file.locateChain()).isEqualTo(chain);
+    assertThat(getMetrics().recoveryCount()).isZero();
+    assertThat(getMetrics().wastedCopyBytes()).isEqualTo(40_000);
+    file.closeAndVerify();
+  }
+
+  @Test
+  void frozenReplacementIsReplacedToo() {
+    file.writeAndFlush(40_000);
+    file.locateChain().get(1).pause();
+    interceptOnce(
+        frame -> frame.isRequest(StorageMethods.PRECOPY_REPLICA),
+        frame -> cluster.getHost(frame.getDestination()).pause());
+
+    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofSeconds(2));
+
+    file.closeAndVerify();
+  }
+
+  @Test
+  void pauseOfTheWriterRaisesNoSuspicion() {
+    file.writeAndFlush(40_000);
+    CompletableFuture<Long> flush = file.startFlush(300);
+    simulation.await(
+        interceptOnce(
+            frame -> frame.getType() == FrameType.ACK, frame -> file.getClient().pause()));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    file.getClient().resume();
+
+    simulation.await(flush);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(getMetrics().recoveryCount() + getMetrics().wastedReplacementCount()).isZero();
+  }
+
+  @Test
+  void killAndFreezeTogetherStallNoWriterForASecond() {
+    List<ScenarioFile> logs =
+        IntStream.range(0, 100)
+            .mapToObj(index -> new ScenarioFile(cluster, "log" + index))
+            .toList();
+    logs.forEach(log -> log.writeAndFlush(20_000));
+
+    cluster.getStorageHosts().get(0).crash();
+    cluster.getStorageHosts().get(1).pause();
+
+    List<CompletableFuture<Long>> flushes = logs.stream().map(log -> log.startFlush(300)).toList();
+    simulation.runUntil(
+        () -> flushes.stream().allMatch(CompletableFuture::isDone), Duration.ofSeconds(1));
+    logs.forEach(ScenarioFile::closeAndVerify);
+  }
+
+  @Test
+  void leaseRenewalReportsAFlushThatIsStillWaiting() {
+    file.writeAndFlush(300);
+    cluster.getStorageHosts().forEach(StorageHost::pause);
+    file.startFlush(300);
+
+    WriterStatistics statistics =
+        holdNextFrame(frame -> frame.isRequest(NamespaceMethods.RENEW_LEASES))
+            .parseRequest(NamespaceMethods.RENEW_LEASES)
+            .getStatistics(0);
+
+    assertThat(statistics.getFlushCount()).isOne();
+    assertThat(statistics.getMeanFlushMicros()).isBetween(1L, 100_000L);
+    assertThat(statistics.getMaxFlushMicros()).isGreaterThan(10_000_000);
+  }
+
+  private ClientMetrics getMetrics() {
+    return file.getClient().getClient().getWriteSession().getMetrics();
+  }
+}
