@@ -114,6 +114,10 @@ public final class SeededRun {
             .set("client.write.log.block.size", sampler.choose(List.of("8KiB", "8MiB")))
             .set("client.write.fan.out", String.valueOf(sampler.chooseBoolean(0.2)))
             .set("client.write.window.size", sampler.choose(List.of("64KiB", "32MiB")));
+    options
+        .set("storage.journal.max.size", sampler.choose(List.of("64KiB", "1MiB")))
+        .set("storage.cache.size", sampler.choose(List.of("64KiB", "1MiB")))
+        .set("storage.rewrite.delay", sampler.choose(List.of("10ms", "3s", "300s")));
     bug.configureCluster(options);
     return options;
   }

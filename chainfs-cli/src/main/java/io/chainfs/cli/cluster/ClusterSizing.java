@@ -8,10 +8,12 @@ import static io.chainfs.storage.node.NodeSettings.TRANSFER_BUFFER_SIZE;
 import static io.chainfs.storage.replica.StoreSettings.BUFFER_SIZE;
 import static io.chainfs.storage.replica.StoreSettings.BULK_DISK_PERCENT;
 import static io.chainfs.storage.replica.StoreSettings.DISK_THREADS;
+import static io.chainfs.storage.replica.StoreSettings.JOURNAL_MAX_SIZE;
 import static io.chainfs.storage.replica.StoreSettings.JOURNAL_SIZE;
 import static io.chainfs.storage.replica.StoreSettings.RESERVED_SIZE;
 
 import io.chainfs.config.Settings;
+import io.chainfs.storage.replica.StoreSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,8 +60,6 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
 
   /** The host's write rate, and so the useful total journal size, grows with its cores. */
   private static final long JOURNAL_BYTES_PER_CORE = 128 * MIB;
-
-  private static final long MAX_JOURNAL_BYTES = 1024 * MIB;
 
   /**
    * Sizes the nodes of a new cluster.
@@ -159,16 +159,25 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
         clampToMebibytes(
             Long.highestOneBit(totalJournalBytes / spec.storageNodeCount()),
             4 * MIB,
-            MAX_JOURNAL_BYTES);
-    long bufferBytes =
+            JOURNAL_SIZE.defaultValue());
+    long heapBytes = clampToMebibytes(allocatableBytes / 2, 32 * MIB, 1024 * MIB);
+    long bufferBytes = clampToMebibytes(allocatableBytes / 16, 2 * MIB, BUFFER_SIZE.defaultValue());
+    long cacheBytes =
         clampToMebibytes(
-            allocatableBytes / 8, 2 * MIB, Math.max(BUFFER_SIZE.defaultValue(), journalBytes / 2));
+            (allocatableBytes - heapBytes) / 3, 4 * MIB, StoreSettings.CACHE_SIZE.defaultValue());
+    long maxJournalBytes =
+        clampToMebibytes(
+            host.diskBytes() / 4 * 3 / spec.storageNodeCount(),
+            journalBytes,
+            JOURNAL_MAX_SIZE.defaultValue());
     Map<String, String> settings = new TreeMap<>();
     settings.put(JOURNAL_SIZE.key(), journalBytes / MIB + "MiB");
+    settings.put(JOURNAL_MAX_SIZE.key(), maxJournalBytes / MIB + "MiB");
+    settings.put(StoreSettings.CACHE_SIZE.key(), cacheBytes / MIB + "MiB");
     settings.put(BUFFER_SIZE.key(), bufferBytes / MIB + "MiB");
     settings.put(
         TRANSFER_BUFFER_SIZE.key(),
-        Math.min(2 * bufferBytes, TRANSFER_BUFFER_SIZE.defaultValue()) / MIB + "MiB");
+        Math.min(4 * bufferBytes, TRANSFER_BUFFER_SIZE.defaultValue()) / MIB + "MiB");
     settings.put(BULK_DISK_PERCENT.key(), Integer.toString(computeBulkDiskPercent(spec)));
 
     if (oversubscribed) {
@@ -176,9 +185,7 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     }
 
     Settings effective = Settings.of(settings).withOverrides(spec.settings());
-    long heapBytes = clampToMebibytes(allocatableBytes / 2, 32 * MIB, 1024 * MIB);
-    // Bulk writes use up to half of the buffer size in addition.
-    long directBytes = effective.get(BUFFER_SIZE) * 3 / 2;
+    long directBytes = effective.get(BUFFER_SIZE) + effective.get(StoreSettings.CACHE_SIZE);
     List<String> jvmOptions = createStorageJvmOptions(heapBytes, directBytes, oversubscribed);
     if (isLargeCluster(spec.storageNodeCount() + spec.metadataNodeCount(), host.coreCount())) {
       jvmOptions.addAll(LARGE_CLUSTER_JVM_OPTIONS);

@@ -38,6 +38,7 @@ class ClusterSizingTest {
     assertThat(settings.get(StoreSettings.BULK_DISK_PERCENT)).isEqualTo(33);
     assertThat(StoreSettings.ALL)
         .filteredOn(setting -> !setting.equals(StoreSettings.BULK_DISK_PERCENT))
+        .filteredOn(setting -> !setting.equals(StoreSettings.JOURNAL_MAX_SIZE))
         .allMatch(setting -> settings.get(setting).equals(setting.defaultValue()));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.simulation.SeedRunner;
 import io.chainfs.simulation.SeededRun;
 import io.chainfs.simulation.invariant.Durability;
+import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.simulation.invariant.MonotonicLength;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
@@ -21,6 +22,16 @@ class PlantedBugTest {
   @Test
   void ackBeforeSyncLosesFlushedBytes() {
     assertDetected(AckBeforeSync::new, Durability.class);
+  }
+
+  @Test
+  void unsyncedIndexLosesFlushedBytes() {
+    assertDetected(IndexNotSynced::new, Liveness.class);
+  }
+
+  @Test
+  void segmentFreedBeforeRewriteSyncLosesFlushedBytes() {
+    assertDetected(SegmentFreedBeforeRewriteSync::new, Liveness.class);
   }
 
   @Test

@@ -6,7 +6,6 @@ import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.DiskFault;
 import io.chainfs.simulation.history.History;
 import io.chainfs.storage.disk.SimulatedDisk;
-import io.chainfs.storage.journal.JournalFile;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.HashMap;
@@ -116,7 +115,7 @@ final class DiskFaults {
       boolean includesJournal = sampler.chooseBoolean(0.5);
       SimulatedDisk disk =
           host.getDataDisks().size() > 1 ? host.getJournalDisk() : sampler.choose(host.getDisks());
-      disk.failNextSync(name -> includesJournal || !name.equals(JournalFile.NAME));
+      disk.failNextSync(name -> includesJournal || !isLogSegment(name));
     }
   }
 
@@ -209,7 +208,7 @@ final class DiskFaults {
     stopHost(injection, host);
     allowWipe(host);
     for (String name : sampler.chooseSubset(host.getJournalDisk().listFiles(), 0.5)) {
-      if (name.equals(JournalFile.NAME) ? budget.allowsUnrecordedLoss() : !isReplicaFile(name)) {
+      if (isLogSegment(name) ? budget.allowsUnrecordedLoss() : !isReplicaFile(name)) {
         damageFile(host.getJournalDisk(), name);
       }
     }
@@ -301,6 +300,10 @@ final class DiskFaults {
     StorageHost host = injection.chooseTarget(budget.getDamageableHosts(), sampler);
     history.publish(listener -> listener.onDiskDamaged(host));
     return host;
+  }
+
+  private static boolean isLogSegment(String name) {
+    return name.startsWith("log-");
   }
 
   private static boolean isReplicaFile(String name) {

@@ -16,12 +16,13 @@ class BlockedDataDiskScenarioTest extends Scenario {
         new ClusterOptions()
             .setSeparateDataDiskCount(1)
             .set("block.size", "1MiB")
-            .set("storage.buffer.size", "256KiB"));
+            // 256 KiB of records, at one log page for each.
+            .set("storage.journal.max.size", "5MiB"));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void chainsLeaveBeforeTheBufferIsFull(int memberIndex) {
+  void chainsLeaveBeforeTheLogIsFull(int memberIndex) {
     List<ScenarioFile> logs =
         IntStream.range(0, 12).mapToObj(index -> new ScenarioFile(cluster, "log" + index)).toList();
     logs.forEach(log -> log.writeAndFlush(100));

@@ -38,6 +38,12 @@ public interface Directory {
    */
   boolean tryLock(String name) throws IOException;
 
+  /** Releases the lock and closes all retained files, until the next {@link #tryLock}. */
+  void unlock() throws IOException;
+
+  /** Returns a value that is equal for the directories of one file system. */
+  String getDeviceId() throws IOException;
+
   /**
    * @throws java.nio.file.NoSuchFileException if the file is absent and the mode does not create it
    */

@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs blocking file operations on one directory, off the event loop. Tasks may run concurrently
- * and in any order, so callers order dependent tasks themselves. Confined to the attached event
- * loop.
+ * and in any order, so callers order dependent tasks themselves. Thread-safe.
  */
 public interface Disk {
   /** The alignment of synchronous writes, and the largest unit that a power loss may tear. */
@@ -17,7 +16,7 @@ public interface Disk {
 
   /** A task never waits for the tasks of another queue. */
   enum Queue {
-    JOURNAL,
+    LOG,
     WRITE,
     READ
   }
@@ -39,18 +38,20 @@ public interface Disk {
   /** Returns the name for logs and error messages. */
   String getName();
 
-  /** Sets the loop on which tasks complete. Precedes the first {@link #submit}. */
-  void attach(EventLoop loop);
+  /** Gives {@link Queue#LOG} one thread for each log. */
+  void setLogCount(int logCount);
 
   /** Returns a zeroed buffer for {@link Directory.Mode#SYNCHRONOUS} writes. Thread-safe. */
   ByteBuffer allocateAlignedBuffer(int capacity);
 
-  void submit(Queue queue, Task task);
+  /** The task completes on {@code loop}. */
+  void submit(EventLoop loop, Queue queue, Task task);
 
   /** Submits an operation. The future fails with the operation's own exception. */
-  default <T> CompletableFuture<T> call(Queue queue, Operation<T> operation) {
+  default <T> CompletableFuture<T> call(EventLoop loop, Queue queue, Operation<T> operation) {
     CompletableFuture<T> future = new CompletableFuture<>();
     submit(
+        loop,
         queue,
         new Task() {
           private @Nullable T result;
@@ -72,6 +73,6 @@ public interface Disk {
     return future;
   }
 
-  /** Waits for the submitted tasks, then releases locks and threads. Idempotent. */
+  /** Waits for the submitted tasks, then releases locks and threads. Completes on any loop. */
   CompletableFuture<Void> close();
 }

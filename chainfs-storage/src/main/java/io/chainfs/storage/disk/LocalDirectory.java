@@ -181,7 +181,11 @@ final class LocalDirectory implements Directory, Closeable {
   @Override
   public void delete(String name) throws IOException {
     retainedChannels.closeChannel(name);
-    Files.deleteIfExists(path.resolve(name));
+    try {
+      Files.deleteIfExists(path.resolve(name));
+    } catch (IOException error) {
+      throw classifyError(error);
+    }
   }
 
   @Override
@@ -196,9 +200,20 @@ final class LocalDirectory implements Directory, Closeable {
   }
 
   @Override
+  public String getDeviceId() throws IOException {
+    return Files.getAttribute(path, "unix:dev").toString();
+  }
+
+  @Override
   public void close() throws IOException {
+    unlock();
+  }
+
+  @Override
+  public void unlock() throws IOException {
     retainedChannels.closeAllChannels();
-    for (FileChannel channel : ownedChannels) {
+    for (FileChannel channel : List.copyOf(ownedChannels)) {
+      ownedChannels.remove(channel);
       channel.close();
     }
   }

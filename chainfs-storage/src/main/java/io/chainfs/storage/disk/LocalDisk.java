@@ -9,10 +9,11 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of the local file system. Threads start on demand and exit when idle. */
@@ -20,23 +21,23 @@ public final class LocalDisk implements Disk {
   private static final long IDLE_TIMEOUT_SECONDS = 30;
 
   private final Path path;
-  private final int threadsPerQueue;
   private final LocalDirectory directory;
-  private final Map<Queue, ExecutorService> executors = new EnumMap<>(Queue.class);
+  private final Map<Queue, ThreadPoolExecutor> executors = new EnumMap<>(Queue.class);
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
-  private @Nullable EventLoop loop;
-  private int pendingTaskCount;
-  private boolean closing;
+  private final AtomicBoolean closing = new AtomicBoolean();
+
+  /** The pending tasks, plus one until {@link #close}. It never rises from 0. */
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /**
-   * The journal queue always has one thread.
-   *
    * @param maxRetainedFileCount the most files that stay open between their appends
    */
   public LocalDisk(Path path, int threadsPerQueue, int maxRetainedFileCount) {
     this.path = path;
-    this.threadsPerQueue = threadsPerQueue;
     directory = new LocalDirectory(path, maxRetainedFileCount);
+    for (Queue queue : Queue.values()) {
+      executors.put(queue, createExecutor(queue, queue == Queue.LOG ? 1 : threadsPerQueue));
+    }
   }
 
   @Override
@@ -45,8 +46,10 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
-  public void attach(EventLoop loop) {
-    this.loop = loop;
+  public void setLogCount(int logCount) {
+    ThreadPoolExecutor executor = getExecutor(Queue.LOG);
+    executor.setMaximumPoolSize(logCount);
+    executor.setCorePoolSize(logCount);
   }
 
   @Override
@@ -61,16 +64,16 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
-  public void submit(Queue queue, Task task) {
-    EventLoop completionLoop = Objects.requireNonNull(loop, "submit precedes attach");
-    if (closed.isDone()) {
-      completionLoop.execute(() -> task.complete(new IOException(path + " is closed")));
-      return;
+  public void submit(EventLoop loop, Queue queue, Task task) {
+    if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+      loop.execute(() -> task.complete(new IOException(path + " is closed")));
+    } else {
+      getExecutor(queue).execute(() -> loop.execute(runTask(task)));
     }
-    pendingTaskCount++;
-    executors
-        .computeIfAbsent(queue, this::createExecutor)
-        .execute(() -> completionLoop.execute(runTask(task)));
+  }
+
+  private ThreadPoolExecutor getExecutor(Queue queue) {
+    return Objects.requireNonNull(executors.get(queue));
   }
 
   /** Returns the action that the event loop runs afterward. */
@@ -82,21 +85,18 @@ public final class LocalDisk implements Disk {
       return () -> completeTask(task, error);
     } catch (RuntimeException | Error error) {
       return () -> {
-        pendingTaskCount--;
-        closeIfIdle();
+        releaseReference();
         throw error;
       };
     }
   }
 
   private void completeTask(Task task, @Nullable IOException error) {
-    pendingTaskCount--;
     task.complete(error);
-    closeIfIdle();
+    releaseReference();
   }
 
-  private ExecutorService createExecutor(Queue queue) {
-    int threadCount = queue == Queue.JOURNAL ? 1 : threadsPerQueue;
+  private static ThreadPoolExecutor createExecutor(Queue queue, int threadCount) {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threadCount,
@@ -105,22 +105,23 @@ public final class LocalDisk implements Disk {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("disk-" + queue, true));
-    executor.allowCoreThreadTimeOut(queue != Queue.JOURNAL);
+    executor.allowCoreThreadTimeOut(queue != Queue.LOG);
     return executor;
   }
 
   @Override
   public CompletableFuture<Void> close() {
-    closing = true;
-    closeIfIdle();
+    if (!closing.getAndSet(true)) {
+      releaseReference();
+    }
     return closed;
   }
 
-  private void closeIfIdle() {
-    if (!closing || pendingTaskCount > 0 || closed.isDone()) {
+  private void releaseReference() {
+    if (referenceCount.decrementAndGet() > 0) {
       return;
     }
-    executors.values().forEach(ExecutorService::shutdown);
+    executors.values().forEach(ThreadPoolExecutor::shutdown);
     try {
       directory.close();
       closed.complete(null);

@@ -45,7 +45,11 @@ record LocalFile(Path path, FileChannel channel, Closeable closeAction) implemen
 
   @Override
   public void sync() throws IOException {
-    channel.force(false);
+    try {
+      channel.force(false);
+    } catch (IOException error) {
+      throw LocalDirectory.classifyError(error);
+    }
   }
 
   @Override

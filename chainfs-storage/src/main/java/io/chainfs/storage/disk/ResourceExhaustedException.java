@@ -4,8 +4,8 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An open, write or rename lacked space or a file descriptor. The device is healthy and the
- * operation may be repeated. A sync never throws this exception.
+ * An operation lacked space, an inode or a file descriptor. The device is healthy and the operation
+ * may be repeated. If it was a sync, the writes since the previous sync must be repeated too.
  */
 public final class ResourceExhaustedException extends IOException {
   private static final long serialVersionUID = 1;

@@ -2,6 +2,10 @@ package io.chainfs.storage.replica;
 
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.disk.ResourceExhaustedException;
+import io.chainfs.storage.volume.ReplicaFileName;
+import io.chainfs.storage.volume.Volume;
+import io.chainfs.storage.volume.WorkClass;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,28 +14,28 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Removes the files of deleted replicas from one volume, in bounded batches with pauses. */
+/** Removes the files of one partition's deleted replicas, in bounded batches. */
 final class FileDeletionQueue {
+  /** Lets the deletions of one command share a directory sync. */
   private static final Duration BATCH_DELAY = Duration.ofMillis(10);
+
   private static final int MAX_BATCH_FILE_COUNT = 128;
-  private static final long MAX_BATCH_BYTES = 32 << 20;
+  private static final long LONG_BATCH_BYTES = 32 << 20;
 
   /** On a file system that is mounted with {@code discard}, a deletion occupies the device. */
-  private static final long MAX_PACED_BATCH_BYTES = 8 << 20;
+  private static final long SHORT_BATCH_BYTES = 8 << 20;
 
-  private static final long PACED_BACKLOG_MILLIS = 10_000;
-  private static final long MAX_PACED_DELAY_MILLIS = 500;
-  private static final Duration YIELD_DELAY = Duration.ofSeconds(1);
-
-  private final Volume volume;
   private final EventLoop loop;
+  private final Volume volume;
   private final Set<StoredReplica> replicas = new LinkedHashSet<>();
   private boolean running;
+  private boolean enabled;
 
-  FileDeletionQueue(Volume volume, EventLoop loop) {
-    this.volume = volume;
+  FileDeletionQueue(EventLoop loop, Volume volume) {
     this.loop = loop;
+    this.volume = volume;
   }
 
   void add(StoredReplica replica) {
@@ -44,75 +48,70 @@ final class FileDeletionQueue {
     return replicas;
   }
 
+  void setEnabled(boolean newEnabled) {
+    enabled = newEnabled;
+    scheduleBatch(BATCH_DELAY);
+  }
+
   private void scheduleBatch(Duration delay) {
-    if (!running && !replicas.isEmpty()) {
+    if (enabled && !running && !replicas.isEmpty()) {
       running = true;
-      loop.schedule(delay, this::startBatch);
+      loop.schedule(delay, () -> volume.submit(loop, WorkClass.DELETION, this::createTask));
     }
   }
 
-  private boolean isPaced() {
-    return (volume.getStore().getBulkPacer().isActive()
-            || volume.getWriteQueue().hasPriorityWrites())
-        && volume.getAvailableBytes() > volume.getCapacityBytes() / 10;
-  }
-
-  /** The paced rate is proportional to the backlog, unless flushes wait for the disk. */
-  private Duration computeDelay(int deletedCount) {
-    if (!isPaced() || deletedCount == 0) {
-      return BATCH_DELAY;
-    }
-    if (volume.getWriteQueue().hasPriorityWrites()) {
-      return YIELD_DELAY;
-    }
-    long delayMillis = PACED_BACKLOG_MILLIS * deletedCount / (deletedCount + replicas.size());
-    return BATCH_DELAY.plusMillis(Math.min(delayMillis, MAX_PACED_DELAY_MILLIS));
-  }
-
-  private void startBatch() {
-    if (!volume.isInService()) {
-      return;
+  private Disk.@Nullable Task createTask() {
+    if (!enabled || volume.isFailed()) {
+      return null;
     }
     List<StoredReplica> batch = new ArrayList<>();
-    long maxBatchBytes = isPaced() ? MAX_PACED_BATCH_BYTES : MAX_BATCH_BYTES;
-    long byteCount = 0;
+    long remainingBytes =
+        volume.getQueue().isLogBusy(loop.nanoTime()) ? SHORT_BATCH_BYTES : LONG_BATCH_BYTES;
     for (StoredReplica replica : replicas) {
-      if (batch.size() == MAX_BATCH_FILE_COUNT || byteCount >= maxBatchBytes) {
+      if (batch.size() == MAX_BATCH_FILE_COUNT || remainingBytes <= 0) {
         break;
       }
       ReplicaWriter writer = replica.getWriter();
       if (writer == null || !writer.isWriting()) {
         batch.add(replica);
-        byteCount += replica.getStoredLength();
+        remainingBytes -= replica.getStoredLength();
       }
     }
-    List<ReplicaFileName> names = batch.stream().map(StoredReplica::getName).toList();
-    volume
-        .getDisk()
-        .call(Disk.Queue.WRITE, directory -> deleteFiles(directory, names))
-        .whenComplete(
-            loop.guardCallback(
-                (space, error) -> {
-                  if (error != null) {
-                    volume.fail(error);
-                    return;
-                  }
-                  volume.setSpace(space);
-                  batch.forEach(replicas::remove);
-                  running = false;
-                  scheduleBatch(computeDelay(batch.size()));
-                }));
+    return new DeletionTask(batch);
   }
 
-  private static Directory.Space deleteFiles(Directory directory, List<ReplicaFileName> names)
-      throws IOException {
-    for (ReplicaFileName name : names) {
-      directory.delete(name.toOpen().toString());
-      if (name.isSealed()) {
-        directory.delete(name.toString());
+  private final class DeletionTask implements Disk.Task {
+    private final List<StoredReplica> batch;
+    private final List<ReplicaFileName> names;
+
+    DeletionTask(List<StoredReplica> batch) {
+      this.batch = batch;
+      names = batch.stream().map(StoredReplica::getName).toList();
+    }
+
+    @Override
+    public void run(Directory directory) throws IOException {
+      for (ReplicaFileName name : names) {
+        directory.delete(name.toOpen().toString());
+        if (name.isSealed()) {
+          directory.delete(name.toString());
+        }
+      }
+      directory.sync();
+      volume.setSpace(directory.getSpace());
+    }
+
+    @Override
+    public void complete(@Nullable IOException error) {
+      running = false;
+      if (error == null) {
+        batch.forEach(replicas::remove);
+        scheduleBatch(BATCH_DELAY);
+      } else if (error instanceof ResourceExhaustedException) {
+        scheduleBatch(Volume.RETRY_DELAY);
+      } else {
+        volume.fail(error);
       }
     }
-    directory.sync();
-    return directory.getSpace();
   }
 }

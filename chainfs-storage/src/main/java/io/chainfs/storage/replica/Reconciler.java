@@ -1,133 +1,112 @@
 package io.chainfs.storage.replica;
 
-import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.Shards;
 import io.chainfs.storage.replica.ReplayedState.ReplayedReplica;
+import io.chainfs.storage.volume.ReplicaFile;
+import io.chainfs.storage.volume.ReplicaFileName;
+import io.chainfs.storage.volume.Volume;
+import io.chainfs.storage.volume.VolumeScan;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares the replayed state with the data directories at start, and marks as damaged every
- * replica that is not provably complete.
+ * Compares one shard's replayed state with the files at start, marks as damaged every replica that
+ * is not provably complete, and passes the result to the store.
  */
 final class Reconciler {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
 
   private final ReplayedState state;
-  private final List<VolumeScan> volumes;
+  private final List<VolumeScan> scans;
+  private final Predicate<ReplicaFileName> inShard;
 
-  Reconciler(ReplayedState state, List<VolumeScan> volumes) {
+  Reconciler(ReplayedState state, List<VolumeScan> scans, int shardIndex, int shardCount) {
     this.state = state;
-    this.volumes = volumes;
+    this.scans = scans;
+    inShard = name -> Shards.getShardIndex(name.blockId(), shardCount) == shardIndex;
   }
 
   /**
-   * Returns the storage ID on which all directories agree, or 0 if none is formatted.
-   *
-   * @param journalStorageId 0 if there is no readable checkpoint
+   * @param recordsLost whether durable log records are missing from the state
    */
-  long resolveStorageId(long journalStorageId, String journalDirectory) throws ChainFsException {
-    long storageId = journalStorageId;
-    String source = "journal directory " + journalDirectory;
-    for (VolumeScan volume : volumes) {
-      long markerStorageId = volume.getMarker().storageId();
-      String description = "data directory " + volume.getDisk().getName();
-      if (storageId == 0) {
-        storageId = markerStorageId;
-        source = description;
-      } else if (volume.hasMarker() && markerStorageId != storageId) {
-        throw new ChainFsException(
-            ErrorCode.INVALID_ARGUMENT,
-            "%s has storageId=%d, but %s has storageId=%d; they belong to different storage nodes"
-                .formatted(description, markerStorageId, source, storageId));
+  void reconcileState(
+      boolean recordsLost, Set<Integer> segmentNumbers, List<VolumeScan> rolledBackScans) {
+    for (VolumeScan scan : scans) {
+      scan.getSealedFiles().stream()
+          .filter(inShard)
+          .forEach(name -> state.finalizeReplica(name.instanceId()));
+      for (VolumeScan.OpenFile file : scan.getOpenFiles()) {
+        if (inShard.test(file.name())) {
+          reconcileOpenFile(scan, file, recordsLost, rolledBackScans.contains(scan));
+        }
       }
     }
-    for (VolumeScan volume : volumes) {
-      if (storageId == 0 && !volume.getSealedFiles().isEmpty()) {
-        throw new ChainFsException(
-            ErrorCode.DISK_FAILED,
-            ("data directory %s has replica files, but no directory has a readable storage ID;"
-                    + " empty it to format the node")
-                .formatted(volume.getDisk().getName()));
-      }
-    }
-    return storageId;
-  }
-
-  /**
-   * @param recordsLost whether durable journal records are missing from the state
-   */
-  void reconcileState(boolean recordsLost) {
     for (ReplayedReplica replica : state.replicasByInstanceId.values()) {
-      if (replica.buffer.getLength() != replica.name.storedLength()) {
+      if (!segmentNumbers.containsAll(replica.content.extents.listSegmentNumbers())) {
+        markDamaged(replica, "a log segment is missing");
+        replica.content.truncateToFile();
+      }
+      if (replica.content.buffer.getEnd() != replica.name.storedLength()) {
         // The seal was recorded before its last bytes, and so has never been acknowledged.
         replica.name = replica.name.toOpen();
       }
-    }
-    for (VolumeScan volume : volumes) {
-      volume.getSealedFiles().forEach(name -> state.finalizeReplica(name.instanceId()));
-      reconcileOpenFiles(volume, recordsLost);
-      mergeMarker(volume.getMarker(), recordsLost);
-    }
-    for (ReplayedReplica replica : state.replicasByInstanceId.values()) {
-      if (replica.volume == null && replica.buffer.getFileLength() > 0) {
+      if (replica.volume == null && replica.content.fileLength > 0) {
         markDamaged(replica, "its file is missing");
       } else if (recordsLost && !replica.name.isSealed()) {
-        markDamaged(replica, "journal records are lost");
-      }
-    }
-    resetVolumeSequences();
-  }
-
-  private void reconcileOpenFiles(VolumeScan volume, boolean recordsLost) {
-    VolumeMarker marker = volume.getMarker();
-    long recordedSequence = state.volumeSequences.getOrDefault(marker.volumeId(), 0L);
-    boolean rolledBack = marker.sequence() < recordedSequence;
-    if (rolledBack) {
-      LOG.warn(
-          "Data directory {} has been rolled back: sequence={}, expected at least {}",
-          volume.getDisk().getName(),
-          marker.sequence(),
-          recordedSequence);
-    }
-    for (VolumeScan.OpenFile file : volume.getOpenFiles()) {
-      ReplicaFileName name = file.name();
-      if (recordsLost && !state.deletedInstanceIds.contains(name.instanceId())) {
-        state.createReplica(name.instanceId(), name.replicaId(), name.blockId(), 0);
-      }
-      ReplayedReplica replica = state.replicasByInstanceId.get(name.instanceId());
-      if (replica == null) {
-        continue;
-      }
-      replica.volume = volume;
-      int fileLength = replica.buffer.getFileLength();
-      if (file.size() < ReplicaFile.getPosition(fileLength)) {
-        markDamaged(replica, "its file is shorter than fileLength=" + fileLength);
-      } else if (rolledBack && fileLength > 0) {
-        markDamaged(replica, "its data directory has been rolled back");
+        markDamaged(replica, "log records are lost");
       }
     }
   }
 
-  private void mergeMarker(VolumeMarker marker, boolean recordsLost) {
-    NodeState node = state.nodeState;
-    state.setNodeState(
-        node.clusterId().isEmpty() ? marker.clusterId() : node.clusterId(),
-        Math.max(node.witnessedLogIndex(), marker.witnessedLogIndex()),
-        node.journalLost() || recordsLost);
+  /** {@code volumes} correspond to the scans. The store takes over the state's buffers. */
+  void restoreReplicas(ShardStore store, List<Volume> volumes) {
+    // The log's replicas come first, because they supersede files with the same replica ID.
+    for (ReplayedReplica replica : state.replicasByInstanceId.values()) {
+      Volume volume = replica.volume == null ? null : volumes.get(scans.indexOf(replica.volume));
+      store.restoreReplica(
+          replica, volume, state.damagedInstanceIds.contains(replica.name.instanceId()));
+    }
+    for (int index = 0; index < scans.size(); index++) {
+      for (ReplicaFileName name : scans.get(index).getSealedFiles()) {
+        if (inShard.test(name)) {
+          store.restoreFile(
+              name,
+              volumes.get(index),
+              state.damagedInstanceIds.contains(name.instanceId()),
+              state.deletedInstanceIds.contains(name.instanceId()));
+        }
+      }
+      for (VolumeScan.OpenFile file : scans.get(index).getOpenFiles()) {
+        if (inShard.test(file.name())
+            && !state.replicasByInstanceId.containsKey(file.name().instanceId())) {
+          store.restoreFile(
+              file.name(), volumes.get(index), /* damaged= */ false, /* deleted= */ true);
+        }
+      }
+    }
+    state.replicasByInstanceId.clear();
   }
 
-  private void resetVolumeSequences() {
-    volumes.forEach(volume -> state.volumeSequences.remove(volume.getMarker().volumeId()));
-    for (long volumeId : state.volumeSequences.keySet()) {
-      LOG.warn("The data directory with volumeId={} has been emptied or removed", volumeId);
+  private void reconcileOpenFile(
+      VolumeScan scan, VolumeScan.OpenFile file, boolean recordsLost, boolean rolledBack) {
+    ReplicaFileName name = file.name();
+    if (recordsLost && !state.deletedInstanceIds.contains(name.instanceId())) {
+      state.createReplica(name.instanceId(), name.replicaId(), name.blockId(), 0);
     }
-    state.volumeSequences.clear();
-    for (VolumeScan volume : volumes) {
-      if (volume.hasMarker()) {
-        state.setVolumeSequence(volume.getMarker().volumeId(), volume.getMarker().sequence());
-      }
+    ReplayedReplica replica = state.replicasByInstanceId.get(name.instanceId());
+    if (replica == null) {
+      return;
+    }
+    replica.volume = scan;
+    int fileLength = replica.content.fileLength;
+    replica.writeInterrupted = file.size() > ReplicaFile.getPosition(fileLength);
+    if (file.size() < ReplicaFile.getPosition(fileLength)) {
+      markDamaged(replica, "its file is shorter than fileLength=" + fileLength);
+    } else if (rolledBack && fileLength > 0) {
+      markDamaged(replica, "its data directory has been rolled back");
     }
   }
 

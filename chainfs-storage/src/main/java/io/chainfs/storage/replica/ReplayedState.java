@@ -1,38 +1,47 @@
 package io.chainfs.storage.replica;
 
-import io.chainfs.storage.journal.RecordHandler;
+import io.chainfs.protocol.Shards;
+import io.chainfs.storage.log.ReplayHandler;
+import io.chainfs.storage.volume.ReplicaFile;
+import io.chainfs.storage.volume.ReplicaFileName;
+import io.chainfs.storage.volume.VolumeScan;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The state that the checkpoint and the journal describe. One thread uses it at a time. */
-final class ReplayedState implements RecordHandler {
-  /** A replica that is not finalized. */
+/** The state that one shard's checkpoint and log describe. One thread uses it at a time. */
+final class ReplayedState implements ReplayHandler {
+  /** A replica that is not finalized. Its buffer has the bytes that must be logged again. */
   static final class ReplayedReplica {
-    final ReplicaBuffer buffer;
+    final ReplicaContent content;
     ReplicaFileName name;
-    long stamp;
 
     /** The data directory that has its file, if one was found. */
     @Nullable VolumeScan volume;
 
-    private ReplayedReplica(ReplicaFileName name, long stamp, ReplicaBuffer buffer) {
+    /**
+     * The file has bytes beyond its recorded length, which count twice until they are rewritten.
+     */
+    boolean writeInterrupted;
+
+    private ReplayedReplica(ReplicaFileName name, ReplicaContent content) {
       this.name = name;
-      this.stamp = stamp;
-      this.buffer = buffer;
+      this.content = content;
     }
   }
 
   final Map<Long, ReplayedReplica> replicasByInstanceId = new LinkedHashMap<>();
   final Map<Long, Long> volumeSequences = new LinkedHashMap<>();
-  final Set<Long> damagedInstanceIds = new LinkedHashSet<>();
-  final Set<Long> deletedInstanceIds = new LinkedHashSet<>();
-  NodeState nodeState = new NodeState("", 0, false);
+  final Map<Integer, Long> shardSequences = new HashMap<>();
+  final Set<Long> damagedInstanceIds = new HashSet<>();
+  final Set<Long> deletedInstanceIds = new HashSet<>();
+  NodeState nodeState = new NodeState("", 0, 0, false);
 
   private final ByteBufAllocator allocator;
 
@@ -44,40 +53,73 @@ final class ReplayedState implements RecordHandler {
   public void createReplica(long instanceId, long replicaId, long blockId, long stamp) {
     ReplicaFileName name = ReplicaFileName.createOpen(replicaId, blockId, instanceId);
     replicasByInstanceId.putIfAbsent(
-        instanceId, new ReplayedReplica(name, stamp, new ReplicaBuffer(allocator)));
+        instanceId, new ReplayedReplica(name, new ReplicaContent(allocator, stamp)));
   }
 
   @Override
   public void setStamp(long instanceId, long stamp) {
-    ReplayedReplica replica = replicasByInstanceId.get(instanceId);
-    if (replica != null) {
-      replica.stamp = stamp;
-    }
+    updateContent(instanceId, content -> content.stamp = stamp);
   }
 
   @Override
-  public void appendBytes(long instanceId, int offset, ByteBuf data, int index, int length) {
-    ReplayedReplica replica = replicasByInstanceId.get(instanceId);
-    if (replica == null) {
-      return;
-    }
-    int overlapBytes = replica.buffer.getLength() - offset;
-    if (overlapBytes < 0) {
-      markDamaged(instanceId);
-    } else if (overlapBytes < length) {
-      replica.buffer.appendCopy(data, index + overlapBytes, length - overlapBytes);
-    }
+  public void appendBytes(
+      long instanceId, int blockOffset, ByteBuf data, long address, boolean startsExtent) {
+    updateContent(
+        instanceId,
+        content -> {
+          // Only a version 1 journal repeats bytes that its checkpoint has.
+          int overlapBytes = content.buffer.getEnd() - blockOffset;
+          if (overlapBytes < 0) {
+            markDamaged(instanceId);
+          } else if (address != NO_ADDRESS) {
+            addRecord(content, address, blockOffset + data.readableBytes(), startsExtent);
+          } else if (overlapBytes < data.readableBytes()) {
+            content.buffer.appendCopy(data, overlapBytes, data.readableBytes() - overlapBytes);
+          }
+        });
+  }
+
+  @Override
+  public void addExtent(long instanceId, long lastAddress, int endOffset) {
+    updateContent(instanceId, content -> addRecord(content, lastAddress, endOffset, true));
+  }
+
+  private static void addRecord(
+      ReplicaContent content, long address, int endOffset, boolean startsExtent) {
+    content.extents.addRecord(address, endOffset, startsExtent);
+    content.recordedLength = endOffset;
+    content.buffer.reset(endOffset);
+  }
+
+  @Override
+  public void discardLoggedBytes(long instanceId) {
+    updateContent(instanceId, ReplicaContent::truncateToFile);
+  }
+
+  @Override
+  public Set<Integer> listReferencedSegments() {
+    Set<Integer> numbers = new HashSet<>();
+    replicasByInstanceId
+        .values()
+        .forEach(replica -> numbers.addAll(replica.content.extents.listSegmentNumbers()));
+    return numbers;
   }
 
   @Override
   public void setFileLength(long instanceId, int fileLength, int[] checksums) {
-    ReplayedReplica replica = replicasByInstanceId.get(instanceId);
-    if (replica != null) {
-      int count = ReplicaFile.countPendingChecksums(fileLength);
-      int[] known = replica.buffer.getPendingChecksums();
-      replica.buffer.advanceFileLength(
-          fileLength, ReplicaFile.concatenateChecksums(known, checksums, count));
-    }
+    updateContent(
+        instanceId,
+        content -> {
+          content.pendingChecksums =
+              ReplicaFile.concatenateChecksums(
+                  content.pendingChecksums,
+                  checksums,
+                  ReplicaFile.countPendingChecksums(fileLength));
+          content.fileLength = fileLength;
+          content.recordedLength = Math.max(content.recordedLength, fileLength);
+          content.extents.removeFirstExtents(content.extents.countExtentsBefore(fileLength));
+          content.buffer.discardBefore(fileLength);
+        });
   }
 
   @Override
@@ -90,10 +132,8 @@ final class ReplayedState implements RecordHandler {
 
   @Override
   public void finalizeReplica(long instanceId) {
-    ReplayedReplica replica = replicasByInstanceId.remove(instanceId);
-    if (replica != null) {
-      replica.buffer.release();
-    }
+    discardLoggedBytes(instanceId);
+    replicasByInstanceId.remove(instanceId);
   }
 
   @Override
@@ -109,33 +149,46 @@ final class ReplayedState implements RecordHandler {
   }
 
   @Override
-  public void setNodeState(String clusterId, long witnessedLogIndex, boolean journalLost) {
-    nodeState = new NodeState(clusterId, witnessedLogIndex, journalLost);
+  public void setNodeState(
+      String clusterId, long witnessedLogIndex, long witnessedLogTerm, boolean journalLost) {
+    nodeState = new NodeState(clusterId, witnessedLogIndex, witnessedLogTerm, journalLost);
   }
 
   @Override
   public void setVolumeSequence(long volumeId, long sequence) {
-    volumeSequences.put(volumeId, sequence);
+    if (sequence == REMOVED_VOLUME) {
+      volumeSequences.remove(volumeId);
+    } else {
+      volumeSequences.put(volumeId, sequence);
+    }
   }
 
-  /** Captures the state with every buffered byte, so that the journal may be overwritten. */
-  StoreSnapshot takeSnapshot() {
-    List<ReplicaSnapshot> replicas =
-        replicasByInstanceId.values().stream()
-            .map(
-                replica ->
-                    new ReplicaSnapshot(
-                        replica.name, replica.stamp, replica.buffer, replica.buffer.getLength()))
-            .toList();
-    return new StoreSnapshot(
-        nodeState,
-        volumeSequences,
-        replicas,
-        List.copyOf(damagedInstanceIds),
-        List.copyOf(deletedInstanceIds));
+  @Override
+  public void setShardSequence(int shardIndex, long sequence) {
+    shardSequences.put(shardIndex, sequence);
+  }
+
+  /** Takes this shard's part of the single journal of format version 1. */
+  void takeReplicas(ReplayedState source, int shardIndex, int shardCount) {
+    source.replicasByInstanceId.forEach(
+        (instanceId, replica) -> {
+          if (Shards.getShardIndex(replica.name.blockId(), shardCount) == shardIndex) {
+            replicasByInstanceId.put(instanceId, replica);
+          }
+        });
+    source.replicasByInstanceId.keySet().removeAll(replicasByInstanceId.keySet());
+    damagedInstanceIds.addAll(source.damagedInstanceIds);
+    deletedInstanceIds.addAll(source.deletedInstanceIds);
   }
 
   void releaseBuffers() {
-    replicasByInstanceId.values().forEach(replica -> replica.buffer.release());
+    replicasByInstanceId.values().forEach(replica -> replica.content.truncateToFile());
+  }
+
+  private void updateContent(long instanceId, Consumer<ReplicaContent> update) {
+    ReplayedReplica replica = replicasByInstanceId.get(instanceId);
+    if (replica != null) {
+      update.accept(replica.content);
+    }
   }
 }

@@ -6,128 +6,149 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the file of a replica lacks: the bytes after its durable length, and its pending checksums.
- * Appended bytes never change, so other threads may read retained ranges.
+ * The last bytes of a replica, in memory. Appended bytes never change, so other threads may read
+ * retained ranges.
  */
 final class ReplicaBuffer {
   private static final int MIN_PAGE_BYTES = 1024;
-  private static final int MAX_PAGE_BYTES = 32 << 10;
+
+  /** {@code start} is the block offset of index 0. */
+  private record Page(ByteBuf bytes, int start, boolean pooled) {
+    int getEnd() {
+      return start + bytes.writerIndex();
+    }
+  }
 
   private final ByteBufAllocator allocator;
-  private final ArrayDeque<ByteBuf> segments = new ArrayDeque<>(2);
+  private final ArrayDeque<Page> pages = new ArrayDeque<>(2);
+  private @Nullable PagePool pool;
 
-  /** The last segment, unless that is a retained slice of a caller's buffer. */
+  /** The last page, unless that is a retained slice of a caller's buffer. */
   private @Nullable ByteBuf writablePage;
 
-  private int[] pendingChecksums = ReplicaFile.NO_CHECKSUMS;
-  private int fileLength;
-  private int length;
+  private int start;
+  private int end;
 
   ReplicaBuffer(ByteBufAllocator allocator) {
     this.allocator = allocator;
   }
 
-  /** Returns the block offset of the first buffered byte, which is a chunk boundary. */
-  int getFileLength() {
-    return fileLength;
+  /** From now on, the buffer is confined to the pool's event loop. */
+  void attachPool(PagePool newPool) {
+    pool = newPool;
   }
 
-  int getLength() {
-    return length;
+  /** Returns the block offset of the first byte in memory. */
+  int getStart() {
+    return start;
   }
 
-  /** Returns an array that is never modified. */
-  int[] getPendingChecksums() {
-    return pendingChecksums;
+  int getEnd() {
+    return end;
   }
 
   void appendCopy(ByteBuf data, int index, int byteCount) {
     for (int copiedBytes = 0; copiedBytes < byteCount; ) {
       int remainingBytes = byteCount - copiedBytes;
       if (writablePage == null || !writablePage.isWritable()) {
-        // Pages grow with the buffer, which keeps the unused fraction small.
-        int pageBytes = Math.max(2 * remainingBytes - 1, (length - fileLength) / 2);
-        pageBytes = Math.max(MIN_PAGE_BYTES, Math.min(MAX_PAGE_BYTES, pageBytes));
-        pageBytes = Integer.highestOneBit(pageBytes);
-        writablePage = allocator.buffer(pageBytes, pageBytes);
-        segments.add(writablePage);
+        writablePage = addPage(remainingBytes);
       }
       int stepBytes = Math.min(remainingBytes, writablePage.writableBytes());
       writablePage.writeBytes(data, index + copiedBytes, stepBytes);
       copiedBytes += stepBytes;
-      length += stepBytes;
+      end += stepBytes;
     }
+  }
+
+  /** Pages grow with the buffer, which keeps the unused fraction small. */
+  private ByteBuf addPage(int requiredBytes) {
+    int pageBytes = Math.max(2 * requiredBytes - 1, end - start);
+    pageBytes =
+        Integer.highestOneBit(Math.max(MIN_PAGE_BYTES, Math.min(PagePool.PAGE_BYTES, pageBytes)));
+    ByteBuf pooled = pageBytes == PagePool.PAGE_BYTES && pool != null ? pool.takePage() : null;
+    ByteBuf bytes = pooled == null ? allocator.buffer(pageBytes, pageBytes) : pooled;
+    pages.add(new Page(bytes, end, pooled != null));
+    return bytes;
   }
 
   /** Retains the range, unless it is too short to justify keeping all of {@code data} alive. */
   void appendRetained(ByteBuf data, int index, int byteCount) {
-    if (byteCount <= MAX_PAGE_BYTES) {
+    if (byteCount <= PagePool.PAGE_BYTES) {
       appendCopy(data, index, byteCount);
       return;
     }
-    segments.add(data.retainedSlice(index, byteCount));
+    pages.add(new Page(data.retainedSlice(index, byteCount), end, false));
     writablePage = null;
-    length += byteCount;
+    end += byteCount;
+  }
+
+  /** Takes ownership of the bytes that precede {@link #getStart}. */
+  void prependBytes(ByteBuf bytes) {
+    start -= bytes.writerIndex();
+    pages.addFirst(new Page(bytes, start, false));
   }
 
   /** Retains the buffered bytes between two block offsets, which may lie outside the buffer. */
-  RetainedRange retainRange(int start, int end) {
+  RetainedRange retainRange(int rangeStart, int rangeEnd) {
+    int firstOffset = Math.max(rangeStart, start);
     List<ByteBuf> slices = new ArrayList<>();
-    int segmentStart = fileLength;
-    for (ByteBuf segment : segments) {
-      if (segmentStart >= end) {
-        break;
+    // Followers read the end, so the search starts there.
+    for (Iterator<Page> iterator = pages.descendingIterator(); iterator.hasNext(); ) {
+      Page page = iterator.next();
+      if (page.start < rangeEnd) {
+        int from = Math.max(firstOffset, page.start);
+        int to = Math.min(rangeEnd, page.getEnd());
+        if (from >= to) {
+          break;
+        }
+        slices.add(page.bytes.retainedSlice(from - page.start, to - from));
       }
-      int from = Math.max(start - segmentStart, 0);
-      int to = Math.min(end - segmentStart, segment.readableBytes());
-      if (from < to) {
-        slices.add(segment.retainedSlice(segment.readerIndex() + from, to - from));
-      }
-      segmentStart += segment.readableBytes();
     }
-    return new RetainedRange(Math.max(start, fileLength), slices);
+    Collections.reverse(slices);
+    return new RetainedRange(firstOffset, slices);
   }
 
-  /** Drops the bytes that the file now holds. In replay, the file may be ahead of the buffer. */
-  void advanceFileLength(int newFileLength, int[] newPendingChecksums) {
-    int remainingBytes = Math.min(length, newFileLength) - fileLength;
-    while (remainingBytes > 0) {
-      ByteBuf segment = segments.element();
-      int skippedBytes = Math.min(remainingBytes, segment.readableBytes());
-      remainingBytes -= skippedBytes;
-      if (!segment.skipBytes(skippedBytes).isReadable()) {
-        segments.remove().release();
-      }
+  /** Drops the bytes before {@code newStart}, which may exceed the end. */
+  void discardBefore(int newStart) {
+    if (newStart <= start) {
+      return;
     }
-    fileLength = newFileLength;
-    length = Math.max(length, newFileLength);
-    pendingChecksums = newPendingChecksums;
-    if (length - fileLength < CHUNK_BYTES) {
-      compactTail();
+    start = newStart;
+    end = Math.max(end, newStart);
+    if (end - start < CHUNK_BYTES) {
+      // A partial chunk may stay indefinitely, so it must not keep a large page alive.
+      RetainedRange tail = retainRange(start, end);
+      reset(start);
+      tail.getSlices().forEach(slice -> appendCopy(slice, 0, slice.readableBytes()));
+      tail.release();
+    } else {
+      while (pages.element().getEnd() <= start) {
+        releasePage(pages.remove());
+      }
     }
   }
 
-  /** A partial chunk may stay indefinitely, so it must not keep a large segment alive. */
-  private void compactTail() {
-    List<ByteBuf> oldSegments = List.copyOf(segments);
-    segments.clear();
+  /** Drops all bytes, and continues at block offset {@code offset}. */
+  void reset(int offset) {
+    pages.forEach(this::releasePage);
+    pages.clear();
     writablePage = null;
-    length = fileLength;
-    for (ByteBuf segment : oldSegments) {
-      appendCopy(segment, segment.readerIndex(), segment.readableBytes());
-      segment.release();
-    }
+    start = offset;
+    end = offset;
   }
 
-  /** Drops all buffered bytes. */
-  void release() {
-    segments.forEach(ByteBuf::release);
-    segments.clear();
-    writablePage = null;
-    length = fileLength;
+  private void releasePage(Page page) {
+    if (page.pooled) {
+      Objects.requireNonNull(pool).returnPage(page.bytes);
+    } else {
+      page.bytes.release();
+    }
   }
 }

@@ -1,89 +1,99 @@
 package io.chainfs.storage.replica;
 
+import io.chainfs.storage.volume.Volume;
+import io.chainfs.storage.volume.VolumeSelector;
+import io.chainfs.storage.volume.VolumeSet;
+import io.chainfs.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The replicas of a store by ID, and the subsets that must be listed without a full scan. */
+/** Finds and places the replicas of one shard, which the partitions of its volumes hold. */
 final class ReplicaIndex {
-  private final NavigableMap<Long, StoredReplica> replicas = new TreeMap<>();
-  private final Set<ReplicaWriter> writers = new LinkedHashSet<>();
-  private final Set<StoredReplica> damagedReplicas = new LinkedHashSet<>();
-  private long finalizedBytes;
+  private final VolumeSet volumes;
+  private final Function<Volume, VolumePartition> partitionFactory;
+  private final EventLoop loop;
+
+  /** Includes replaced volumes, whose damaged replicas remain until they are deleted. */
+  private final Map<Volume, VolumePartition> partitions = new LinkedHashMap<>();
+
+  ReplicaIndex(
+      EventLoop loop, VolumeSet volumes, Function<Volume, VolumePartition> partitionFactory) {
+    this.loop = loop;
+    this.volumes = volumes;
+    this.partitionFactory = partitionFactory;
+  }
+
+  VolumePartition getPartition(Volume volume) {
+    return partitions.computeIfAbsent(volume, partitionFactory);
+  }
+
+  Collection<VolumePartition> getPartitions() {
+    return partitions.values();
+  }
+
+  /** Returns a partition that accepts {@code byteCount} bytes, if the chosen one does. */
+  Optional<VolumePartition> choosePartition(long byteCount) {
+    Optional<VolumePartition> partition =
+        VolumeSelector.chooseVolume(volumes.listVolumes(), loop.getRandom())
+            .map(this::getPartition)
+            .filter(chosen -> chosen.acceptsBytes(byteCount));
+    if (partition.isEmpty()) {
+      volumes.listVolumes().forEach(volume -> volume.refreshSpace(loop));
+    }
+    return partition;
+  }
+
+  /** Assigns a replica without a file to a volume that accepts it and {@code addedBytes} more. */
+  boolean tryMoveReplica(ReplicaWriter writer, int addedBytes) {
+    Optional<VolumePartition> target =
+        writer.canMove()
+            ? choosePartition((long) writer.getLength() + addedBytes)
+            : Optional.empty();
+    target.ifPresent(writer::moveTo);
+    return target.isPresent();
+  }
 
   @Nullable StoredReplica get(long replicaId) {
-    return replicas.get(replicaId);
-  }
-
-  /** Returns false, and adds nothing, if the replica ID is present. */
-  boolean add(StoredReplica replica) {
-    if (replicas.putIfAbsent(replica.getReplicaId(), replica) != null) {
-      return false;
-    }
-    ReplicaWriter writer = replica.getWriter();
-    if (writer == null) {
-      finalizedBytes += replica.getStoredLength();
-    } else {
-      writers.add(writer);
-    }
-    if (replica.isDamaged()) {
-      addDamaged(replica);
-    }
-    return true;
-  }
-
-  void addDamaged(StoredReplica replica) {
-    damagedReplicas.add(replica);
-  }
-
-  void remove(StoredReplica replica) {
-    replicas.remove(replica.getReplicaId());
-    damagedReplicas.remove(replica);
-    if (!writers.remove(replica.getWriter())) {
-      finalizedBytes -= replica.getStoredLength();
-    }
-  }
-
-  /** Detaches the writer of a replica that has been finalized. */
-  void removeWriter(StoredReplica replica) {
-    writers.remove(replica.getWriter());
-    replica.setWriter(null);
-    finalizedBytes += replica.getStoredLength();
-  }
-
-  Collection<StoredReplica> getReplicas() {
-    return replicas.values();
-  }
-
-  Collection<ReplicaWriter> getWriters() {
-    return writers;
-  }
-
-  Collection<StoredReplica> getDamagedReplicas() {
-    return damagedReplicas;
-  }
-
-  List<Replica> listReplicas(long startAfterReplicaId, int limit) {
-    List<Replica> page = new ArrayList<>();
-    for (StoredReplica replica : replicas.tailMap(startAfterReplicaId, false).values()) {
-      if (page.size() >= limit) {
-        break;
+    for (VolumePartition partition : partitions.values()) {
+      StoredReplica replica = partition.getReplicas().get(replicaId);
+      if (replica != null) {
+        return replica;
       }
+    }
+    return null;
+  }
+
+  int countReplicas() {
+    return partitions.values().stream().mapToInt(partition -> partition.getReplicas().size()).sum();
+  }
+
+  /** Merges the partitions. */
+  List<Replica> listReplicas(long startAfterReplicaId, int limit) {
+    PriorityQueue<StoredReplica> heads =
+        new PriorityQueue<>(Comparator.comparingLong(StoredReplica::getReplicaId));
+    partitions.values().forEach(partition -> addSuccessor(heads, partition, startAfterReplicaId));
+    List<Replica> page = new ArrayList<>();
+    while (page.size() < limit && !heads.isEmpty()) {
+      StoredReplica replica = heads.remove();
       page.add(replica);
+      addSuccessor(heads, replica.getPartition(), replica.getReplicaId());
     }
     return page;
   }
 
-  long computeUsedBytes() {
-    long usedBytes = finalizedBytes;
-    for (ReplicaWriter writer : writers) {
-      usedBytes += writer.getBuffer().getLength();
+  private static void addSuccessor(
+      PriorityQueue<StoredReplica> heads, VolumePartition partition, long replicaId) {
+    Map.Entry<Long, StoredReplica> next = partition.getReplicas().higherEntry(replicaId);
+    if (next != null) {
+      heads.add(next.getValue());
     }
-    return usedBytes;
   }
 }

@@ -5,13 +5,18 @@ import static io.chainfs.protocol.Checksums.CHUNK_BYTES;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.CorruptDataException;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.DiskFile;
 import io.chainfs.storage.disk.ResourceExhaustedException;
-import io.chainfs.storage.journal.CorruptDataException;
+import io.chainfs.storage.log.LogRange;
 import io.chainfs.storage.replica.Replica.Chunks;
+import io.chainfs.storage.volume.ReplicaFile;
+import io.chainfs.storage.volume.ReplicaFileName;
+import io.chainfs.storage.volume.WorkClass;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -20,19 +25,17 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One verified read from a replica's file and buffer. It captures the replica's state at the start,
- * so later appends and write-back do not affect it.
+ * One verified read from a replica's file, the log and memory. It captures the replica's state at
+ * the start, so later appends and compaction do not affect it.
  */
 final class ReplicaRead implements Disk.Task {
-  /** Followers read a few buffered bytes at a time, which costs less than a thread handoff. */
-  private static final int MAX_INLINE_BYTES = 64 << 10;
+  record Request(int offset, int length, WorkClass workClass, CompletableFuture<Chunks> result) {}
 
-  private final JournaledReplicaStore store;
+  private final long storageId;
   private final StoredReplica replica;
   private final ReplicaFileName name;
   private final boolean finalized;
-  private final int requestedOffset;
-  private final int requestedLength;
+  private final Request request;
   private final int start;
   private final int resultEnd;
 
@@ -40,6 +43,11 @@ final class ReplicaRead implements Disk.Task {
   private final int end;
 
   private final int fileLength;
+
+  /** The end of the bytes that come from the file. */
+  private final int fileEnd;
+
+  private final @Nullable LogRange logged;
   private final int[] pendingChecksums;
   private final RetainedRange buffered;
   private final ByteBuf data;
@@ -47,50 +55,62 @@ final class ReplicaRead implements Disk.Task {
   private final CompletableFuture<Chunks> result;
   private int[] checksums = ReplicaFile.NO_CHECKSUMS;
 
-  ReplicaRead(StoredReplica replica, int offset, int length, CompletableFuture<Chunks> result) {
+  ReplicaRead(StoredReplica replica, Request request, ByteBufAllocator allocator, long storageId) {
     this.replica = replica;
-    this.result = result;
-    requestedOffset = offset;
-    requestedLength = length;
-    store = replica.getVolume().getStore();
+    this.request = request;
+    this.storageId = storageId;
+    result = request.result;
     name = replica.getName();
-    start = ReplicaFile.roundDownToChunk(offset);
+    start = ReplicaFile.roundDownToChunk(request.offset);
     end =
-        Math.min(ReplicaFile.countChunks(offset + length) * CHUNK_BYTES, replica.getStoredLength());
+        Math.min(
+            ReplicaFile.countChunks(request.offset + request.length) * CHUNK_BYTES,
+            replica.getStoredLength());
     resultEnd = (int) Math.min(end, replica.getDurableLength());
     ReplicaWriter writer = replica.getWriter();
     finalized = writer == null;
     if (writer == null) {
       fileLength = replica.getStoredLength();
+      fileEnd = end;
+      logged = null;
       pendingChecksums = ReplicaFile.NO_CHECKSUMS;
       buffered = new RetainedRange(end, List.of());
     } else {
-      fileLength = writer.getBuffer().getFileLength();
-      pendingChecksums = writer.getBuffer().getPendingChecksums();
-      buffered = writer.getBuffer().retainRange(start, end);
+      ReplicaContent content = writer.getContent();
+      fileLength = content.fileLength;
+      int firstCachedChunk = ReplicaFile.countChunks(content.buffer.getStart()) * CHUNK_BYTES;
+      // The scrubber verifies the file even where memory has its bytes.
+      fileEnd =
+          Math.min(
+              Math.min(end, fileLength),
+              request.workClass == WorkClass.SCRUB ? end : firstCachedChunk);
+      logged = writer.retainLoggedRange(start, end);
+      pendingChecksums = content.pendingChecksums;
+      buffered = content.buffer.retainRange(Math.max(start, fileEnd), end);
     }
-    data = store.getAllocator().buffer(end - start, end - start);
+    data = allocator.buffer(end - start, end - start);
     dataView = data.nioBuffer(0, end - start).slice();
   }
 
-  void start() {
-    if (start >= fileLength && end - start <= MAX_INLINE_BYTES) {
-      finishData();
-      store.getLoop().execute(() -> complete(null));
-    } else {
-      replica.getVolume().getDisk().submit(Disk.Queue.READ, this);
-    }
+  boolean needsFile() {
+    return fileEnd > start;
+  }
+
+  boolean needsLog() {
+    return logged != null;
   }
 
   @Override
   public void run(Directory directory) throws IOException {
-    int fileEnd = Math.min(end, fileLength);
-    if (fileEnd <= start) {
+    if (logged != null) {
+      logged.readBytes(dataView.slice(logged.getStart() - start, logged.getLength()));
+    }
+    if (!needsFile()) {
       finishData();
       return;
     }
     try (DiskFile diskFile = openFile(directory)) {
-      ReplicaFile file = new ReplicaFile(diskFile, store.getStorageId(), name);
+      ReplicaFile file = new ReplicaFile(diskFile, storageId, name);
       file.readData(start, dataView.slice(0, fileEnd - start));
       finishData();
       file.verifyChecksums(start, fileEnd, checksums, fileLength, pendingChecksums);
@@ -113,7 +133,7 @@ final class ReplicaRead implements Disk.Task {
   }
 
   /** Adds the buffered bytes and computes all checksums. */
-  private void finishData() {
+  void finishData() {
     int index = buffered.getStart() - start;
     for (ByteBuffer view : buffered.getViews()) {
       dataView.put(index, view, view.position(), view.remaining());
@@ -125,6 +145,9 @@ final class ReplicaRead implements Disk.Task {
   @Override
   public void complete(@Nullable IOException error) {
     buffered.release();
+    if (logged != null) {
+      logged.release();
+    }
     try {
       replica.requirePresent();
     } catch (ChainFsException absent) {
@@ -151,7 +174,7 @@ final class ReplicaRead implements Disk.Task {
   private void handleError(IOException error) {
     if (error instanceof NoSuchFileException && !name.isSealed() && replica.isSealed()) {
       // The file was renamed to a name that this read could not know.
-      replica.startRead(requestedOffset, requestedLength, result);
+      replica.startRead(request.offset, request.length, request.workClass, result);
       return;
     }
     ErrorCode code = ErrorCode.OVERLOADED;

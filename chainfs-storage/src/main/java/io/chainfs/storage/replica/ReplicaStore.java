@@ -7,9 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable state of one storage node. Every method, callback and future completion runs on the
- * node's event loop, and no method blocks or invokes a listener inside the call. A mutation takes
- * effect in memory at once and becomes durable later. Futures fail with {@link ChainFsException}.
+ * The durable state of one shard of a storage node. Every method, callback and future completion
+ * runs on the shard's event loop, and no method blocks or invokes a listener inside the call. A
+ * mutation takes effect in memory at once and becomes durable later. Futures fail with {@link
+ * ChainFsException}.
  */
 public interface ReplicaStore {
   /** Receives events that concern the whole node. */
@@ -50,8 +51,15 @@ public interface ReplicaStore {
   /** Returns the highest metadata log index that is durably recorded. */
   long getWitnessedLogIndex();
 
+  /** Returns the term of that entry, or 0 if it is unknown. */
+  long getWitnessedLogTerm();
+
   /** Raises the witnessed index. Always performs a journal sync, so it also probes the device. */
-  CompletableFuture<Void> recordWitnessedLogIndex(long logIndex);
+  CompletableFuture<Void> recordWitnessedLogIndex(long logIndex, long logTerm);
+
+  default CompletableFuture<Void> recordWitnessedLogIndex(long logIndex) {
+    return recordWitnessedLogIndex(logIndex, 0);
+  }
 
   @Nullable Replica getReplica(long replicaId);
 
@@ -77,7 +85,7 @@ public interface ReplicaStore {
   void scrubReplica(long replicaId);
 
   /**
-   * Returns whether callers should stop reading from the network. Appends are still accepted.
+   * Returns whether {@link Replica#isSaturated} holds on every volume.
    *
    * @param direct selects the budget of direct appends instead of that of journaled appends
    */

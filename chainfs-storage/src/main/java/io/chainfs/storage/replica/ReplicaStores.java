@@ -2,6 +2,7 @@ package io.chainfs.storage.replica;
 
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.LocalDisk;
@@ -10,20 +11,23 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
-/**
- * Opens a {@link ReplicaStore}, formatting empty directories. Any thread may call these methods.
- */
+/** Opens the stores of a node, formatting empty directories. Any thread may call these methods. */
 public final class ReplicaStores {
   private static final int MAX_RETAINED_FILE_COUNT = 1024;
 
   private ReplicaStores() {}
 
-  /** Opens the configured directories of the local file system. */
-  public static CompletableFuture<ReplicaStore> openLocal(
-      EventLoop loop, ByteBufAllocator allocator, Settings settings, MeterRegistry meters) {
+  /** Like {@link #openShards}, on the configured directories of the local file system. */
+  public static CompletableFuture<List<ReplicaStore>> openLocalShards(
+      int shardCountIfNew,
+      IntFunction<EventLoop> loops,
+      ByteBufAllocator allocator,
+      Settings settings,
+      MeterRegistry meters) {
     List<String> dataDirectories = settings.get(StoreSettings.DATA_DIRECTORIES);
     String journalDirectory = settings.get(StoreSettings.JOURNAL_DIRECTORY);
     if (journalDirectory.isEmpty() && !dataDirectories.isEmpty()) {
@@ -39,13 +43,20 @@ public final class ReplicaStores {
                         threadCount,
                         Math.max(1, MAX_RETAINED_FILE_COUNT / dataDirectories.size())))
             .toList();
-    Disk journalDisk = new LocalDisk(Path.of(journalDirectory), 1, 1);
-    return open(loop, allocator, journalDisk, dataDisks, settings, meters);
+    Disk journalDisk = new LocalDisk(Path.of(journalDirectory), threadCount, 1);
+    return openShards(shardCountIfNew, loops, allocator, journalDisk, dataDisks, settings, meters);
   }
 
-  /** The store closes the disks, also if opening fails. The future completes on {@code loop}. */
-  public static CompletableFuture<ReplicaStore> open(
-      EventLoop loop,
+  /**
+   * Opens one store for each shard. The future completes on the loop of shard 0. The last store to
+   * close also closes the disks, and so does a failure to open.
+   *
+   * @param shardCountIfNew applies if the node is formatted or migrated now
+   * @param loops returns the loop of a shard index; called once for each shard that the node has
+   */
+  public static CompletableFuture<List<ReplicaStore>> openShards(
+      int shardCountIfNew,
+      IntFunction<EventLoop> loops,
       ByteBufAllocator allocator,
       Disk journalDisk,
       List<? extends Disk> dataDisks,
@@ -57,19 +68,19 @@ public final class ReplicaStores {
               ErrorCode.INVALID_ARGUMENT,
               "storage.data.directories must name at least one directory"));
     }
+    Objects.checkIndex(shardCountIfNew - 1, Shards.MAX_SHARD_COUNT);
+    EventLoop loop = loops.apply(0);
     StoreEnvironment environment =
-        new StoreEnvironment(
-            loop, allocator, journalDisk, List.copyOf(dataDisks), settings, meters);
-    CompletableFuture<ReplicaStore> result = new CompletableFuture<>();
+        new StoreEnvironment(allocator, journalDisk, List.copyOf(dataDisks), settings, meters);
+    CompletableFuture<List<ReplicaStore>> result = new CompletableFuture<>();
     loop.execute(
         () -> {
-          environment.attachDisks();
-          new StoreRecovery(environment)
-              .openStore()
+          new StoreRecovery(environment, loop, loops, shardCountIfNew)
+              .openStores()
               .whenComplete(
-                  (store, error) -> {
+                  (stores, error) -> {
                     if (error == null) {
-                      result.complete(store);
+                      result.complete(stores);
                     } else {
                       result.completeExceptionally(ChainFsException.from(error));
                     }
@@ -78,31 +89,22 @@ public final class ReplicaStores {
     return result;
   }
 
-  /** Like {@link #openShards}, on the configured directories of the local file system. */
-  public static CompletableFuture<List<ReplicaStore>> openLocalShards(
-      int shardCountIfNew,
-      IntFunction<EventLoop> loops,
-      ByteBufAllocator allocator,
-      Settings settings,
-      MeterRegistry meters) {
-    return openLocal(loops.apply(0), allocator, settings, meters).thenApply(List::of);
+  /** Like {@link #openLocalShards}, for a node with one shard. */
+  public static CompletableFuture<ReplicaStore> openLocal(
+      EventLoop loop, ByteBufAllocator allocator, Settings settings, MeterRegistry meters) {
+    return openLocalShards(1, index -> loop, allocator, settings, meters)
+        .thenApply(stores -> stores.get(0));
   }
 
-  /**
-   * Opens one store for each shard. The future completes on the loop of shard 0.
-   *
-   * @param shardCountIfNew the most shards of a node that is formatted or migrated now
-   * @param loops returns the loop of a shard index; called once for each shard that the node has
-   */
-  public static CompletableFuture<List<ReplicaStore>> openShards(
-      int shardCountIfNew,
-      IntFunction<EventLoop> loops,
+  /** Like {@link #openShards}, for a node with one shard. */
+  public static CompletableFuture<ReplicaStore> open(
+      EventLoop loop,
       ByteBufAllocator allocator,
       Disk journalDisk,
       List<? extends Disk> dataDisks,
       Settings settings,
       MeterRegistry meters) {
-    return open(loops.apply(0), allocator, journalDisk, dataDisks, settings, meters)
-        .thenApply(List::of);
+    return openShards(1, index -> loop, allocator, journalDisk, dataDisks, settings, meters)
+        .thenApply(stores -> stores.get(0));
   }
 }

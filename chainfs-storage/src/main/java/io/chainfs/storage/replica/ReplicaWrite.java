@@ -1,71 +1,105 @@
 package io.chainfs.storage.replica;
 
-import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.DiskFile;
+import io.chainfs.storage.log.LogRange;
+import io.chainfs.storage.volume.ReplicaFile;
+import io.chainfs.storage.volume.ReplicaFileName;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One append to a replica file and its sync. The last one also gives the file its sealed name. */
 final class ReplicaWrite {
-  private enum Outcome {
-    NOT_WRITTEN,
-    WRITTEN,
-    FILE_TOO_SHORT
-  }
-
   private final ReplicaWriter writer;
   private final ReplicaFileName name;
-  private final RetainedRange data;
+  private final int start;
+  private final @Nullable LogRange logged;
+  private final RetainedRange buffered;
   private final boolean last;
   private final Directory.Mode mode;
   private int[] pendingChecksums;
-  private Outcome outcome = Outcome.NOT_WRITTEN;
+  private @Nullable IOException logError;
+  private boolean fileTooShort;
+  private boolean written;
 
-  ReplicaWrite(ReplicaWriter writer, RetainedRange data, boolean last, Directory.Mode mode) {
-    this.mode = mode;
+  /** The bytes are those of {@code logged}, followed by those of {@code buffered}. */
+  ReplicaWrite(
+      ReplicaWriter writer,
+      @Nullable LogRange logged,
+      RetainedRange buffered,
+      boolean last,
+      Directory.Mode mode) {
     this.writer = writer;
-    this.data = data;
+    this.logged = logged;
+    this.buffered = buffered;
     this.last = last;
+    this.mode = mode;
     name = writer.getReplica().getName();
-    pendingChecksums = writer.getBuffer().getPendingChecksums();
+    start = writer.getContent().fileLength;
+    pendingChecksums = writer.getContent().pendingChecksums;
   }
 
   int getLength() {
-    return data.getLength();
+    return (logged == null ? 0 : logged.getLength()) + buffered.getLength();
+  }
+
+  /** Counts each extent too, so that reading the log is not mistaken for a slow data disk. */
+  int countOperations() {
+    return 1 + (logged == null ? 0 : logged.getExtentCount());
   }
 
   /** Runs on an I/O thread. */
   void run(Directory directory, long storageId) throws IOException {
+    List<ByteBuffer> data = new ArrayList<>();
+    if (logged != null) {
+      data.add(ByteBuffer.allocate(logged.getLength()));
+      try {
+        logged.readBytes(data.get(0));
+      } catch (IOException error) {
+        logError = error;
+        return;
+      }
+    }
+    data.addAll(buffered.getViews());
     String openName = name.toOpen().toString();
     try (DiskFile file = directory.open(openName, mode)) {
-      if (file.getSize() < ReplicaFile.getPosition(data.getStart())) {
-        outcome = Outcome.FILE_TOO_SHORT;
+      fileTooShort = file.getSize() < ReplicaFile.getPosition(start);
+      if (fileTooShort) {
         return;
       }
       pendingChecksums =
-          new ReplicaFile(file, storageId, name)
-              .append(data.getStart(), pendingChecksums, data.getViews(), last);
+          new ReplicaFile(file, storageId, name).append(start, pendingChecksums, data, last);
       file.sync();
     }
     if (last) {
       directory.rename(openName, name.toString());
     }
-    outcome = Outcome.WRITTEN;
+    written = true;
   }
 
   boolean needsDirectorySync() {
-    return outcome == Outcome.WRITTEN && (last || data.getStart() == 0);
+    return written && (last || start == 0);
   }
 
-  /** Runs on the event loop. If a sync has failed, the writer must have been abandoned. */
-  void complete() {
-    data.release();
-    if (outcome == Outcome.WRITTEN) {
-      writer.applyWrite(data.getStart() + data.getLength(), pendingChecksums, last);
-    } else if (outcome == Outcome.FILE_TOO_SHORT) {
-      StoredReplica replica = writer.getReplica();
-      replica.markDamaged("its file is shorter than fileLength=" + data.getStart());
-      writer.abandon(replica.createError(ErrorCode.REPLICA_UNKNOWN, "is damaged"));
+  /**
+   * Runs on the event loop.
+   *
+   * @param synced false if a file or directory sync of the task has failed
+   */
+  void complete(boolean synced) {
+    buffered.release();
+    if (logged != null) {
+      logged.release();
+    }
+    if (written && synced) {
+      writer.applyWrite(start + getLength(), pendingChecksums, last);
+    } else if (logError != null) {
+      writer.getReplica().onLogUnreadable(logError);
+    } else if (fileTooShort) {
+      writer.getReplica().abandon("its file is shorter than fileLength=" + start);
     }
     writer.finishWrite();
   }

@@ -1,11 +1,15 @@
 package io.chainfs.storage.replica;
 
 import static io.chainfs.protocol.Checksums.CHUNK_BYTES;
-import static io.chainfs.storage.replica.ReplicaFile.roundDownToChunk;
+import static io.chainfs.storage.volume.ReplicaFile.roundDownToChunk;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.storage.disk.Directory;
-import io.chainfs.storage.journal.Journal;
+import io.chainfs.storage.log.LogRange;
+import io.chainfs.storage.log.SegmentedLog;
+import io.chainfs.storage.volume.ReplicaFileName;
+import io.chainfs.storage.volume.WorkClass;
+import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -16,29 +20,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the mutations of one replica durable, until it is finalized.
  *
- * <p>{@code recordedLength} is the prefix that the synced file and the journal records issued so
- * far cover together. It is at least the file length and {@code durableLength}, and falls behind
- * the buffer's length only after a direct append. The journal never receives bytes beyond a gap.
+ * <p>The recorded length falls behind the buffer's end only after a direct append. The log never
+ * receives bytes beyond such a gap, so the durable bytes are always a prefix.
  */
-final class ReplicaWriter implements Journal.Observer {
-  /** Bounds the number of small replicas that await finalization. */
-  private static final int SEALED_OVERHEAD_BYTES = 2 * CHUNK_BYTES;
+final class ReplicaWriter implements SegmentedLog.Observer {
+  /** With more bytes that only the log holds, a direct append would wait long for their rewrite. */
+  private static final int MAX_LOGGED_BYTES_BEFORE_DIRECT_APPEND = 4 << 20;
 
   private record Waiter(int length, long notificationCount, CompletableFuture<Void> future) {}
 
-  private final JournaledReplicaStore store;
-  private final Journal journal;
+  private final EventLoop loop;
+  private final SegmentedLog log;
+  private final LogResidents residents;
   private final StoredReplica replica;
   private final long instanceId;
+  private final ReplicaContent content;
   private final ReplicaBuffer buffer;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(1);
-
-  /** The recorded length at each of the latest checkpoints, newest first. */
-  private final int[] checkpointLengths = new int[Checkpointer.HISTORY_LENGTH];
-
   private @Nullable Runnable durabilityListener;
-  private long stamp;
-  private int recordedLength;
   private int durableLength;
 
   /** The end of the last direct append. */
@@ -47,46 +46,58 @@ final class ReplicaWriter implements Journal.Observer {
   /** The end of the direct appends for which a recovery waits. */
   private int urgentEnd;
 
-  /** The prefix whose durability a sync or a journaled append has requested. */
+  /** The prefix that compaction has asked to move into the file. */
+  private int rewriteEnd;
+
+  /** The prefix whose durability a sync or a logged append has requested. */
   private int requestedLength;
 
   private long requestedNotificationCount;
   private long receivedNotificationCount;
-  private int chargedJournaledBytes;
+
+  /** Until this notification, the log cannot serve the relocated bytes. */
+  private long relocationNotificationCount;
+
+  private int chargedLoggedBytes;
   private int chargedDirectBytes;
+  private int chargedCachedBytes;
+  private WorkClass directClass = WorkClass.BULK;
+  private boolean hasWaiters;
+  private boolean hasFile;
   private boolean writing;
 
   /** The file receives no more writes. */
   private boolean retired;
 
-  /** All bytes in {@code buffer} must be durable in the current checkpoint. */
-  ReplicaWriter(StoredReplica replica, long stamp, ReplicaBuffer buffer) {
+  ReplicaWriter(
+      EventLoop loop,
+      SegmentedLog log,
+      LogResidents residents,
+      StoredReplica replica,
+      ReplicaContent content,
+      boolean hasFile) {
+    this.loop = loop;
+    this.log = log;
+    this.residents = residents;
     this.replica = replica;
-    this.stamp = stamp;
-    this.buffer = buffer;
-    store = replica.getVolume().getStore();
-    journal = store.getJournal();
+    this.content = content;
+    this.hasFile = hasFile;
+    buffer = content.buffer;
     instanceId = replica.getName().instanceId();
-    recordedLength = buffer.getLength();
-    durableLength = recordedLength;
-    Arrays.fill(checkpointLengths, recordedLength);
+    durableLength = content.recordedLength;
   }
 
   StoredReplica getReplica() {
     return replica;
   }
 
-  ReplicaBuffer getBuffer() {
-    return buffer;
-  }
-
-  long getStamp() {
-    return stamp;
+  ReplicaContent getContent() {
+    return content;
   }
 
   /** Never falls below the durable length, even after {@link #abandon}. */
   int getLength() {
-    return Math.max(durableLength, buffer.getLength());
+    return Math.max(durableLength, buffer.getEnd());
   }
 
   int getDurableLength() {
@@ -98,51 +109,58 @@ final class ReplicaWriter implements Journal.Observer {
   }
 
   void recordCreation() {
-    journal
-        .getEncoder()
-        .createReplica(instanceId, replica.getReplicaId(), replica.getBlockId(), stamp);
+    log.getEncoder()
+        .createReplica(instanceId, replica.getReplicaId(), replica.getBlockId(), content.stamp);
     requestNotification();
   }
 
-  void setStamp(long newStamp) {
-    stamp = newStamp;
-    journal.getEncoder().setStamp(instanceId, newStamp);
+  void setStamp(long stamp) {
+    content.stamp = stamp;
+    log.getEncoder().setStamp(instanceId, stamp);
     requestNotification();
   }
 
   void recordSeal() {
     ReplicaFileName name = replica.getName();
-    journal.getEncoder().sealReplica(instanceId, name.length(), name.storedLength());
+    log.getEncoder().sealReplica(instanceId, name.length(), name.storedLength());
     requestNotification();
-    updateWriteBack();
+    residents.addSealed(this);
+    if (directEnd > 0 && buffer.getEnd() - directEnd < directEnd) {
+      // Waiting for a deletion would save little.
+      requestRewrite(Integer.MAX_VALUE);
+    }
+  }
+
+  /** Returns whether a direct append would go to the file. Otherwise it is logged. */
+  boolean acceptsDirectAppend() {
+    return buffer.getStart() <= content.fileLength
+        && content.recordedLength - content.fileLength <= MAX_LOGGED_BYTES_BEFORE_DIRECT_APPEND;
   }
 
   void append(ByteBuf data, int index, int byteCount, boolean direct) {
-    int offset = buffer.getLength();
+    int offset = buffer.getEnd();
     int end = offset + byteCount;
-    if (direct) {
+    if (direct && acceptsDirectAppend()) {
       buffer.appendRetained(data, index, byteCount);
       directEnd = end;
     } else {
       buffer.appendCopy(data, index, byteCount);
       requestedLength = end;
-      store.getWriteBack().onJournaledAppend();
-      store.getBulkPacer().recordJournaledAppend();
-      if (recordedLength == offset && byteCount > 0) {
-        journal.getEncoder().appendBytes(instanceId, offset, data, index, byteCount);
-        recordedLength = end;
+      if (content.recordedLength == offset && byteCount > 0) {
+        log.appendData(instanceId, content.extents, offset, data, index, byteCount);
+        content.recordedLength = end;
         requestNotification();
       } else {
         recordRequestedBytes();
       }
     }
     if (roundDownToChunk(end) > offset) {
-      updateWriteBack();
+      updateState();
     }
   }
 
   CompletableFuture<Void> sync() {
-    requestedLength = buffer.getLength();
+    requestedLength = buffer.getEnd();
     recordRequestedBytes();
     Waiter waiter =
         new Waiter(requestedLength, requestedNotificationCount, new CompletableFuture<>());
@@ -150,27 +168,29 @@ final class ReplicaWriter implements Journal.Observer {
       waiter.future.complete(null);
     } else {
       waiters.add(waiter);
+      hasWaiters = true;
     }
     return waiter.future;
   }
 
-  /**
-   * Journals the requested bytes once the file has every whole chunk of direct bytes among them.
-   */
+  /** Logs the requested bytes once the file has every whole chunk of direct bytes among them. */
   private void recordRequestedBytes() {
-    if (requestedLength > recordedLength
-        && roundDownToChunk(Math.min(directEnd, requestedLength)) <= recordedLength) {
-      RetainedRange range = buffer.retainRange(recordedLength, requestedLength);
-      range.writeRecords(instanceId, journal.getEncoder());
+    if (requestedLength > content.recordedLength
+        && roundDownToChunk(Math.min(directEnd, requestedLength)) <= content.recordedLength) {
+      RetainedRange range = buffer.retainRange(content.recordedLength, requestedLength);
+      for (ByteBuf slice : range.getSlices()) {
+        log.appendData(
+            instanceId, content.extents, content.recordedLength, slice, 0, slice.readableBytes());
+        content.recordedLength += slice.readableBytes();
+      }
       range.release();
-      recordedLength = requestedLength;
       requestNotification();
     }
   }
 
   private void requestNotification() {
     requestedNotificationCount++;
-    journal.notifyWhenDurable(this, recordedLength);
+    log.notifyWhenDurable(this, content.recordedLength);
   }
 
   @Override
@@ -182,11 +202,13 @@ final class ReplicaWriter implements Journal.Observer {
         durabilityListener.run();
       }
     }
-    while (!waiters.isEmpty() && isSatisfied(waiters.element())) {
-      waiters.remove().future.complete(null);
+    while (hasWaiters && isSatisfied(waiters.element())) {
+      Waiter waiter = waiters.remove();
+      hasWaiters = !waiters.isEmpty();
+      waiter.future.complete(null);
     }
     if (canFinalize()) {
-      updateWriteBack();
+      updateState();
     }
   }
 
@@ -195,16 +217,18 @@ final class ReplicaWriter implements Journal.Observer {
   }
 
   void failWaiters(ChainFsException cause) {
-    if (!waiters.isEmpty()) {
+    if (hasWaiters) {
       List<Waiter> failed = List.copyOf(waiters);
       waiters.clear();
-      store
-          .getLoop()
-          .execute(() -> failed.forEach(waiter -> waiter.future.completeExceptionally(cause)));
+      hasWaiters = false;
+      loop.execute(() -> failed.forEach(waiter -> waiter.future.completeExceptionally(cause)));
     }
   }
 
-  /** Fails the waiters and drops the buffered bytes, which the file will never receive. */
+  /**
+   * Fails the waiters and drops the bytes that the file lacks. The replica's deletion or damage
+   * must have been logged, or the log must have stopped.
+   */
   void abandon(ChainFsException cause) {
     failWaiters(cause);
     retire();
@@ -212,32 +236,86 @@ final class ReplicaWriter implements Journal.Observer {
 
   private void retire() {
     retired = true;
-    buffer.release();
-    updateWriteBack();
-  }
-
-  /** Returns the number of bytes in whole chunks that the file lacks. */
-  int getWritableBytes() {
-    return roundDownToChunk(buffer.getLength()) - buffer.getFileLength();
-  }
-
-  /** Returns the number of bytes that only a file write can make durable. */
-  int getDirectBytes() {
-    return retired ? 0 : Math.max(0, roundDownToChunk(directEnd) - recordedLength);
+    log.releaseExtents(content.extents, Integer.MAX_VALUE);
+    content.truncateToFile();
+    residents.removeSealed(this);
+    updateState();
   }
 
   void expediteWrites() {
     if (getDirectBytes() > 0) {
       urgentEnd = directEnd;
-      updateWriteBack();
+      updateState();
     }
   }
 
-  boolean hasUrgentBytes() {
-    return roundDownToChunk(urgentEnd) > recordedLength;
+  void markAsRepair() {
+    directClass = WorkClass.REPAIR;
   }
 
-  boolean canFinalize() {
+  /**
+   * Moves the whole chunks before {@code end} to the file. Beyond the length, it also finalizes.
+   */
+  void requestRewrite(int end) {
+    if (end > rewriteEnd) {
+      rewriteEnd = end;
+      updateState();
+    }
+  }
+
+  /** Returns the number of bytes that the file lacks. */
+  int getUnwrittenBytes() {
+    return buffer.getEnd() - content.fileLength;
+  }
+
+  /** Returns the number of bytes that only a file write can make durable. */
+  int getDirectBytes() {
+    return retired ? 0 : Math.max(0, roundDownToChunk(directEnd) - content.recordedLength);
+  }
+
+  int getCachedBytes() {
+    return chargedCachedBytes;
+  }
+
+  /** Drops the cached bytes that the file holds, and optionally those that the log holds. */
+  void evictBytes(boolean includeLogged) {
+    boolean all =
+        includeLogged
+            && content.recordedLength == buffer.getEnd()
+            && receivedNotificationCount >= relocationNotificationCount;
+    buffer.discardBefore(
+        Math.max(
+            content.fileLength,
+            all ? roundDownToChunk(content.extents.closeDurableExtents(durableLength)) : 0));
+    updateState();
+  }
+
+  /** Logs again the recorded bytes that the file lacks, which must be in memory. */
+  void relocateBytes() {
+    RetainedRange range = buffer.retainRange(content.fileLength, content.recordedLength);
+    log.relocateData(instanceId, content.extents, content.fileLength, range.getViews());
+    range.release();
+    requestNotification();
+    relocationNotificationCount = requestedNotificationCount;
+  }
+
+  /** Returns the class of the next file write, or null if none is due. */
+  @Nullable WorkClass getPendingWork() {
+    if (writing || retired) {
+      return null;
+    }
+    if (getDirectBytes() > 0) {
+      return roundDownToChunk(urgentEnd) > content.recordedLength
+          ? WorkClass.RECOVERY
+          : directClass;
+    }
+    boolean due =
+        roundDownToChunk(Math.min(rewriteEnd, buffer.getEnd())) > content.fileLength
+            || (rewriteEnd > buffer.getEnd() && canFinalize());
+    return due ? WorkClass.REWRITE : null;
+  }
+
+  private boolean canFinalize() {
     return replica.isSealed()
         && durableLength == replica.getName().storedLength()
         && receivedNotificationCount == requestedNotificationCount;
@@ -247,38 +325,69 @@ final class ReplicaWriter implements Journal.Observer {
     return writing;
   }
 
-  boolean canStartWrite() {
-    return !writing && !retired && (getWritableBytes() > 0 || canFinalize());
+  /** A replica can change its volume until its file is created. */
+  boolean canMove() {
+    return !hasFile && !retired;
+  }
+
+  void moveTo(VolumePartition target) {
+    chargeBytes(0, 0, 0);
+    replica.getPartition().getWriteQueue().remove(this);
+    replica.moveTo(target);
+    updateState();
   }
 
   /**
-   * Reports the buffer's size and state to the write-back policy. The partial last chunk of an open
-   * replica is not charged, because write-back cannot free it.
+   * Reports the replica's bytes to the budgets, and queues its next file write. The partial last
+   * chunk is not charged, because no rewrite can free it.
    */
-  void updateWriteBack() {
-    int directBytes = getDirectBytes();
-    int journaledBytes = getWritableBytes() - directBytes;
-    journaledBytes += replica.isSealed() && !retired ? SEALED_OVERHEAD_BYTES : 0;
-    int journaledDelta = journaledBytes - chargedJournaledBytes;
-    int directDelta = directBytes - chargedDirectBytes;
-    chargedJournaledBytes = journaledBytes;
-    chargedDirectBytes = directBytes;
-    replica.getVolume().addUnwrittenBytes(journaledDelta + directDelta);
-    store.getWriteBack().updateWriter(this, journaledDelta, directDelta);
+  void updateState() {
+    int chunkEnd = roundDownToChunk(buffer.getEnd());
+    int directBytes = chunkEnd > content.recordedLength ? chunkEnd - content.recordedLength : 0;
+    chargeBytes(
+        chunkEnd - content.fileLength - directBytes,
+        directBytes,
+        Math.max(0, chunkEnd - buffer.getStart() - directBytes));
+    WorkClass workClass = getPendingWork();
+    if (workClass != null) {
+      replica.getPartition().getWriteQueue().add(this, workClass);
+    } else if (retired) {
+      replica.getPartition().getWriteQueue().remove(this);
+    }
   }
 
-  /** Requires {@link #canStartWrite}. {@code maxBytes} is a multiple of the chunk size. */
-  ReplicaWrite startWrite(int maxBytes) {
+  private void chargeBytes(int loggedBytes, int directBytes, int cachedBytes) {
+    int loggedDelta = loggedBytes - chargedLoggedBytes;
+    residents.addBytes(loggedDelta, cachedBytes - chargedCachedBytes);
+    replica.getPartition().addUnwrittenBytes(loggedDelta, directBytes - chargedDirectBytes);
+    chargedLoggedBytes = loggedBytes;
+    chargedDirectBytes = directBytes;
+    chargedCachedBytes = cachedBytes;
+  }
+
+  /** Retains the part of a range that is neither in the file nor in memory, if there is one. */
+  @Nullable LogRange retainLoggedRange(int start, int end) {
+    int from = Math.max(start, content.fileLength);
+    int to = Math.min(end, buffer.getStart());
+    return from < to ? log.retainRange(instanceId, content.extents, from, to) : null;
+  }
+
+  /** Requires {@link #getPendingWork}. {@code maxBytes} is a multiple of the chunk size. */
+  ReplicaWrite startWrite(int maxBytes, Directory.Mode mode) {
     writing = true;
-    updateWriteBack();
-    boolean last = canFinalize() && getWritableBytes() <= maxBytes;
-    int start = buffer.getFileLength();
-    int end = last ? buffer.getLength() : start + Math.min(getWritableBytes(), maxBytes);
-    Directory.Mode mode =
-        last
-            ? Directory.Mode.APPEND // The footer is not aligned.
-            : replica.getVolume().chooseAppendMode(/* direct= */ directEnd > start);
-    return new ReplicaWrite(this, buffer.retainRange(start, end), last, mode);
+    hasFile = true;
+    int start = content.fileLength;
+    int chunkBytes = roundDownToChunk(getUnwrittenBytes());
+    boolean last =
+        canFinalize()
+            && chunkBytes <= (mode == Directory.Mode.APPEND ? maxBytes : PagePool.PAGE_BYTES);
+    int end = last ? buffer.getEnd() : start + Math.min(chunkBytes, maxBytes);
+    return new ReplicaWrite(
+        this,
+        retainLoggedRange(start, end),
+        buffer.retainRange(start, end),
+        last,
+        last ? Directory.Mode.APPEND : mode); // The footer is not aligned.
   }
 
   /** Applies a write whose bytes and directory entry are durable. */
@@ -287,18 +396,28 @@ final class ReplicaWriter implements Journal.Observer {
       return;
     }
     if (last) {
-      journal.getEncoder().finalizeReplica(instanceId);
+      log.getEncoder().finalizeReplica(instanceId);
       retire();
-      store.onReplicaFinalized(replica);
+      residents.remove(this);
+      replica.markFinalized();
       return;
     }
-    int addedCount = (fileLength - buffer.getFileLength()) / CHUNK_BYTES;
+    int addedCount = (fileLength - content.fileLength) / CHUNK_BYTES;
     int count = pendingChecksums.length;
-    int[] added = Arrays.copyOfRange(pendingChecksums, Math.max(0, count - addedCount), count);
-    buffer.advanceFileLength(fileLength, pendingChecksums);
-    journal.getEncoder().setFileLength(instanceId, fileLength, added);
-    if (fileLength > recordedLength) {
-      recordedLength = fileLength;
+    log.getEncoder()
+        .setFileLength(
+            instanceId,
+            fileLength,
+            Arrays.copyOfRange(pendingChecksums, Math.max(0, count - addedCount), count));
+    log.releaseExtents(content.extents, fileLength);
+    if (directEnd > buffer.getStart() || residents.isCacheNearlyFull()) {
+      // Otherwise the bytes stay, for followers and recovery copies.
+      buffer.discardBefore(fileLength);
+    }
+    content.fileLength = fileLength;
+    content.pendingChecksums = pendingChecksums;
+    if (fileLength > content.recordedLength) {
+      content.recordedLength = fileLength;
       requestNotification();
       recordRequestedBytes();
     }
@@ -307,18 +426,6 @@ final class ReplicaWriter implements Journal.Observer {
   /** Ends a write, whether or not it was applied. */
   void finishWrite() {
     writing = false;
-    updateWriteBack();
-  }
-
-  /**
-   * Captures the state for a new checkpoint, with the bytes that were recorded before replay
-   * starts.
-   *
-   * @param replayAge 0 if replay starts at this checkpoint, 1 at the previous one, and so on
-   */
-  ReplicaSnapshot takeSnapshot(int replayAge) {
-    System.arraycopy(checkpointLengths, 0, checkpointLengths, 1, checkpointLengths.length - 1);
-    checkpointLengths[0] = recordedLength;
-    return new ReplicaSnapshot(replica.getName(), stamp, buffer, checkpointLengths[replayAge]);
+    updateState();
   }
 }

@@ -1,8 +1,6 @@
 package io.chainfs.storage.replica;
 
-import io.chainfs.storage.journal.RecordHandler;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,12 +35,8 @@ final class RetainedRange {
     return views;
   }
 
-  void writeRecords(long instanceId, RecordHandler records) {
-    int offset = start;
-    for (ByteBuffer view : views) {
-      records.appendBytes(instanceId, offset, Unpooled.wrappedBuffer(view), 0, view.remaining());
-      offset += view.remaining();
-    }
+  List<ByteBuf> getSlices() {
+    return slices;
   }
 
   void release() {

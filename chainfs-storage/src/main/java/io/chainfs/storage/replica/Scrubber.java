@@ -1,24 +1,29 @@
 package io.chainfs.storage.replica;
 
+import io.chainfs.config.Settings;
+import io.chainfs.storage.volume.WorkClass;
 import io.chainfs.transport.EventLoop;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads every replica at a limited rate. The reads themselves detect and report damage. */
+/** Reads every replica of one partition at a limited rate. The reads detect and report damage. */
 final class Scrubber {
-  private static final int READ_BYTES = 256 << 10;
+  /** Large enough that a hard disk spends less time on seeks than on transfers. */
+  private static final int READ_BYTES = 1 << 20;
 
   /** The least charge for a read, which limits the seek rate on small replicas. */
   private static final int MIN_CHARGED_BYTES = 128 << 10;
 
-  private final ReplicaStore store;
   private final EventLoop loop;
-  private final LongSupplier bytesPerSecond;
+  private final VolumePartition partition;
+  private final LongSupplier minBytesPerSecond;
+  private final Duration period;
   private final Duration passDelay;
   private final Counter scrubbedBytes;
   private final Set<Long> suspectReplicaIds = new LinkedHashSet<>();
@@ -28,25 +33,31 @@ final class Scrubber {
   private boolean reading;
   private boolean stopped;
 
-  Scrubber(ReplicaStore store, StoreEnvironment environment) {
-    this.store = store;
-    loop = environment.loop();
-    bytesPerSecond = () -> environment.settings().get(StoreSettings.SCRUB_RATE);
-    passDelay = environment.settings().get(StoreSettings.SCRUB_DELAY);
-    scrubbedBytes = environment.meters().counter("chainfs.storage.scrubbed.bytes");
+  /** The node has {@code partitionCount} scrubbers. */
+  Scrubber(
+      EventLoop loop,
+      VolumePartition partition,
+      Settings settings,
+      int partitionCount,
+      MeterRegistry meters) {
+    this.loop = loop;
+    this.partition = partition;
+    minBytesPerSecond = () -> Math.max(1, settings.get(StoreSettings.SCRUB_RATE) / partitionCount);
+    period = settings.get(StoreSettings.SCRUB_PERIOD);
+    passDelay = settings.get(StoreSettings.SCRUB_DELAY);
+    scrubbedBytes = meters.counter("chainfs.storage.scrubbed.bytes");
   }
 
-  /** Schedules a pass over the replicas with higher IDs. Later passes cover all replicas. */
-  void schedulePass(long startAfterReplicaId) {
-    passRunning = false;
-    lastReplicaId = startAfterReplicaId;
-    passTimer =
-        loop.schedule(
-            passDelay,
-            () -> {
-              passRunning = true;
-              resumeReading();
-            });
+  /** A random start lets the scrubber reach every replica despite frequent restarts. */
+  void start() {
+    Set<Long> replicaIds = partition.getReplicas().keySet();
+    int skippedCount = loop.getRandom().nextInt(replicaIds.size() + 1);
+    schedulePass(
+        replicaIds.stream()
+            .skip(skippedCount)
+            .findFirst()
+            .map(replicaId -> replicaId - 1)
+            .orElse(Long.MIN_VALUE));
   }
 
   void addSuspect(long replicaId) {
@@ -61,6 +72,18 @@ final class Scrubber {
     }
   }
 
+  private void schedulePass(long startAfterReplicaId) {
+    passRunning = false;
+    lastReplicaId = startAfterReplicaId;
+    passTimer =
+        loop.schedule(
+            passDelay,
+            () -> {
+              passRunning = true;
+              resumeReading();
+            });
+  }
+
   private void resumeReading() {
     if (!reading) {
       reading = true;
@@ -69,7 +92,7 @@ final class Scrubber {
   }
 
   private void scrubNextReplica() {
-    Replica replica = stopped ? null : chooseReplica();
+    StoredReplica replica = stopped ? null : chooseReplica();
     if (replica == null) {
       reading = false;
     } else {
@@ -77,11 +100,11 @@ final class Scrubber {
     }
   }
 
-  private @Nullable Replica chooseReplica() {
+  private @Nullable StoredReplica chooseReplica() {
     while (!suspectReplicaIds.isEmpty()) {
       long replicaId = suspectReplicaIds.iterator().next();
       suspectReplicaIds.remove(replicaId);
-      Replica suspect = store.getReplica(replicaId);
+      StoredReplica suspect = partition.getReplicas().get(replicaId);
       if (suspect != null) {
         return suspect;
       }
@@ -89,22 +112,29 @@ final class Scrubber {
     if (!passRunning) {
       return null;
     }
-    List<Replica> next = store.listReplicas(lastReplicaId, 1);
-    if (next.isEmpty()) {
+    Map.Entry<Long, StoredReplica> next = partition.getReplicas().higherEntry(lastReplicaId);
+    if (next == null) {
       schedulePass(Long.MIN_VALUE);
       return null;
     }
-    lastReplicaId = next.get(0).getReplicaId();
-    return next.get(0);
+    lastReplicaId = next.getKey();
+    return next.getValue();
   }
 
-  private void scrubRange(Replica replica, long offset, long end) {
+  private long computeBytesPerSecond() {
+    long chargedBytes =
+        partition.getFinalizedBytes() + (long) MIN_CHARGED_BYTES * partition.getReplicas().size();
+    return Math.max(minBytesPerSecond.getAsLong(), chargedBytes / period.toSeconds());
+  }
+
+  private void scrubRange(StoredReplica replica, long offset, long end) {
     int length = (int) Math.min(READ_BYTES, end - offset);
-    Duration delay =
-        Duration.ofSeconds(Math.max(length, MIN_CHARGED_BYTES))
-            .dividedBy(bytesPerSecond.getAsLong());
+    long dueNanos =
+        loop.nanoTime()
+            + Duration.ofSeconds(Math.max(length, MIN_CHARGED_BYTES)).toNanos()
+                / computeBytesPerSecond();
     replica
-        .read(offset, length)
+        .read(offset, length, WorkClass.SCRUB)
         .whenComplete(
             (chunks, error) -> {
               if (error == null) {
@@ -113,7 +143,7 @@ final class Scrubber {
               }
               boolean finished = error != null || offset + length == end;
               loop.schedule(
-                  delay,
+                  Duration.ofNanos(Math.max(0, dueNanos - loop.nanoTime())),
                   finished
                       ? this::scrubNextReplica
                       : () -> scrubRange(replica, offset + length, end));

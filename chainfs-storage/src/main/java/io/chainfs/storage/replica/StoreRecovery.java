@@ -1,228 +1,316 @@
 package io.chainfs.storage.replica;
 
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
-import io.chainfs.storage.disk.DiskFile;
-import io.chainfs.storage.disk.ResourceExhaustedException;
-import io.chainfs.storage.journal.CheckpointFile;
-import io.chainfs.storage.journal.CheckpointHeader;
-import io.chainfs.storage.journal.CorruptDataException;
-import io.chainfs.storage.journal.JournalFile;
-import io.chainfs.storage.journal.ReserveFile;
-import io.chainfs.storage.replica.ReplayedState.ReplayedReplica;
+import io.chainfs.storage.log.CheckpointHeader;
+import io.chainfs.storage.log.LogLayout;
+import io.chainfs.storage.log.LogReplay;
 import io.chainfs.storage.volume.KnownDirectories;
-import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import io.chainfs.storage.volume.Volume;
+import io.chainfs.storage.volume.VolumeFactory;
+import io.chainfs.storage.volume.VolumeMarker;
+import io.chainfs.storage.volume.VolumeScan;
+import io.chainfs.storage.volume.VolumeSet;
+import io.chainfs.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens a store: replays the journal, scans the data directories, reconciles the two, and writes a
- * checkpoint that needs no journal records. A crash at any step leaves a state that opens again.
+ * Opens the stores of a node: replays the logs, scans the data directories, reconciles the two, and
+ * writes a checkpoint for each shard. That of shard 0 comes last and commits a format or migration.
+ * Nothing that the previous state needs is changed earlier, so a crash at any step is harmless.
  */
 final class StoreRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
 
   private final StoreEnvironment environment;
+  private final Settings settings;
   private final Disk journalDisk;
+  private final IntFunction<EventLoop> loops;
+  private final EventLoop loop;
   private final List<VolumeScan> scans;
-  private final ReplayedState state;
-  private final long journalBytes;
-  private final long salt;
+  private final List<Shard> shards = new ArrayList<>();
+  private final AtomicInteger closedShardCount = new AtomicInteger();
+  private int shardCount;
   private long storageId;
-  private long sequence;
-  private long existingJournalBytes;
-  private @Nullable String journalLossReason;
-  private boolean journalAbsent;
-  private boolean journalDeclaredReplaced;
 
-  StoreRecovery(StoreEnvironment environment) {
+  private final class Shard {
+    private final int index;
+    private final EventLoop loop;
+    private final ReplayedState state = new ReplayedState(environment.allocator());
+    private final LogReplay replay;
+    private @Nullable ShardStore store;
+
+    Shard(int index, EventLoop loop, JournalScan journal) {
+      this.index = index;
+      this.loop = loop;
+      replay = new LogReplay(journal.directory(), journal.fileNames(), index);
+    }
+
+    CompletableFuture<?> replayLog() {
+      return call(journalDisk, directory -> replay.replayRecords(state));
+    }
+
+    /** Runs a step on this shard's loop, and continues on that of shard 0. */
+    CompletableFuture<Void> runStep(Supplier<CompletableFuture<Void>> step) {
+      return CompletableFuture.completedFuture(step)
+          .thenComposeAsync(Supplier::get, loop)
+          .whenCompleteAsync((unused, error) -> {}, StoreRecovery.this.loop);
+    }
+
+    ShardStore getStore() {
+      return Objects.requireNonNull(store);
+    }
+  }
+
+  /** {@code loop} is that of shard 0, on which all methods run. */
+  StoreRecovery(
+      StoreEnvironment environment,
+      EventLoop loop,
+      IntFunction<EventLoop> loops,
+      int shardCountIfNew) {
     this.environment = environment;
+    this.loop = loop;
+    this.loops = loops;
+    shardCount = shardCountIfNew;
+    settings = environment.settings();
     journalDisk = environment.journalDisk();
     scans = environment.dataDisks().stream().map(VolumeScan::new).toList();
-    state = new ReplayedState(environment.allocator());
-    journalBytes = environment.settings().get(StoreSettings.JOURNAL_SIZE) & -Disk.PAGE_BYTES;
-    salt = environment.loop().getRandom().nextLong();
   }
 
-  CompletableFuture<ReplicaStore> openStore() {
-    CompletableFuture<?> replay = call(journalDisk, this::replayJournal);
-    return CompletableFuture.allOf(replay, callOnVolumes(scan -> scan::scanDirectory))
-        .thenCompose(unused -> reconcileState())
-        .thenCompose(unused -> call(journalDisk, this::resetJournal))
-        .thenCompose(unused -> callOnVolumes(this::createVolumePreparation))
-        .thenCompose(unused -> call(journalDisk, this::openJournal))
-        .thenApply(this::createStore)
-        .exceptionallyCompose(
-            error -> {
-              state.releaseBuffers();
-              return environment
-                  .closeDisks()
-                  .thenCompose(unused -> CompletableFuture.failedFuture(error));
+  CompletableFuture<List<ReplicaStore>> openStores() {
+    CompletableFuture<JournalScan> journal =
+        call(journalDisk, directory -> JournalScan.scanDirectory(journalDisk, directory));
+    CompletableFuture<?> firstReplay =
+        journal.thenCompose(
+            scan -> {
+              shards.add(new Shard(0, loop, scan));
+              return shards.get(0).replayLog();
             });
+    return CompletableFuture.allOf(
+            firstReplay, runForEach(scans, scan -> call(scan.getDisk(), scan::scanDirectory)))
+        .thenCompose(unused -> replayOtherShards(journal.join()))
+        .thenCompose(unused -> runForEach(shards, this::preallocateLog))
+        .thenCompose(unused -> restoreStores(journal.join()))
+        .thenCompose(unused -> startStores(journal.join()))
+        .exceptionallyCompose(this::releaseResources);
   }
 
-  private ReplayedState replayJournal(Directory directory) throws IOException {
-    VolumeScan.acquireDirectory(journalDisk, directory, "journal.lock");
-    List<String> names = directory.listFiles();
-    journalAbsent = !names.contains(CheckpointFile.NAME) && !names.contains(JournalFile.NAME);
-    journalDeclaredReplaced = names.contains(KnownDirectories.REPLACEMENT_FILE_NAME);
+  private CompletableFuture<Void> replayOtherShards(JournalScan journal) {
+    Shard first = shards.get(0);
     try {
-      CheckpointHeader checkpoint = CheckpointFile.read(directory, state);
-      storageId = checkpoint.storageId();
-      sequence = checkpoint.sequence();
-      sequence = JournalFile.replay(directory, checkpoint, state);
-      existingJournalBytes = checkpoint.journalBytes();
-    } catch (NoSuchFileException absent) {
-      journalLossReason = "checkpoint file is missing";
-    } catch (CorruptDataException corrupt) {
-      journalLossReason = corrupt.getMessage();
-    }
-    return state;
-  }
-
-  private CompletableFuture<Void> reconcileState() {
-    Reconciler reconciler = new Reconciler(state, scans);
-    try {
-      requireHealthyVolume();
-      storageId = reconciler.resolveStorageId(storageId, journalDisk.getName());
-      if (storageId != 0 && journalAbsent && !journalDeclaredReplaced) {
-        throw KnownDirectories.createMissingJournalError(journalDisk.getName(), storageId);
-      }
-      KnownDirectories.checkVolumes(
-          state.volumeSequences.keySet(),
-          scans.stream().map(VolumeScan::describeDirectory).toList(),
-          environment.settings().get(StoreSettings.REMOVED_VOLUMES));
+      storageId =
+          KnownDirectories.resolveStorageId(
+              first.replay.getStorageId(), journalDisk.getName(), scans);
+      checkDirectories(journal);
     } catch (ChainFsException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
+    boolean formatted = storageId != 0 && !first.replay.isVersion1();
+    if (first.replay.getShardCount() > 0) {
+      shardCount = first.replay.getShardCount();
+    } else if (formatted) {
+      shardCount =
+          1
+              + journal.fileNames().stream()
+                  .mapToInt(LogLayout::parseShardIndex)
+                  .filter(index -> index >= 0)
+                  .max()
+                  .orElse(shardCount - 1);
+    }
+    journalDisk.setLogCount(shardCount);
+    for (int index = 1; index < shardCount; index++) {
+      shards.add(new Shard(index, loops.apply(index), journal));
+      if (first.replay.isVersion1()) {
+        shards.get(index).state.takeReplicas(first.state, index, shardCount);
+      }
+    }
+    return runForEach(formatted ? listOtherShards() : List.of(), Shard::replayLog);
+  }
+
+  private void checkDirectories(JournalScan journal) throws ChainFsException {
+    if (storageId != 0 && !journal.hasJournalFiles() && !journal.isDeclaredReplaced()) {
+      throw KnownDirectories.createMissingJournalError(journalDisk.getName(), storageId);
+    }
+    List<KnownDirectories.DataDirectory> directories = new ArrayList<>();
     for (VolumeScan scan : scans) {
-      if (scan.getMarker().sequence() > sequence) {
-        sequence = scan.getMarker().sequence();
-        if (journalLossReason == null) {
-          journalLossReason = "it is older than data directory " + scan.getDisk().getName();
-        }
-      }
+      String name = scan.getDisk().getName();
+      // A directory with the node's other files is mounted, and has lost only its marker.
+      boolean markerLost =
+          !scan.hasMarker() && (scan.hasReplicaFiles() || name.equals(journalDisk.getName()));
+      directories.add(
+          scan.isFailed()
+              ? new KnownDirectories.DataDirectory(name, 0, false)
+              : new KnownDirectories.DataDirectory(
+                  name, scan.getMarker().volumeId(), scan.isDeclaredReplaced() || markerLost));
     }
+    KnownDirectories.checkVolumes(
+        shards.get(0).state.volumeSequences.keySet(),
+        directories,
+        settings.get(StoreSettings.REMOVED_VOLUMES));
+  }
+
+  private CompletableFuture<?> preallocateLog(Shard shard) {
+    long minBytes = settings.get(StoreSettings.JOURNAL_SIZE) / shardCount;
+    return call(journalDisk, directory -> shard.replay.preallocateSegments(journalDisk, minBytes));
+  }
+
+  private CompletableFuture<Void> restoreStores(JournalScan journal) {
+    Optional<String> lossReason = storageId == 0 ? Optional.empty() : findLossReason();
+    lossReason.ifPresent(
+        reason -> LOG.warn("The journal in {} is lost: {}", journalDisk.getName(), reason));
     if (storageId == 0) {
-      storageId = createRandomId();
-      journalLossReason = state.replicasByInstanceId.isEmpty() ? null : journalLossReason;
+      storageId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
       LOG.info("Formatting {} with storageId={}", journalDisk.getName(), storageId);
-    } else if (journalLossReason != null) {
-      LOG.warn("The journal in {} is lost: {}", journalDisk.getName(), journalLossReason);
     }
-    reconciler.reconcileState(journalLossReason != null);
-    return CompletableFuture.completedFuture(null);
+    VolumeFactory factory =
+        new VolumeFactory(
+            loop::nanoTime,
+            settings.get(StoreSettings.DISK_THREADS),
+            settings.get(StoreSettings.BULK_DISK_PERCENT),
+            settings.get(StoreSettings.RESERVED_SIZE));
+    Volume logVolume = factory.createVolume(journalDisk, journal.deviceId(), journal.space());
+    VolumeSet volumes = new VolumeSet(loop, scans, factory);
+    NodeState nodeState = mergeNodeState(lossReason.isPresent());
+    List<VolumeScan> rolledBackScans = scans.stream().filter(this::isRolledBack).toList();
+    Function<Shard, CompletableFuture<?>> restoration =
+        shard ->
+            shard.runStep(
+                () -> {
+                  Reconciler reconciler =
+                      new Reconciler(shard.state, scans, shard.index, shardCount);
+                  reconciler.reconcileState(
+                      lossReason.isPresent(), shard.replay.getSegmentNumbers(), rolledBackScans);
+                  shard.store =
+                      new ShardStore(
+                          shard.loop,
+                          environment,
+                          logVolume,
+                          volumes,
+                          shard.replay,
+                          createOrigin(shard),
+                          nodeState,
+                          createDiskCloser(environment, closedShardCount, shardCount));
+                  reconciler.restoreReplicas(shard.getStore(), volumes.listVolumes());
+                  return shard.getStore().commitRestoredState();
+                });
+    return runForEach(listOtherShards(), restoration)
+        .thenCompose(unused -> runForEach(shards.subList(0, 1), restoration));
   }
 
-  private void requireHealthyVolume() throws ChainFsException {
-    if (scans.stream().allMatch(VolumeScan::isFailed)) {
-      scans.get(0).requireHealthy();
-    }
+  /** Static, so that the stores do not keep the scans in memory. */
+  private static Supplier<CompletableFuture<Void>> createDiskCloser(
+      StoreEnvironment environment, AtomicInteger closedCount, int shardCount) {
+    return () ->
+        closedCount.incrementAndGet() == shardCount
+            ? environment.closeDisks()
+            : CompletableFuture.completedFuture(null);
   }
 
-  private CheckpointHeader resetJournal(Directory directory) throws IOException {
-    StoreSnapshot snapshot = state.takeSnapshot();
-    try {
-      if (existingJournalBytes != journalBytes) {
-        writeCheckpoint(directory, createHeader(0), snapshot);
-        JournalFile.allocate(journalDisk, directory, journalBytes);
+  private Optional<String> findLossReason() {
+    Shard first = shards.get(0);
+    for (Shard shard : shards) {
+      if (shard.replay.getLossReason().isPresent()) {
+        return shard.replay.getLossReason();
       }
-      CheckpointHeader header = createHeader(journalBytes);
-      writeCheckpoint(directory, header, snapshot);
-      ReserveFile.allocate(directory, journalBytes);
-      return header;
-    } finally {
-      snapshot.release();
-    }
-  }
-
-  private void writeCheckpoint(Directory directory, CheckpointHeader header, StoreSnapshot snapshot)
-      throws IOException {
-    try {
-      CheckpointFile.write(directory, header, snapshot::writeRecords);
-    } catch (ResourceExhaustedException error) {
-      LOG.warn("Releasing the reserve in {}: {}", journalDisk.getName(), error.getMessage());
-      ReserveFile.release(directory);
-      CheckpointFile.write(directory, header, snapshot::writeRecords);
-    }
-  }
-
-  private CheckpointHeader createHeader(long allocatedBytes) {
-    return new CheckpointHeader(storageId, salt, allocatedBytes, 0, 0, sequence);
-  }
-
-  private Disk.Operation<?> createVolumePreparation(VolumeScan scan) {
-    NodeState node = state.nodeState;
-    VolumeMarker marker =
-        new VolumeMarker(
-            storageId, createRandomId(), sequence, node.witnessedLogIndex(), node.clusterId());
-    return directory -> scan.prepareDirectory(directory, marker);
-  }
-
-  private DiskFile openJournal(Directory directory) throws IOException {
-    requireHealthyVolume();
-    if (journalDeclaredReplaced) {
-      directory.delete(KnownDirectories.REPLACEMENT_FILE_NAME);
-      directory.sync();
-    }
-    return directory.open(JournalFile.NAME, Directory.Mode.SYNCHRONOUS);
-  }
-
-  private ReplicaStore createStore(DiskFile journalFile) {
-    JournaledReplicaStore store =
-        new JournaledReplicaStore(
-            environment, journalFile, createHeader(journalBytes), state.nodeState);
-    List<Volume> volumes = scans.stream().map(store::addVolume).toList();
-    List<Volume> healthyVolumes = volumes.stream().filter(Volume::isInService).toList();
-    // The journal's replicas come first, because they supersede files with the same replica ID.
-    for (ReplayedReplica replayed : state.replicasByInstanceId.values()) {
-      Volume volume =
-          replayed.volume == null
-              ? store.chooseVolume().orElse(healthyVolumes.get(0))
-              : volumes.get(scans.indexOf(replayed.volume));
-      StoredReplica replica = createReplica(volume, replayed.name);
-      replica.setWriter(new ReplicaWriter(replica, replayed.stamp, replayed.buffer));
-      store.restoreReplica(replica, false);
-    }
-    for (int index = 0; index < scans.size(); index++) {
-      Volume volume = volumes.get(index);
-      for (ReplicaFileName name : scans.get(index).getSealedFiles()) {
-        boolean deleted = state.deletedInstanceIds.contains(name.instanceId());
-        store.restoreReplica(createReplica(volume, name), deleted);
-      }
-      for (VolumeScan.OpenFile file : scans.get(index).getOpenFiles()) {
-        if (!state.replicasByInstanceId.containsKey(file.name().instanceId())) {
-          store.restoreReplica(createReplica(volume, file.name()), true);
-        }
+      if (shard.replay.getSequence() < first.state.shardSequences.getOrDefault(shard.index, 0L)) {
+        return Optional.of("the log of shardIndex=%d has been rolled back".formatted(shard.index));
       }
     }
-    store.start();
-    return store;
+    return scans.stream()
+        .filter(scan -> scan.getMarker().sequence() > first.replay.getSequence())
+        .map(scan -> "it is older than data directory " + scan.getDisk().getName())
+        .findFirst();
   }
 
-  private StoredReplica createReplica(Volume volume, ReplicaFileName name) {
-    return new StoredReplica(volume, name, state.damagedInstanceIds.contains(name.instanceId()));
+  private NodeState mergeNodeState(boolean recordsLost) {
+    NodeState merged = shards.get(0).state.nodeState;
+    String clusterId = merged.clusterId();
+    for (VolumeScan scan : scans) {
+      clusterId = clusterId.isEmpty() ? scan.getMarker().clusterId() : clusterId;
+      merged = merged.withWitnessedEntry(scan.getMarker().witnessedLogIndex(), 0);
+    }
+    return merged.withRegistration(
+        clusterId,
+        recordsLost || shards.stream().anyMatch(shard -> shard.state.nodeState.journalLost()));
   }
 
-  private long createRandomId() {
-    return environment.loop().getRandom().nextLong(1, Long.MAX_VALUE);
+  private boolean isRolledBack(VolumeScan scan) {
+    VolumeMarker marker = scan.getMarker();
+    long recordedSequence = shards.get(0).state.volumeSequences.getOrDefault(marker.volumeId(), 0L);
+    if (marker.sequence() < recordedSequence) {
+      LOG.warn(
+          "Data directory {} has been rolled back: sequence={}, expected at least {}",
+          scan.getDisk().getName(),
+          marker.sequence(),
+          recordedSequence);
+    }
+    return marker.sequence() < recordedSequence;
   }
 
-  private CompletableFuture<Void> callOnVolumes(Function<VolumeScan, Disk.Operation<?>> factory) {
+  private CheckpointHeader createOrigin(Shard shard) {
+    long markerSequence =
+        shard.index == 0
+            ? scans.stream().mapToLong(scan -> scan.getMarker().sequence()).max().orElse(0)
+            : 0;
+    return shard.replay.createOrigin(
+        storageId, shard.loop.getRandom().nextLong(), shardCount, markerSequence);
+  }
+
+  private CompletableFuture<List<ReplicaStore>> startStores(JournalScan journal) {
+    List<ShardStore> stores = shards.stream().map(Shard::getStore).toList();
+    List<VolumeScan> declared =
+        scans.stream().filter(scan -> scan.isDeclaredReplaced() && !scan.isFailed()).toList();
+    return call(journalDisk, directory -> journal.removeObsoleteFiles(shardCount))
+        .thenCompose(
+            unused ->
+                runForEach(
+                    declared, scan -> call(scan.getDisk(), KnownDirectories::removeDeclaration)))
+        .thenCompose(
+            unused ->
+                runForEach(shards, shard -> shard.runStep(() -> shard.getStore().start(stores))))
+        .thenApply(unused -> List.copyOf(stores));
+  }
+
+  private CompletableFuture<List<ReplicaStore>> releaseResources(Throwable error) {
+    return runForEach(
+            shards,
+            shard ->
+                shard.runStep(
+                    () -> {
+                      shard.state.releaseBuffers();
+                      if (shard.store != null) {
+                        shard.store.stop(ChainFsException.from(error));
+                      }
+                      return CompletableFuture.completedFuture(null);
+                    }))
+        .thenCompose(unused -> environment.closeDisks())
+        .thenComposeAsync(unused -> CompletableFuture.failedFuture(error), loop);
+  }
+
+  private List<Shard> listOtherShards() {
+    return shards.subList(1, shards.size());
+  }
+
+  private static <T> CompletableFuture<Void> runForEach(
+      List<T> items, Function<T, CompletableFuture<?>> operation) {
     return CompletableFuture.allOf(
-        scans.stream()
-            .map(scan -> call(scan.getDisk(), factory.apply(scan)))
-            .toArray(CompletableFuture<?>[]::new));
+        items.stream().map(operation).toArray(CompletableFuture<?>[]::new));
   }
 
-  private static <T> CompletableFuture<T> call(Disk disk, Disk.Operation<T> operation) {
-    return disk.call(Disk.Queue.WRITE, operation)
+  private <T> CompletableFuture<T> call(Disk disk, Disk.Operation<T> operation) {
+    return disk.call(loop, Disk.Queue.WRITE, operation)
         .exceptionallyCompose(
             error -> CompletableFuture.failedFuture(Volume.createDiskError(disk, error)));
   }

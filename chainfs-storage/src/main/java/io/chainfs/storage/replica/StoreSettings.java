@@ -1,6 +1,8 @@
 package io.chainfs.storage.replica;
 
 import io.chainfs.config.Setting;
+import io.chainfs.config.Settings;
+import io.netty.util.internal.PlatformDependent;
 import java.time.Duration;
 import java.util.List;
 
@@ -26,15 +28,35 @@ public final class StoreSettings {
       Setting.ofSize(
               "storage.journal.size",
               "256MiB",
-              "Preallocated size of the journal. A larger journal needs fewer replica file syncs.")
+              "Preallocated size of the journal, which grows when logs need more.")
           .withRange("64KiB", "16GiB");
+
+  public static final Setting<Long> JOURNAL_MAX_SIZE =
+      Setting.ofSize(
+              "storage.journal.max.size",
+              "16GiB",
+              "Size of the journal at which flushes wait for its oldest bytes to move to replica files.")
+          .withRange("64KiB", "1024GiB");
+
+  public static final Setting<Long> CACHE_SIZE =
+      Setting.ofSize(
+              "storage.cache.size",
+              "2GiB",
+              "Most memory for the recent bytes of logs, which serves their readers and defers their rewrite. Limited to half of the JVM's direct memory.")
+          .withRange("64KiB", "1024GiB");
+
+  public static final Setting<Duration> REWRITE_DELAY =
+      Setting.ofDuration(
+              "storage.rewrite.delay",
+              "300s",
+              "Longest time for which a sealed replica stays in the journal before it moves to its file.")
+          .withRange("1ms", "8760h");
 
   public static final Setting<Long> BUFFER_SIZE =
       Setting.ofSize(
               "storage.buffer.size",
-              "128MiB",
-              "Memory for journaled bytes that await write-back. Bulk writes may use half as much"
-                  + " in addition.")
+              "64MiB",
+              "Memory for bulk bytes that await their file write, divided among data directories and shards. Each part has at least 8MiB, or all of a smaller buffer.")
           .withRange("64KiB", "16GiB");
 
   public static final Setting<Integer> DISK_THREADS =
@@ -45,15 +67,14 @@ public final class StoreSettings {
           .withRange("1", "64");
 
   /**
-   * Lower this if several nodes share a device, as the local launcher does: with 12 such nodes it
-   * halves flush latency beside bulk writers, which lose half of their rate. It is off by default
-   * because one node alone queues at most two short writes. See journal/bulk-streams.md.
+   * Lower this if several nodes share a device, as the local launcher does, because each node's
+   * fair queue sees only its own work. See journal/fair-queue.md.
    */
   public static final Setting<Integer> BULK_DISK_PERCENT =
       Setting.ofInt(
               "storage.bulk.disk.percent",
               "100",
-              "Share of a data disk's time that bulk writes may take while flushes are frequent."
+              "Weight of bulk writes on a device that they share with a busy journal, which has 100."
                   + " Lower it if several nodes share a device.")
           .withRange("1", "100");
 
@@ -61,7 +82,7 @@ public final class StoreSettings {
       Setting.ofBoolean(
           "storage.cache.bypass",
           "true",
-          "Whether logs, and bulk writes beside them, bypass the page cache. Their first read, as by a recovery copy, then needs the disk.");
+          "Whether logs, and bulk writes beside them, bypass the page cache. The first read of their files then needs the disk.");
 
   public static final Setting<Long> RESERVED_SIZE =
       Setting.ofSize(
@@ -70,9 +91,17 @@ public final class StoreSettings {
           "Free space per data directory below which writes are refused.");
 
   public static final Setting<Long> SCRUB_RATE =
-      Setting.ofSize("storage.scrub.rate", "16MiB", "Bytes that the scrubber verifies per second.")
+      Setting.ofSize(
+              "storage.scrub.rate", "16MiB", "Least bytes that the scrubber verifies per second.")
           .withRange("4KiB", "16GiB")
           .asReloadable();
+
+  public static final Setting<Duration> SCRUB_PERIOD =
+      Setting.ofDuration(
+              "storage.scrub.period",
+              "240h",
+              "Time in which the scrubber reads every replica, if that needs more than storage.scrub.rate.")
+          .withRange("1s", "8760h");
 
   public static final Setting<Duration> SCRUB_DELAY =
       Setting.ofDuration("storage.scrub.delay", "600s", "Delay before each pass of the scrubber.")
@@ -84,13 +113,21 @@ public final class StoreSettings {
           REMOVED_VOLUMES,
           JOURNAL_DIRECTORY,
           JOURNAL_SIZE,
+          JOURNAL_MAX_SIZE,
+          CACHE_SIZE,
+          REWRITE_DELAY,
           BUFFER_SIZE,
           DISK_THREADS,
           BULK_DISK_PERCENT,
           CACHE_BYPASS,
           RESERVED_SIZE,
           SCRUB_RATE,
+          SCRUB_PERIOD,
           SCRUB_DELAY);
 
   private StoreSettings() {}
+
+  static long getCacheBytes(Settings settings) {
+    return Math.min(settings.get(CACHE_SIZE), PlatformDependent.maxDirectMemory() / 2);
+  }
 }

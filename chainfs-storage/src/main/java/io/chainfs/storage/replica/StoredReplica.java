@@ -3,7 +3,11 @@ package io.chainfs.storage.replica;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.ResourceExhaustedException;
+import io.chainfs.storage.volume.ReplicaFileName;
+import io.chainfs.storage.volume.WorkClass;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,9 +18,27 @@ import org.slf4j.LoggerFactory;
  * which exists until the replica is <i>finalized</i>: sealed, with a complete and durable file.
  */
 final class StoredReplica implements Replica {
+  /** What a replica asks of its store. */
+  interface Owner {
+    void requireRunning() throws ChainFsException;
+
+    /**
+     * Throws unless the log and a data volume have room. May move the replica to another volume.
+     */
+    void admitAppend(ReplicaWriter writer, VolumePartition partition, int byteCount)
+        throws ChainFsException;
+
+    boolean isLogSaturated();
+
+    void startRead(StoredReplica replica, ReplicaRead.Request request);
+
+    void onReplicaDamaged(StoredReplica replica);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
 
-  private final Volume volume;
+  private final Owner owner;
+  private VolumePartition partition;
   private ReplicaFileName name;
   private @Nullable ReplicaWriter writer;
 
@@ -26,15 +48,37 @@ final class StoredReplica implements Replica {
   private boolean damaged;
   private boolean deleted;
 
-  StoredReplica(Volume volume, ReplicaFileName name, boolean damaged) {
-    this.volume = volume;
+  StoredReplica(Owner owner, VolumePartition partition, ReplicaFileName name, boolean damaged) {
+    this.owner = owner;
+    this.partition = partition;
     this.name = name;
     sealed = name.isSealed();
     this.damaged = damaged;
   }
 
-  Volume getVolume() {
-    return volume;
+  VolumePartition getPartition() {
+    return partition;
+  }
+
+  void addToPartition() {
+    partition.getReplicas().put(getReplicaId(), this);
+    partition.addFinalizedBytes(writer == null ? getStoredLength() : 0);
+  }
+
+  void removeFromPartition() {
+    partition.getReplicas().remove(getReplicaId());
+    partition.addFinalizedBytes(writer == null ? -getStoredLength() : 0);
+  }
+
+  void moveTo(VolumePartition target) {
+    removeFromPartition();
+    partition = target;
+    addToPartition();
+  }
+
+  void markFinalized() {
+    writer = null;
+    partition.addFinalizedBytes(getStoredLength());
   }
 
   /** Returns the sealed name as soon as the replica is sealed. The file is renamed later. */
@@ -46,13 +90,15 @@ final class StoredReplica implements Replica {
     return writer;
   }
 
-  void setWriter(@Nullable ReplicaWriter writer) {
+  void setWriter(ReplicaWriter writer) {
     this.writer = writer;
   }
 
-  /** Returns the number of bytes in the file and the buffer, including those beyond a seal. */
+  /**
+   * Returns the number of bytes in the file, the log and the buffer, including those beyond a seal.
+   */
   int getStoredLength() {
-    return writer == null ? Math.max(0, name.storedLength()) : writer.getBuffer().getLength();
+    return writer == null ? Math.max(0, name.storedLength()) : writer.getContent().buffer.getEnd();
   }
 
   @Override
@@ -67,7 +113,7 @@ final class StoredReplica implements Replica {
 
   @Override
   public long getStamp() {
-    return writer == null ? 0 : writer.getStamp();
+    return writer == null ? 0 : writer.getContent().stamp;
   }
 
   @Override
@@ -109,8 +155,23 @@ final class StoredReplica implements Replica {
     if (writer != null) {
       writer.failWaiters(createError(ErrorCode.REPLICA_UNKNOWN, "is damaged"));
     }
-    volume.getStore().onReplicaDamaged(this);
+    owner.onReplicaDamaged(this);
     return true;
+  }
+
+  /** Marks the replica as damaged, and gives up the bytes that cannot reach its file. */
+  void abandon(String reason) {
+    markDamaged(reason);
+    if (writer != null) {
+      writer.abandon(createError(ErrorCode.REPLICA_UNKNOWN, "is damaged"));
+    }
+  }
+
+  /** Compaction cannot read the replica's bytes, which must not pin their segments forever. */
+  void onLogUnreadable(IOException error) {
+    if (!(error instanceof ResourceExhaustedException)) {
+      abandon("its bytes in the log cannot be read: " + error);
+    }
   }
 
   void markDeleted() {
@@ -122,7 +183,7 @@ final class StoredReplica implements Replica {
 
   @Override
   public void adoptStamp(long stamp) {
-    if (writer != null && !deleted && !isSealed() && stamp > writer.getStamp()) {
+    if (writer != null && !deleted && !isSealed() && stamp > writer.getContent().stamp) {
       writer.setStamp(stamp);
     }
   }
@@ -136,18 +197,25 @@ final class StoredReplica implements Replica {
     if (getLength() + length > Limits.MAX_BLOCK_BYTES) {
       throw createError(ErrorCode.LIMIT_EXCEEDED, "would exceed length=" + Limits.MAX_BLOCK_BYTES);
     }
-    volume.requireSpace(length);
+    owner.admitAppend(writer, partition, length);
     writer.append(data, index, length, direct);
   }
 
   @Override
   public void markAsRepair() {
-    // Repair shares the lane of bulk streams.
+    if (writer != null) {
+      writer.markAsRepair();
+    }
   }
 
   @Override
   public boolean isSaturated(boolean direct) {
-    return volume.getStore().isSaturated(direct);
+    if (writer == null) {
+      return false;
+    }
+    // Logged appends that follow direct ones wait for the file too.
+    boolean needsFile = (direct && writer.acceptsDirectAppend()) || writer.getDirectBytes() > 0;
+    return partition.isSaturated(needsFile) || (!needsFile && owner.isLogSaturated());
   }
 
   @Override
@@ -196,12 +264,16 @@ final class StoredReplica implements Replica {
 
   @Override
   public CompletableFuture<Chunks> read(long offset, int length) {
+    return read(offset, length, WorkClass.READ);
+  }
+
+  CompletableFuture<Chunks> read(long offset, int length, WorkClass workClass) {
     CompletableFuture<Chunks> result = new CompletableFuture<>();
-    startRead(offset, length, result);
+    startRead(offset, length, workClass, result);
     return result;
   }
 
-  void startRead(long offset, int length, CompletableFuture<Chunks> result) {
+  void startRead(long offset, int length, WorkClass workClass, CompletableFuture<Chunks> result) {
     try {
       requirePresent();
       if (offset < 0 || length < 0 || length > Limits.MAX_READ_BYTES) {
@@ -215,7 +287,7 @@ final class StoredReplica implements Replica {
             "has durableLength=%d, which does not cover offset=%d length=%d"
                 .formatted(getDurableLength(), offset, length));
       }
-      new ReplicaRead(this, (int) offset, length, result).start();
+      owner.startRead(this, new ReplicaRead.Request((int) offset, length, workClass, result));
     } catch (ChainFsException error) {
       result.completeExceptionally(error);
     }
@@ -223,7 +295,7 @@ final class StoredReplica implements Replica {
 
   /** Throws if the store has stopped or the replica is deleted. */
   void requirePresent() throws ChainFsException {
-    volume.getStore().requireRunning();
+    owner.requireRunning();
     if (deleted) {
       throw createError(ErrorCode.REPLICA_UNKNOWN, "is deleted");
     }

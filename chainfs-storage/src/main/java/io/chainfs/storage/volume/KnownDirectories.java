@@ -2,6 +2,8 @@ package io.chainfs.storage.volume;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.Directory;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -23,10 +25,53 @@ public final class KnownDirectories {
    * A configured data directory.
    *
    * @param volumeId 0 if it has no readable marker
+   * @param declaredReplaced also true if its files show that it is mounted
    */
   public record DataDirectory(String name, long volumeId, boolean declaredReplaced) {}
 
   private KnownDirectories() {}
+
+  /**
+   * Returns the storage ID on which all directories agree, or 0 if none is formatted.
+   *
+   * @param journalStorageId 0 if there is no readable checkpoint
+   */
+  public static long resolveStorageId(
+      long journalStorageId, String journalDirectory, List<VolumeScan> scans)
+      throws ChainFsException {
+    if (scans.stream().allMatch(VolumeScan::isFailed)) {
+      throw scans.get(0).getFailure().orElseThrow();
+    }
+    long storageId = journalStorageId;
+    String source = "journal directory " + journalDirectory;
+    for (VolumeScan scan : scans) {
+      long markerStorageId = scan.getMarker().storageId();
+      String description = "data directory " + scan.getDisk().getName();
+      if (storageId == 0) {
+        storageId = markerStorageId;
+        source = description;
+      } else if (scan.hasMarker() && markerStorageId != storageId) {
+        throw new ChainFsException(
+            ErrorCode.INVALID_ARGUMENT,
+            "%s has storageId=%d, but %s has storageId=%d; they belong to different storage nodes"
+                .formatted(description, markerStorageId, source, storageId));
+      }
+    }
+    for (VolumeScan scan : scans) {
+      if (storageId == 0 && scan.isFailed()) {
+        // The unreadable directory may have an identity.
+        throw scan.getFailure().orElseThrow();
+      }
+      if (storageId == 0 && !scan.getSealedFiles().isEmpty()) {
+        throw new ChainFsException(
+            ErrorCode.DISK_FAILED,
+            ("data directory %s has replica files, but no directory has a readable storage ID;"
+                    + " empty it to format the node")
+                .formatted(scan.getDisk().getName()));
+      }
+    }
+    return storageId;
+  }
 
   /** Returns the refusal for an empty journal directory beside a formatted data directory. */
   public static ChainFsException createMissingJournalError(String name, long storageId) {
@@ -51,7 +96,9 @@ public final class KnownDirectories {
     directories.forEach(directory -> missingIds.remove(directory.volumeId));
     missingIds.removeIf(volumeId -> removedVolumeIds.contains(volumeId.toString()));
     List<DataDirectory> unmarked =
-        directories.stream().filter(directory -> directory.volumeId == 0).toList();
+        directories.stream()
+            .filter(directory -> !knownVolumeIds.contains(directory.volumeId))
+            .toList();
     if (missingIds.size() <= unmarked.stream().filter(DataDirectory::declaredReplaced).count()) {
       return;
     }
@@ -72,5 +119,12 @@ public final class KnownDirectories {
                     ? ""
                     : " If the disk was replaced, run 'touch %s'.".formatted(replacementFiles),
                 idList));
+  }
+
+  /** Blocks until the operator's file is durably removed. */
+  public static Directory removeDeclaration(Directory directory) throws IOException {
+    directory.delete(REPLACEMENT_FILE_NAME);
+    directory.sync();
+    return directory;
   }
 }

@@ -33,12 +33,18 @@ final class SimulatedDirectory implements Directory {
   Function<String, IOException> syncErrorFactory;
   long operationsUntilCrash = Long.MAX_VALUE;
   long syncCount;
+  long writtenBytes;
+  long readCount;
+  int maxFileCount = Integer.MAX_VALUE;
+  boolean copyOnWrite;
 
+  private final String deviceId;
   private final RandomGenerator random;
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Runnable> unsyncedChanges = new ArrayList<>();
 
-  SimulatedDirectory(RandomGenerator random) {
+  SimulatedDirectory(String deviceId, RandomGenerator random) {
+    this.deviceId = deviceId;
     this.random = random;
   }
 
@@ -49,10 +55,20 @@ final class SimulatedDirectory implements Directory {
   }
 
   @Override
+  public void unlock() {
+    locks.clear();
+  }
+
+  @Override
+  public String getDeviceId() {
+    return deviceId;
+  }
+
+  @Override
   public DiskFile open(String name, Mode mode) throws IOException {
     beginOperation();
     if (mode != Mode.READ && mode != Mode.SYNCHRONOUS && !files.containsKey(name)) {
-      requireSpace(1);
+      requireSpace(files.size() < maxFileCount ? 1 : Long.MAX_VALUE);
       SimulatedFile created = new SimulatedFile();
       files.put(name, created);
       unsyncedChanges.add(() -> durableFiles.put(name, created));
@@ -186,6 +202,7 @@ final class SimulatedDirectory implements Directory {
     @Override
     public void read(long position, ByteBuffer destination) throws IOException {
       beginOperation();
+      readCount++;
       file.read(position, destination);
     }
 
@@ -198,7 +215,8 @@ final class SimulatedDirectory implements Directory {
         if (mode == Mode.SYNCHRONOUS && (next | length) % Disk.PAGE_BYTES != 0) {
           throw new AssertionError("unaligned position=%d length=%d".formatted(next, length));
         }
-        requireSpace((long) next + length - file.getSize());
+        requireSpace(copyOnWrite ? length : (long) next + length - file.getSize());
+        writtenBytes += length;
         file.write(next, source);
         next += length;
       }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -23,9 +24,18 @@ public final class SimulatedDisk implements Disk {
   /** Store settings that keep a simulation cheap and recycle the journal often. */
   public static final Map<String, String> SMALL_STORE_SETTINGS =
       Map.of(
-          "storage.journal.size", "128KiB",
-          "storage.buffer.size", "128KiB",
-          "storage.reserved.size", "256KiB");
+          "storage.journal.size",
+          "128KiB",
+          "storage.journal.max.size",
+          "512KiB",
+          "storage.cache.size",
+          "128KiB",
+          "storage.rewrite.delay",
+          "1s",
+          "storage.buffer.size",
+          "64KiB",
+          "storage.reserved.size",
+          "256KiB");
 
   private static final long MIN_LATENCY_NANOS = 50_000;
   private static final long MAX_LATENCY_NANOS = 400_000;
@@ -41,8 +51,8 @@ public final class SimulatedDisk implements Disk {
   private final RandomGenerator random;
   private final SimulatedDirectory directory;
   private final List<Task> scheduledTasks = new ArrayList<>();
-  private final List<Task> blockedTasks = new ArrayList<>();
-  private EventLoop loop;
+  private final List<Runnable> blockedTasks = new ArrayList<>();
+
   private int processGeneration;
   private int pendingTaskCount;
   private CompletableFuture<Void> closed;
@@ -52,7 +62,7 @@ public final class SimulatedDisk implements Disk {
   public SimulatedDisk(String name, long seed) {
     this.name = name;
     random = new SplittableRandom(seed);
-    directory = new SimulatedDirectory(random);
+    directory = new SimulatedDirectory(name, random);
   }
 
   @Override
@@ -61,10 +71,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public void attach(EventLoop loop) {
-    killProcess();
-    this.loop = loop;
-  }
+  public void setLogCount(int logCount) {}
 
   @Override
   public ByteBuffer allocateAlignedBuffer(int capacity) {
@@ -72,26 +79,25 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public void submit(Queue queue, Task task) {
-    if (loop == null) {
-      return;
-    }
+  public void submit(EventLoop loop, Queue queue, Task task) {
     pendingTaskCount++;
     if (writesBlocked && queue != Queue.READ) {
-      blockedTasks.add(task);
+      blockedTasks.add(() -> scheduleTask(loop, task));
     } else {
-      scheduleTask(task);
+      scheduleTask(loop, task);
     }
   }
 
-  private void scheduleTask(Task task) {
+  private void scheduleTask(EventLoop loop, Task task) {
     scheduledTasks.add(task);
     scheduleStep(
+        loop,
         addedLatency,
         () -> {
           scheduledTasks.remove(task);
           IOException error = runTask(task);
           scheduleStep(
+              loop,
               Duration.ZERO,
               () -> {
                 pendingTaskCount--;
@@ -101,7 +107,7 @@ public final class SimulatedDisk implements Disk {
         });
   }
 
-  private void scheduleStep(Duration extraDelay, Runnable step) {
+  private void scheduleStep(EventLoop loop, Duration extraDelay, Runnable step) {
     int generation = processGeneration;
     long maxNanos = random.nextInt(16) == 0 ? 10 * MAX_LATENCY_NANOS : MAX_LATENCY_NANOS;
     loop.schedule(
@@ -153,7 +159,6 @@ public final class SimulatedDisk implements Disk {
     pendingTaskCount = 0;
     processGeneration++;
     closed = null;
-    loop = null;
   }
 
   /** Kills the process. Each unsynced sector and directory change is kept, dropped or torn. */
@@ -182,6 +187,17 @@ public final class SimulatedDisk implements Disk {
         fileName -> new ResourceExhaustedException("No space left on device", null);
   }
 
+  /** Like {@link #exhaustNextSync}, for every matching sync until another sync fault is set. */
+  public void exhaustSyncs(Predicate<String> fileNameFilter) {
+    exhaustNextSync(fileNameFilter);
+    Function<String, IOException> errorFactory = directory.syncErrorFactory;
+    directory.syncErrorFactory =
+        fileName -> {
+          directory.failingSync = fileNameFilter;
+          return errorFactory.apply(fileName);
+        };
+  }
+
   /** Makes every operation fail. */
   public void setFailed(boolean failed) {
     directory.failed = failed;
@@ -204,7 +220,7 @@ public final class SimulatedDisk implements Disk {
   public void setWritesBlocked(boolean blocked) {
     writesBlocked = blocked;
     if (!blocked) {
-      blockedTasks.forEach(this::scheduleTask);
+      blockedTasks.forEach(Runnable::run);
       blockedTasks.clear();
     }
   }
@@ -256,5 +272,31 @@ public final class SimulatedDisk implements Disk {
   /** Performs the operator's step that lets a node start although this disk has lost its files. */
   public void declareReplaced() {
     directory.createDurably(KnownDirectories.REPLACEMENT_FILE_NAME);
+  }
+
+  /** Limits the number of files, like a file system with few inodes. */
+  public void setMaxFileCount(int maxFileCount) {
+    directory.maxFileCount = maxFileCount;
+  }
+
+  /** Makes overwrites need free space, as on btrfs. */
+  public void setCopyOnWrite(boolean copyOnWrite) {
+    directory.copyOnWrite = copyOnWrite;
+  }
+
+  public long getWrittenBytes() {
+    return directory.writtenBytes;
+  }
+
+  public long getReadCount() {
+    return directory.readCount;
+  }
+
+  public long getUsedBytes() {
+    return listFiles().stream().mapToLong(this::getFileSize).sum();
+  }
+
+  public byte[] readFile(String fileName) {
+    return directory.files.get(fileName).toByteArray();
   }
 }

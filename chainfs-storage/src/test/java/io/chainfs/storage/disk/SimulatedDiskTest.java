@@ -2,6 +2,7 @@ package io.chainfs.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.simulation.Simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,13 +13,14 @@ import org.junit.jupiter.api.Test;
 /** Shows that the faults on which the crash tests rely do occur. */
 class SimulatedDiskTest {
   private final Simulation simulation = new Simulation(1);
+  private final EventLoop loop = simulation.startProcess("host").getEventLoop();
 
   @Test
   void killKeepsUnsyncedFileAndPowerLossDropsOrTearsIt() {
     Set<Integer> sizes = new TreeSet<>();
     for (int seed = 0; seed < 100; seed++) {
-      SimulatedDisk disk = createDisk(seed);
-      simulation.await(disk.call(Disk.Queue.WRITE, SimulatedDiskTest::writeTwoPages));
+      SimulatedDisk disk = new SimulatedDisk("disk", seed);
+      simulation.await(disk.call(loop, Disk.Queue.WRITE, SimulatedDiskTest::writeTwoPages));
       disk.killProcess();
       assertThat(getFileSize(disk)).isEqualTo(8192);
       disk.losePower();
@@ -31,18 +33,12 @@ class SimulatedDiskTest {
   void killStopsRunningTaskAfterAnyOperation() {
     Set<Integer> sizes = new TreeSet<>();
     for (int seed = 0; seed < 100; seed++) {
-      SimulatedDisk disk = createDisk(seed);
-      disk.call(Disk.Queue.WRITE, SimulatedDiskTest::writeTwoPages);
+      SimulatedDisk disk = new SimulatedDisk("disk", seed);
+      disk.call(loop, Disk.Queue.WRITE, SimulatedDiskTest::writeTwoPages);
       disk.killProcess();
       sizes.add(getFileSize(disk));
     }
     assertThat(sizes).containsExactly(-1, 0, 4096, 8192);
-  }
-
-  private SimulatedDisk createDisk(long seed) {
-    SimulatedDisk disk = new SimulatedDisk("disk", seed);
-    disk.attach(simulation.startProcess("host").getEventLoop());
-    return disk;
   }
 
   /** Returns -1 if the file is absent. */

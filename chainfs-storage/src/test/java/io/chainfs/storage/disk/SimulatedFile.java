@@ -39,6 +39,10 @@ final class SimulatedFile {
     size = Math.max(size, end);
   }
 
+  byte[] toByteArray() {
+    return Arrays.copyOf(cached, size);
+  }
+
   void sync() {
     dirtySectors.stream().forEach(sector -> copySector(cached, durable, sector));
     dirtySectors.clear();

@@ -9,8 +9,9 @@ import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.DiskFile;
 import io.chainfs.storage.disk.SimulatedDisk;
-import io.chainfs.storage.journal.CheckpointFile;
-import io.chainfs.storage.journal.FormatVersion;
+import io.chainfs.storage.log.LogLayout;
+import io.chainfs.storage.volume.ReplicaFileName;
+import io.chainfs.storage.volume.VolumeMarker;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -27,13 +28,13 @@ class FileFormatTest {
     fixture.losePower();
     SimulatedDisk disk = fixture.journalDisk;
     SimulatedDisk.Snapshot intact = disk.takeSnapshot();
-    int size = disk.getFileSize(CheckpointFile.NAME);
+    int size = disk.getFileSize(LogLayout.getCheckpointName(0));
     for (int trial = 0; trial < 2 * size; trial++) {
       disk.rollBack(intact);
       if (trial < size) {
-        disk.flipBit(CheckpointFile.NAME, trial);
+        disk.flipBit(LogLayout.getCheckpointName(0), trial);
       } else {
-        disk.truncateFile(CheckpointFile.NAME, trial - size);
+        disk.truncateFile(LogLayout.getCheckpointName(0), trial - size);
       }
       fixture.openStore();
       assertThat(fixture.store.isJournalLost()).as("trial=%d", trial).isTrue();
@@ -45,7 +46,12 @@ class FileFormatTest {
   @Test
   void newerFormatVersionIsRefused() {
     fixture.simulation.await(
-        fixture.getDataDisk().call(Disk.Queue.WRITE, FileFormatTest::raiseMarkerVersion));
+        fixture
+            .getDataDisk()
+            .call(
+                fixture.process.getEventLoop(),
+                Disk.Queue.WRITE,
+                FileFormatTest::raiseMarkerVersion));
     fixture.losePower();
 
     assertThat(fixture.simulation.awaitFailure(fixture.startOpening()).getCode())
@@ -61,7 +67,8 @@ class FileFormatTest {
           directory.rename(fixture.getFileName(2), fixture.getFileName(1));
           return directory;
         };
-    fixture.simulation.await(fixture.getDataDisk().call(Disk.Queue.WRITE, replacement));
+    fixture.simulation.await(
+        fixture.getDataDisk().call(fixture.process.getEventLoop(), Disk.Queue.WRITE, replacement));
 
     assertThat(fixture.simulation.awaitFailure(replica.read(0, 10)).getCode())
         .isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
@@ -91,7 +98,7 @@ class FileFormatTest {
     int checksumIndex = Disk.PAGE_BYTES - Integer.BYTES;
     try (DiskFile file = directory.open(VolumeMarker.NAME, Directory.Mode.SYNCHRONOUS)) {
       file.read(0, page.nioBuffer());
-      page.setInt(Integer.BYTES, FormatVersion.CURRENT + 1);
+      page.setInt(Integer.BYTES, 2);
       page.setInt(checksumIndex, Checksums.compute(page, 0, checksumIndex));
       file.write(0, page.nioBuffer());
     }

@@ -21,20 +21,8 @@ class FileWriteQueueTest {
     StoreFixture.appendContent(copy, REPLICA_BYTES, /* direct= */ true);
     copy.expediteWrites();
     fixture.simulation.await(copy.sync());
-    assertThat(countDurableBulkReplicas()).isLessThanOrEqualTo(1);
+    assertThat(countDurableBulkReplicas()).as("only the two running writes").isLessThanOrEqualTo(2);
     assertAllWritesBecomeDurable(REPLICA_BYTES);
-  }
-
-  @Test
-  void bulkWritesYieldWhileWriteBackIsBehind() throws ChainFsException {
-    int logBytes = 8 << 20;
-    queueBulkWrites();
-    Replica log = fixture.store.createReplica(PRIORITY_REPLICA_ID, PRIORITY_REPLICA_ID, 1);
-    StoreFixture.appendContent(log, logBytes, /* direct= */ false);
-    fixture.simulation.runFor(DISK_LATENCY.multipliedBy(4));
-    assertThat(countDurableBulkReplicas()).isLessThanOrEqualTo(1);
-    assertThat(StoreFixture.listReplicaFiles(fixture.getDataDisk())).hasSize(2);
-    assertAllWritesBecomeDurable(logBytes);
   }
 
   private void queueBulkWrites() throws ChainFsException {

@@ -157,9 +157,16 @@ class LocalStoreTest {
     Settings settings =
         Settings.of(
             Map.of(
-                "storage.data.directories", directory.resolve("data").toString(),
-                "storage.journal.size", "1MiB",
-                "storage.reserved.size", "1MiB"));
+                "storage.data.directories",
+                directory.resolve("data").toString(),
+                "storage.journal.size",
+                "1MiB",
+                "storage.cache.size",
+                "2MiB",
+                "storage.rewrite.delay",
+                "10ms",
+                "storage.reserved.size",
+                "1MiB"));
     network = transport.createNetwork(settings);
     return ReplicaStores.openLocal(
             network.getEventLoop(), network.getAllocator(), settings, new SimpleMeterRegistry())

@@ -10,8 +10,6 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,9 +86,9 @@ class ReplicaStoreTest {
       fixture.runBackgroundWork();
     }
     assertThat(fixture.getFileName(1)).endsWith(".sealed");
-    assertThat(fixture.meters.counter("chainfs.storage.checkpoints").count())
-        .as("direct bytes bypass the journal")
-        .isZero();
+    assertThat(fixture.getCount("chainfs.storage.journal.written.bytes"))
+        .as("direct bytes bypass the log")
+        .isLessThan(128 << 10);
   }
 
   @Test
@@ -136,15 +134,16 @@ class ReplicaStoreTest {
   }
 
   @Test
-  void blockedDataDiskSaturatesBufferButNotJournal() throws Exception {
+  void blockedDataDiskSaturatesOnlyAtTheLimitOfTheLog() throws Exception {
     fixture.getDataDisk().setWritesBlocked(true);
     Replica replica = fixture.createReplica(1, 0, false);
-    for (int index = 0; index < 100; index++) {
+    for (int index = 0; index < 200; index++) {
       fixture.appendDurably(replica, 4000, false);
+      assertThat(index < 100 && fixture.store.isSaturated(false)).isFalse();
     }
     assertThat(fixture.store.isSaturated(false)).isTrue();
     assertThat(fixture.saturationEndCount).isZero();
-    fixture.assertIntact(1, 400_000);
+    fixture.assertIntact(1, 800_000);
 
     fixture.getDataDisk().setWritesBlocked(false);
     fixture.runBackgroundWork();
@@ -160,29 +159,6 @@ class ReplicaStoreTest {
     assertThat(fixture.store.isSaturated(false)).isFalse();
     fixture.restartAfterPowerLoss();
     fixture.assertIntact(1, 4000);
-  }
-
-  @Test
-  void writeBackOfSimultaneousWritersIsEvenlySpaced() throws Exception {
-    fixture.settings.put("storage.journal.size", "16MiB");
-    fixture.settings.put("storage.buffer.size", "8MiB");
-    fixture.restartAfterPowerLoss();
-    List<Replica> replicas = new ArrayList<>();
-    for (long replicaId = 1; replicaId <= 100; replicaId++) {
-      replicas.add(fixture.store.createReplica(replicaId, replicaId, 1));
-    }
-    for (int round = 0; round < 800; round++) {
-      long syncCount = fixture.getDataDisk().getSyncCount();
-      for (Replica replica : replicas) {
-        appendContent(replica, 300, false);
-      }
-      simulation.runFor(Duration.ofMillis(5));
-      assertThat(fixture.getDataDisk().getSyncCount() - syncCount).isLessThan(5);
-      assertThat(fixture.store.isSaturated(false)).isFalse();
-    }
-    // The journal has advanced by about three cycles, and each cycle syncs each file once.
-    assertThat(fixture.getDataDisk().getSyncCount()).isBetween(200L, 400L);
-    assertThat(fixture.meters.counter("chainfs.storage.journal.stalls").count()).isZero();
   }
 
   @Test
@@ -213,13 +189,14 @@ class ReplicaStoreTest {
   void nodeStateSurvivesPowerLoss() {
     long storageId = fixture.store.getStorageId();
     simulation.await(fixture.store.completeRegistration("other", 1L << 32));
-    simulation.await(fixture.store.recordWitnessedLogIndex(42));
-    simulation.await(fixture.store.recordWitnessedLogIndex(41));
+    simulation.await(fixture.store.recordWitnessedLogIndex(42, 3));
+    simulation.await(fixture.store.recordWitnessedLogIndex(41, 4));
     fixture.restartAfterPowerLoss();
 
     assertThat(fixture.store.getStorageId()).isPositive().isEqualTo(storageId);
     assertThat(fixture.store.getClusterId()).isEqualTo("other");
     assertThat(fixture.store.getWitnessedLogIndex()).isEqualTo(42);
+    assertThat(fixture.store.getWitnessedLogTerm()).isEqualTo(3);
     assertThat(fixture.store.getDurableSequence()).isGreaterThan(1L << 32);
   }
 

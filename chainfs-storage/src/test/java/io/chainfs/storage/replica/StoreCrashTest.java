@@ -1,13 +1,22 @@
 package io.chainfs.storage.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainfs.storage.disk.DecoratedDisk;
+import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.volume.VolumeMarker;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Seeded comparisons with {@link StoreModel}. Run more seeds with -Dchainfs.store.seeds=N. */
 class StoreCrashTest {
@@ -16,31 +25,46 @@ class StoreCrashTest {
 
   @Test
   void acknowledgedStateSurvivesKillsAndPowerLosses() {
-    runSeeds(
-        (fixture, model) -> {
-          RandomGenerator random = fixture.simulation.getRandom();
-          SimulatedDisk impairedDisk = chooseDisk(fixture);
-          model.runOperations(random.nextInt(150));
-          impairedDisk.setFull(random.nextInt(4) == 0);
-          impairedDisk.setWritesBlocked(random.nextInt(4) == 0);
-          model.runOperations(random.nextInt(80));
-          impairedDisk.setFull(false);
-          impairedDisk.setWritesBlocked(false);
-          model.runOperations(random.nextInt(30));
-          if (random.nextInt(3) == 0) {
-            model.awaitOperations();
-          }
-          long sequence = fixture.store.getDurableSequence();
-          if (random.nextInt(5) == 0) {
-            fixture.closeStore();
-            model.awaitOperations();
-          }
-          crashRepeatedly(fixture);
-          fixture.openStore();
-          assertThat(fixture.store.isJournalLost()).isFalse();
-          assertThat(fixture.store.getDurableSequence()).isGreaterThanOrEqualTo(sequence);
-          model.verifyRecovery(false);
-        });
+    runSeeds(StoreCrashTest::crashAndVerify);
+  }
+
+  static Stream<Named<UnaryOperator<Disk>>> listPlantedBugs() {
+    return Stream.of(
+        Named.of("log", DecoratedDisk::delayLogSyncs),
+        Named.of("index", DecoratedDisk::skipCheckpointSyncs),
+        Named.of("compaction", DecoratedDisk::skipRewriteSyncs));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPlantedBugs")
+  void plantedBugIsFound(UnaryOperator<Disk> bug) {
+    assertThatThrownBy(() -> runSeeds(bug, StoreCrashTest::crashAndVerify))
+        .hasCauseInstanceOf(AssertionError.class);
+  }
+
+  private static void crashAndVerify(StoreFixture fixture, StoreModel model) {
+    RandomGenerator random = fixture.simulation.getRandom();
+    SimulatedDisk impairedDisk = chooseDisk(fixture);
+    model.runOperations(random.nextInt(150));
+    impairedDisk.setFull(random.nextInt(4) == 0);
+    impairedDisk.setWritesBlocked(random.nextInt(4) == 0);
+    model.runOperations(random.nextInt(80));
+    impairedDisk.setFull(false);
+    impairedDisk.setWritesBlocked(false);
+    model.runOperations(random.nextInt(30));
+    if (random.nextInt(3) == 0) {
+      model.awaitOperations();
+    }
+    long sequence = fixture.store.getDurableSequence();
+    if (random.nextInt(5) == 0) {
+      fixture.closeStore();
+      model.awaitOperations();
+    }
+    crashRepeatedly(fixture);
+    fixture.openStore();
+    assertThat(fixture.store.isJournalLost()).isFalse();
+    assertThat(fixture.store.getDurableSequence()).isGreaterThanOrEqualTo(sequence);
+    model.verifyRecovery(false);
   }
 
   @Test
@@ -123,8 +147,18 @@ class StoreCrashTest {
   }
 
   private static void runSeeds(BiConsumer<StoreFixture, StoreModel> runUntilRestart) {
+    runSeeds(UnaryOperator.identity(), runUntilRestart);
+  }
+
+  private static void runSeeds(
+      UnaryOperator<Disk> diskDecorator, BiConsumer<StoreFixture, StoreModel> runUntilRestart) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      StoreFixture fixture = new StoreFixture(seed, 1 + seed % 2);
+      StoreFixture fixture = new StoreFixture(seed, seed % 7 == 6 ? 0 : 1 + seed % 2);
+      fixture.diskDecorator = diskDecorator;
+      fixture.shardCount = seed % 3 == 2 ? 3 : 1;
+      fixture.settings.put("storage.cache.size", (64 << (seed / 2 % 4)) + "KiB");
+      fixture.settings.put("storage.journal.max.size", (64 << (seed / 3 % 5)) + "KiB");
+      fixture.settings.put("storage.rewrite.delay", seed / 4 % 2 == 0 ? "10ms" : "1h");
       fixture.settings.put("storage.buffer.size", (64 << (seed % 5)) + "KiB");
       StoreModel model = new StoreModel(fixture);
       try {

@@ -7,13 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.SimulatedDisk;
-import io.chainfs.storage.journal.CheckpointFile;
-import io.chainfs.storage.journal.JournalFile;
+import io.chainfs.storage.log.LogLayout;
+import io.chainfs.storage.volume.ReplicaFileName;
+import io.chainfs.storage.volume.Volume;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +26,9 @@ class StoreFaultTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void failedSyncIsNeverRetriedOrAcknowledged(boolean direct) throws Exception {
+    // No segment is prepared meanwhile, so every sync belongs to the append.
+    fixture.settings.put("storage.journal.size", "4MiB");
+    fixture.restartAfterPowerLoss();
     Replica replica = fixture.createReplica(1, 10_000, direct);
     SimulatedDisk disk = direct ? fixture.getDataDisk() : fixture.journalDisk;
     fixture.runBackgroundWork();
@@ -43,15 +47,17 @@ class StoreFaultTest {
   }
 
   @Test
-  void journalSyncWithoutSpaceStopsTheStore() throws Exception {
+  void logSyncWithoutSpaceCountsOnlyAfterItsBytesAreWrittenAgain() throws Exception {
     Replica replica = fixture.createReplica(1, 10_000, false);
-    fixture.journalDisk.exhaustNextSync(JournalFile.NAME::equals);
-    appendContent(replica, 5000, false);
-
-    assertThat(simulation.awaitFailure(replica.sync()).getCode()).isEqualTo(ErrorCode.NO_SPACE);
     fixture.runBackgroundWork();
-    assertThat(fixture.storeFailure).isNotNull();
+    fixture.journalDisk.exhaustNextSync(name -> true);
+    appendContent(replica, 5000, false);
+    simulation.runFor(Volume.RETRY_DELAY.dividedBy(2));
     assertThat(replica.getDurableLength()).isEqualTo(10_000);
+
+    simulation.await(replica.sync());
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(1, 15_000);
   }
 
   @Test
@@ -70,10 +76,12 @@ class StoreFaultTest {
   @Test
   void checkpointSyncWithoutSpaceReleasesNoJournalSpace() throws Exception {
     fixture.getDataDisk().setWritesBlocked(true);
-    fixture.journalDisk.exhaustNextSync(name -> name.startsWith(CheckpointFile.NAME));
+    fixture.journalDisk.exhaustSyncs(name -> name.startsWith(LogLayout.getCheckpointName(0)));
+    long checkpointCount = fixture.getCount("chainfs.storage.checkpoints");
     fixture.createReplica(1, 50_000, false);
     simulation.runFor(Volume.RETRY_DELAY.dividedBy(2));
-    assertThat(fixture.meters.counter("chainfs.storage.checkpoints").count()).isZero();
+    assertThat(fixture.getCount("chainfs.storage.checkpoints")).isEqualTo(checkpointCount);
+    fixture.journalDisk.failNextSync(name -> false);
 
     fixture.runBackgroundWork();
     fixture.losePower();
@@ -98,6 +106,8 @@ class StoreFaultTest {
   void startThatNeedsMoreThanTheReserveIsRefusedAndLosesNothing() throws Exception {
     fixture.createReplica(1, 8000, false);
     fixture.createReplica(2, 8000, false);
+    fixture.runBackgroundWork();
+    fixture.journalDisk.removeFile("reserve");
     fillJournalDisk();
     fixture.losePower();
     assertThat(simulation.awaitFailure(fixture.startOpening()).getCode())
@@ -162,7 +172,7 @@ class StoreFaultTest {
     SimulatedDisk.Snapshot snapshot = fixture.journalDisk.takeSnapshot();
     fixture.createFinalizedReplica(2, 9000);
     fixture.appendDurably(open, 300, false);
-    int batchPosition = getLastBatchPosition();
+
     fixture.registerStore();
     fixture.losePower();
     switch (fault) {
@@ -171,7 +181,7 @@ class StoreFaultTest {
         fixture.journalDisk.declareReplaced();
       }
       case "rolled back" -> fixture.journalDisk.rollBack(snapshot);
-      default -> fixture.journalDisk.flipBit(JournalFile.NAME, batchPosition + 100);
+      default -> fixture.flipBitOfLoggedBytes(1, 9000);
     }
     fixture.openStore();
     fixture.restartAfterPowerLoss();
@@ -189,7 +199,7 @@ class StoreFaultTest {
   void bitFlipInLastBatchLowersSequenceUntilRegistration() throws Exception {
     fixture.appendDurably(fixture.createReplica(1, 300, false), 300, false);
     long reportedSequence = fixture.store.getDurableSequence();
-    fixture.journalDisk.flipBit(JournalFile.NAME, getLastBatchPosition() + 100);
+    fixture.flipBitOfLoggedBytes(1, 300);
     for (int restart = 0; restart < 3; restart++) {
       fixture.restartAfterPowerLoss();
       simulation.await(fixture.store.recordWitnessedLogIndex(restart));
@@ -237,6 +247,32 @@ class StoreFaultTest {
   }
 
   @Test
+  void scrubberRaisesItsRateToFinishWithinThePeriod() throws Exception {
+    fixture.settings.putAll(Map.of("storage.scrub.rate", "4KiB", "storage.scrub.period", "8s"));
+    fixture.restartAfterPowerLoss();
+    fixture.createFinalizedReplica(1, 4 << 20);
+    fixture.store.scrubReplica(1);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(fixture.getCount("chainfs.storage.scrubbed.bytes")).isEqualTo(2 << 20);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(fixture.getCount("chainfs.storage.scrubbed.bytes")).isEqualTo(4 << 20);
+  }
+
+  @Test
+  void bitFlipInOldSegmentDamagesOnlyItsReplica() throws Exception {
+    fixture.createReplica(1, 300, false);
+    fixture.createReplica(2, 300, false);
+    fixture.createReplica(3, 50_000, false);
+    fixture.restartAfterPowerLoss();
+    fixture.flipBitOfLoggedBytes(1, 0);
+
+    assertThat(simulation.awaitFailure(fixture.getReplica(1).read(0, 10)).getCode())
+        .isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
+    fixture.assertIntact(2, 300);
+    assertOnlyDamaged(List.of(1L));
+  }
+
+  @Test
   void appendToRemovedFileIsNotAcknowledged() throws Exception {
     Replica replica = fixture.createReplica(1, 9000, true);
     fixture.getDataDisk().removeFile(fixture.getFileName(1));
@@ -250,12 +286,6 @@ class StoreFaultTest {
   private void fillJournalDisk() {
     SimulatedDisk disk = fixture.journalDisk;
     disk.setCapacityBytes(disk.listFiles().stream().mapToLong(disk::getFileSize).sum());
-  }
-
-  /** Requires that each batch since the start has had one page. */
-  private int getLastBatchPosition() {
-    long batchCount = fixture.meters.timer("chainfs.storage.journal.sync").count();
-    return (int) (batchCount - 1) * Disk.PAGE_BYTES;
   }
 
   /** Adds a data disk and open replicas, and returns the IDs of those on the first disk. */

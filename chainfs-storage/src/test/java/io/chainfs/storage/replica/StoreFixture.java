@@ -7,21 +7,29 @@ import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.volume.ReplicaFile;
+import io.chainfs.storage.volume.ReplicaFileName;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A store on simulated disks. Replica content is a function of block ID and offset. */
 final class StoreFixture implements ReplicaStore.Listener {
@@ -34,37 +42,52 @@ final class StoreFixture implements ReplicaStore.Listener {
   final MeterRegistry meters = new SimpleMeterRegistry();
   final List<Long> damagedReplicaIds = new ArrayList<>();
   SimulatedProcess process;
+  List<ReplicaStore> stores;
+
+  /** The store of shard 0. */
   ReplicaStore store;
+
+  int shardCount = 1;
+  UnaryOperator<Disk> diskDecorator = UnaryOperator.identity();
   ChainFsException storeFailure;
   int saturationEndCount;
 
+  /** Without data disks, the journal disk holds the replica files too. */
   StoreFixture(long seed, int dataDiskCount) {
     simulation = new Simulation(seed);
     journalDisk = new SimulatedDisk("journal", simulation.getRandom().nextLong());
+    if (dataDiskCount == 0) {
+      dataDisks.add(journalDisk);
+    }
     for (int index = 0; index < dataDiskCount; index++) {
       dataDisks.add(new SimulatedDisk("data-" + index, simulation.getRandom().nextLong()));
     }
   }
 
-  CompletableFuture<ReplicaStore> startOpening() {
+  CompletableFuture<List<ReplicaStore>> startOpening() {
     process = simulation.startProcess("storage");
     storeFailure = null;
-    return ReplicaStores.open(
-        process.getEventLoop(),
+    return ReplicaStores.openShards(
+        shardCount,
+        index -> process.getEventLoop(),
         process.getAllocator(),
-        journalDisk,
-        dataDisks,
+        diskDecorator.apply(journalDisk),
+        dataDisks.stream().map(diskDecorator).toList(),
         Settings.of(settings),
         meters);
   }
 
   void openStore() {
-    store = simulation.await(startOpening());
-    store.setListener(this);
+    stores = simulation.await(startOpening());
+    store = stores.get(0);
+    stores.forEach(shard -> shard.setListener(this));
   }
 
   void registerStore() {
-    simulation.await(store.completeRegistration(CLUSTER_ID, store.getDurableSequence() + 1000));
+    for (int index = stores.size() - 1; index >= 0; index--) {
+      simulation.await(
+          stores.get(index).completeRegistration(CLUSTER_ID, store.getDurableSequence() + 1000));
+    }
   }
 
   StoreFixture startStore() {
@@ -89,14 +112,14 @@ final class StoreFixture implements ReplicaStore.Listener {
   }
 
   void closeStore() {
-    simulation.await(store.close());
+    stores.stream().map(ReplicaStore::close).toList().forEach(simulation::await);
     simulation.runFor(Duration.ofMillis(1));
     assertThat(process.getAllocator().getLiveBufferCount()).as("unreleased buffers").isZero();
   }
 
   /** Creates a replica whose block ID equals its replica ID, and syncs {@code length} bytes. */
   Replica createReplica(long replicaId, int length, boolean direct) throws ChainFsException {
-    Replica replica = store.createReplica(replicaId, replicaId, 1);
+    Replica replica = getStore(replicaId).createReplica(replicaId, replicaId, 1);
     appendDurably(replica, length, direct);
     return replica;
   }
@@ -112,6 +135,41 @@ final class StoreFixture implements ReplicaStore.Listener {
   void appendDurably(Replica replica, int length, boolean direct) throws ChainFsException {
     appendContent(replica, length, direct);
     simulation.await(replica.sync());
+  }
+
+  ReplicaStore getStore(long blockId) {
+    return stores.get(Shards.getShardIndex(blockId, stores.size()));
+  }
+
+  Replica getReplica(long replicaId) {
+    return stores.stream()
+        .map(shard -> shard.getReplica(replicaId))
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(Replica::getBlockId))
+        .orElse(null);
+  }
+
+  long getCount(String counterName) {
+    return (long) meters.counter(counterName).count();
+  }
+
+  <T> T callDisk(SimulatedDisk disk, Disk.Operation<T> operation) {
+    return simulation.await(disk.call(process.getEventLoop(), Disk.Queue.READ, operation));
+  }
+
+  /** Damages the log record that starts at {@code offset} of a block. */
+  void flipBitOfLoggedBytes(long blockId, int offset) {
+    for (String name : journalDisk.listFiles()) {
+      int position =
+          ByteBufUtil.indexOf(
+              createContent(blockId, offset, 100),
+              Unpooled.wrappedBuffer(journalDisk.readFile(name)));
+      if (position >= 0) {
+        journalDisk.flipBit(name, position);
+        return;
+      }
+    }
+    throw new AssertionError("the log has no record with offset=" + offset);
   }
 
   void runBackgroundWork() {
@@ -141,7 +199,7 @@ final class StoreFixture implements ReplicaStore.Listener {
   }
 
   void assertIntact(long replicaId, long expectedLength) {
-    Replica replica = store.getReplica(replicaId);
+    Replica replica = getReplica(replicaId);
     assertThat(replica.isDamaged()).as("replicaId=%d is damaged", replicaId).isFalse();
     assertThat(replica.getDurableLength()).isEqualTo(expectedLength);
     for (long offset = 0; offset < expectedLength; offset += Limits.MAX_READ_BYTES) {
@@ -177,7 +235,7 @@ final class StoreFixture implements ReplicaStore.Listener {
     data.release();
   }
 
-  private static ByteBuf createContent(long blockId, long offset, int length) {
+  static ByteBuf createContent(long blockId, long offset, int length) {
     byte[] content = new byte[length];
     for (int index = 0; index < length; index++) {
       content[index] = (byte) ((((blockId << 32) + offset + index) * 0x9E3779B97F4A7C15L) >>> 56);

@@ -66,17 +66,20 @@ final class StoreModel {
   }
 
   private void runOperation(long replicaId) throws ChainFsException {
-    Replica replica = fixture.store.getReplica(replicaId);
+    Replica replica = fixture.getReplica(replicaId);
     Expected expected = replicas.get(replicaId);
     int choice = random.nextInt(100);
     if (replica == null) {
       if (expected == null || expected.deletionAcked) {
-        trackReplica(fixture.store.createReplica(replicaId, nextBlockId++, 1));
+        trackReplica(fixture.getStore(nextBlockId).createReplica(replicaId, nextBlockId++, 1));
       }
     } else if (choice < (replica.isSealed() || replica.isDamaged() ? 20 : 2)) {
       expected.deleted = true;
       operations.add(
-          fixture.store.deleteReplica(replicaId).thenRun(() -> expected.deletionAcked = true));
+          fixture
+              .getStore(replica.getBlockId())
+              .deleteReplica(replicaId)
+              .thenRun(() -> expected.deletionAcked = true));
     } else if (choice < 15 || replica.isSealed()) {
       long offset = random.nextLong(replica.getDurableLength() + 1);
       int length = (int) random.nextLong(replica.getDurableLength() - offset + 1);
@@ -148,8 +151,16 @@ final class StoreModel {
   void verifyRecovery(boolean lossAllowed) {
     operations.clear();
     for (long replicaId = 1; replicaId <= REPLICA_ID_COUNT; replicaId++) {
-      Replica replica = fixture.store.getReplica(replicaId);
+      Replica replica = fixture.getReplica(replicaId);
       Expected expected = replicas.remove(replicaId);
+      for (ReplicaStore store : fixture.stores) {
+        // After a loss, a deleted replica may return in one shard while another has its reused ID.
+        if (lossAllowed
+            && replica != null
+            && !store.equals(fixture.getStore(replica.getBlockId()))) {
+          store.deleteReplica(replicaId);
+        }
+      }
       if (expected == null || (expected.deletionAcked && !lossAllowed)) {
         assertThat(lossAllowed || replica == null).as("replicaId=%d is absent", replicaId).isTrue();
       } else if (replica == null || !isReadable(replica)) {

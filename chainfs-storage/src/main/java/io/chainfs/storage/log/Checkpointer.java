@@ -1,0 +1,110 @@
+package io.chainfs.storage.log;
+
+import io.chainfs.storage.disk.Directory;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.disk.ResourceExhaustedException;
+import io.chainfs.storage.volume.Volume;
+import io.chainfs.transport.EventLoop;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Bounds replay by periodically writing a shard's state and extents, but no replica bytes. */
+public final class Checkpointer {
+  /** Keeps checkpoints below about 3% of the written bytes. */
+  private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 32;
+
+  private final EventLoop loop;
+  private final Disk disk;
+  private final SegmentedLog log;
+  private final Consumer<RecordHandler> stateWriter;
+  private final Consumer<IOException> errorListener;
+  private final Counter checkpointCounter;
+  private long lastClosedBytes;
+  private long lastCheckpointBytes;
+  private boolean running = true;
+
+  /**
+   * @param errorListener see {@link SegmentedLog.Listener#onLogError}
+   */
+  public Checkpointer(
+      EventLoop loop,
+      Disk disk,
+      SegmentedLog log,
+      Consumer<RecordHandler> stateWriter,
+      Consumer<IOException> errorListener,
+      MeterRegistry meters) {
+    this.loop = loop;
+    this.disk = disk;
+    this.log = log;
+    this.stateWriter = stateWriter;
+    this.errorListener = errorListener;
+    checkpointCounter = meters.counter("chainfs.storage.checkpoints");
+  }
+
+  /** Returns false until the first {@link #writeCheckpoint} has completed. */
+  public boolean isDue() {
+    return !running
+        && !log.isStopped()
+        && log.getClosedBytes() - lastClosedBytes >= computeIntervalBytes();
+  }
+
+  /**
+   * The segments since the last checkpoint cannot be recycled, so a large index gets less slack.
+   */
+  private long computeIntervalBytes() {
+    long minBytes = log.getLayout().minBytes();
+    long maxBytes = Math.max(minBytes, 2 * lastCheckpointBytes);
+    return Math.max(
+        minBytes / 4, Math.min(maxBytes, LOG_BYTES_PER_CHECKPOINT_BYTE * lastCheckpointBytes));
+  }
+
+  /** Captures the state now, and writes it once the records that it includes are durable. */
+  public CompletableFuture<Void> writeCheckpoint() {
+    running = true;
+    CompletableFuture<Void> earlierRecords = log.sync();
+    CheckpointHeader header = log.createCheckpointHeader();
+    List<ByteBuf> batches = CheckpointFile.encodeBatches(header, stateWriter);
+    long checkpointBytes = batches.stream().mapToLong(ByteBuf::writerIndex).sum();
+    long closedBytes = log.getClosedBytes();
+    return earlierRecords.thenCompose(
+        unused ->
+            disk.call(loop, Disk.Queue.WRITE, directory -> writeFile(directory, batches))
+                .whenComplete(
+                    loop.guardCallback(
+                        (written, error) -> {
+                          if (error instanceof IOException cause) {
+                            loop.schedule(Volume.RETRY_DELAY, () -> running = false);
+                            errorListener.accept(cause);
+                          } else {
+                            checkpointCounter.increment();
+                            log.getSegments()
+                                .setReplayStart(LogLayout.getSegmentNumber(header.startAddress()));
+                            lastClosedBytes = closedBytes;
+                            lastCheckpointBytes = checkpointBytes;
+                            running = false;
+                          }
+                        }))
+                .thenApply(written -> null));
+  }
+
+  private Directory writeFile(Directory directory, List<ByteBuf> batches) throws IOException {
+    LogLayout layout = log.getLayout();
+    String name = LogLayout.getCheckpointName(layout.shardIndex());
+    try {
+      CheckpointFile.writeBatches(directory, name, batches);
+    } catch (ResourceExhaustedException error) {
+      ReserveFile.release(directory);
+      CheckpointFile.writeBatches(directory, name, batches);
+      return directory;
+    }
+    if (layout.shardIndex() == 0) {
+      ReserveFile.allocate(directory, layout.segmentBytes());
+    }
+    return directory;
+  }
+}

@@ -1,0 +1,157 @@
+package io.chainfs.storage.log;
+
+import io.chainfs.storage.disk.CorruptDataException;
+import io.chainfs.storage.disk.Directory;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+
+/**
+ * Bytes of one replica in the log. Their segments are not recycled until {@link #release}, so an
+ * I/O thread can read them while the replica changes.
+ */
+public final class LogRange {
+  /** Holds a typical log record with its header. */
+  private static final int FIRST_READ_BYTES = 1024;
+
+  private static final int PREFETCH_READ_BYTES = 512 << 10;
+
+  private final Directory directory;
+  private final LogLayout layout;
+  private final SegmentPool segments;
+  private final long instanceId;
+  private final int start;
+  private final int end;
+  private final long[] lastAddresses;
+  private final BitSet prefetchedExtents = new BitSet();
+  private final int indexedEnd;
+  private final CRC32C checksum = new CRC32C();
+  private ByteBuffer record = ByteBuffer.allocate(FIRST_READ_BYTES);
+  private int readCount;
+
+  LogRange(
+      Directory directory,
+      LogLayout layout,
+      SegmentPool segments,
+      long instanceId,
+      ExtentIndex extents,
+      int start,
+      int end) {
+    this.directory = directory;
+    this.layout = layout;
+    this.segments = segments;
+    this.instanceId = instanceId;
+    this.start = start;
+    this.end = end;
+    int firstIndex = extents.countExtentsBefore(start);
+    int lastIndex =
+        Objects.checkIndex(extents.countExtentsBefore(end - 1), extents.getExtentCount());
+    indexedEnd = extents.getEndOffset(lastIndex);
+    lastAddresses = new long[lastIndex - firstIndex + 1];
+    for (int index = 0; index < lastAddresses.length; index++) {
+      lastAddresses[index] = extents.getLastAddress(firstIndex + index);
+      int segmentNumber = LogLayout.getSegmentNumber(lastAddresses[index]);
+      segments.retainSegment(segmentNumber);
+      prefetchedExtents.set(index, segments.recordExtentRead(segmentNumber));
+    }
+  }
+
+  public int getStart() {
+    return start;
+  }
+
+  public int getExtentCount() {
+    return lastAddresses.length;
+  }
+
+  public int getLength() {
+    return end - start;
+  }
+
+  /**
+   * Blocks until {@code destination} has the verified bytes at index 0.
+   *
+   * @throws CorruptDataException if a record is damaged or is not the one that the index expects
+   */
+  public void readBytes(ByteBuffer destination) throws IOException {
+    int remainingEnd = indexedEnd;
+    for (int index = lastAddresses.length - 1; index >= 0; index--) {
+      String name = layout.getSegmentName(LogLayout.getSegmentNumber(lastAddresses[index]));
+      try (DiskFile file = directory.open(name, Directory.Mode.READ)) {
+        if (prefetchedExtents.get(index)) {
+          prefetchSegment(file);
+        }
+        int offset = LogLayout.getOffset(lastAddresses[index]);
+        while (offset != DataRecord.NO_PREVIOUS_RECORD && remainingEnd > start) {
+          if (!readRecord(file, offset, remainingEnd)) {
+            throw new CorruptDataException(
+                "invalid record at offset=%d of %s".formatted(offset, name));
+          }
+          remainingEnd = copyPayload(destination, remainingEnd);
+          offset = record.getInt(DataRecord.PREVIOUS_INDEX);
+        }
+      }
+    }
+    if (remainingEnd > start) {
+      throw new CorruptDataException("the log has no record before blockOffset=" + remainingEnd);
+    }
+  }
+
+  /** Runs on the event loop. */
+  public void release() {
+    segments.recordReads(readCount);
+    for (long address : lastAddresses) {
+      segments.releaseSegment(LogLayout.getSegmentNumber(address));
+    }
+  }
+
+  private boolean readRecord(DiskFile file, int offset, int expectedEnd) throws IOException {
+    int pageBytes = Disk.PAGE_BYTES - offset % Disk.PAGE_BYTES;
+    int readBytes = Math.max(DataRecord.HEADER_BYTES, Math.min(FIRST_READ_BYTES, pageBytes));
+    file.read(offset, record.clear().limit(readBytes));
+    readCount++;
+    int length = record.getInt(DataRecord.LENGTH_INDEX);
+    if (record.getLong(DataRecord.INSTANCE_ID_INDEX) != instanceId
+        || length <= 0
+        || length > BatchHeader.MAX_BATCH_BYTES
+        || record.getInt(DataRecord.BLOCK_OFFSET_INDEX) != expectedEnd - length) {
+      return false;
+    }
+    int recordBytes = DataRecord.HEADER_BYTES + length;
+    if (recordBytes > readBytes) {
+      if (recordBytes > record.capacity()) {
+        record = ByteBuffer.allocate(recordBytes).put(record.flip());
+      }
+      file.read((long) offset + readBytes, record.limit(recordBytes));
+      readCount++;
+    }
+    return record.getInt(DataRecord.CHECKSUM_INDEX)
+        == DataRecord.computeChecksum(checksum, record, 0);
+  }
+
+  /** Returns the block offset of the record. */
+  private int copyPayload(ByteBuffer destination, int recordEnd) {
+    int recordStart = record.getInt(DataRecord.BLOCK_OFFSET_INDEX);
+    int from = Math.max(start, recordStart);
+    int to = Math.min(end, recordEnd);
+    if (from < to) {
+      destination.put(
+          from - start, record, DataRecord.HEADER_BYTES + from - recordStart, to - from);
+    }
+    return recordStart;
+  }
+
+  /** Fills the page cache sequentially, for the other replicas in the segment. */
+  private static void prefetchSegment(DiskFile file) throws IOException {
+    long size = file.getSize();
+    ByteBuffer discarded = ByteBuffer.allocate((int) Math.min(size, PREFETCH_READ_BYTES));
+    for (long position = 0; position < size; position += discarded.capacity()) {
+      file.read(
+          position, discarded.clear().limit((int) Math.min(discarded.capacity(), size - position)));
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package io.chainfs.storage.log;
+
+import io.chainfs.storage.disk.CorruptDataException;
+import io.chainfs.storage.disk.Directory;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.disk.DiskFile;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking replay of one shard's checkpoint and log, and the state from which the log continues.
+ */
+public final class LogReplay {
+  private final Directory directory;
+
+  private final NavigableSet<Integer> segmentNumbers;
+  private final Set<Integer> freeSegmentNumbers = new TreeSet<>();
+  private LogLayout layout;
+  private long storageId;
+  private int shardCount;
+  private long sequence;
+  private long endAddress;
+  private boolean version1;
+  private @Nullable String lossReason;
+
+  /** Until {@link #replayRecords} succeeds, describes an empty log after the existing segments. */
+  public LogReplay(Directory directory, List<String> fileNames, int shardIndex) {
+    this.directory = directory;
+    layout = LogLayout.create(shardIndex, 0);
+    segmentNumbers = layout.parseSegmentNumbers(fileNames);
+    endAddress = LogLayout.toAddress(segmentNumbers.isEmpty() ? 0 : segmentNumbers.last() + 1, 0);
+  }
+
+  /** Passes all durable records to the handler, or a prefix of them if some are lost. */
+  public LogReplay replayRecords(ReplayHandler handler) throws IOException {
+    String name = LogLayout.getCheckpointName(layout.shardIndex());
+    try (DiskFile file = directory.open(name, Directory.Mode.READ)) {
+      CheckpointFile checkpoint = new CheckpointFile(file);
+      version1 = checkpoint.readFormatVersion(name) == 1;
+      if (version1) {
+        Version1Journal journal = checkpoint.readVersion1Header();
+        storageId = journal.storageId();
+        sequence = journal.sequence();
+        checkpoint.readRecords(handler);
+        sequence = journal.replayRecords(directory, handler);
+      } else {
+        CheckpointHeader header = checkpoint.readHeader();
+        storageId = header.storageId();
+        shardCount = header.shardCount();
+        sequence = header.sequence();
+        checkpoint.readRecords(handler);
+        replaySegments(header, handler);
+      }
+    } catch (NoSuchFileException absent) {
+      lossReason = "file %s is missing".formatted(absent.getFile());
+    } catch (CorruptDataException corrupt) {
+      lossReason = corrupt.getMessage();
+    }
+    return this;
+  }
+
+  /** Sets the size of the continued log, and allocates the segments that it lacks. */
+  public LogReplay preallocateSegments(Disk disk, long minBytes) throws IOException {
+    layout = LogLayout.create(layout.shardIndex(), minBytes);
+    endAddress = layout.normalizeAddress(endAddress);
+    SegmentPool.preallocateSegments(
+        disk, directory, layout, segmentNumbers, LogLayout.getSegmentNumber(endAddress));
+    return this;
+  }
+
+  /** Returns 0 without a readable checkpoint header. */
+  public long getStorageId() {
+    return storageId;
+  }
+
+  /** Returns 0 without a readable checkpoint header of the current format. */
+  public int getShardCount() {
+    return shardCount;
+  }
+
+  public long getSequence() {
+    return sequence;
+  }
+
+  /** Describes where the log continues, after {@link #preallocateSegments}. */
+  public CheckpointHeader createOrigin(
+      long newStorageId, long salt, int newShardCount, long minSequence) {
+    return new CheckpointHeader(
+        newStorageId,
+        salt,
+        newShardCount,
+        layout.segmentBytes(),
+        endAddress,
+        Math.max(sequence, minSequence));
+  }
+
+  public boolean isVersion1() {
+    return version1;
+  }
+
+  /** Returns why durable records are missing, if they provably are. */
+  public Optional<String> getLossReason() {
+    return Optional.ofNullable(lossReason);
+  }
+
+  public Set<Integer> getSegmentNumbers() {
+    return segmentNumbers;
+  }
+
+  /** Returns the segments that another replay from the same checkpoint would not need. */
+  Set<Integer> listFreeSegments() {
+    return freeSegmentNumbers;
+  }
+
+  Directory getDirectory() {
+    return directory;
+  }
+
+  LogLayout getLayout() {
+    return layout;
+  }
+
+  /**
+   * A batch is durable if another follows it. The last one may be only in a cache, after a kill or
+   * a failed sync, so its bytes get no address and it frees no segment.
+   */
+  private void replaySegments(CheckpointHeader checkpoint, ReplayHandler handler)
+      throws IOException {
+    LogLayout oldLayout = new LogLayout(layout.shardIndex(), checkpoint.segmentBytes(), 0);
+    ByteBuf payload = Unpooled.wrappedBuffer(new byte[oldLayout.getBatchCapacity()]);
+    ByteBuf previous = Unpooled.wrappedBuffer(new byte[oldLayout.getBatchCapacity()]).clear();
+    long previousAddress = ReplayHandler.NO_ADDRESS;
+    long address = checkpoint.startAddress();
+    do {
+      address = oldLayout.normalizeAddress(address);
+      try (DiskFile file = openSegment(oldLayout, LogLayout.getSegmentNumber(address))) {
+        while (LogLayout.getOffset(address) < oldLayout.segmentBytes()
+            && readBatch(file, checkpoint.salt(), address, payload)) {
+          RecordCodec.decodeRecords(previous, previousAddress, handler, false);
+          previousAddress = address + BatchHeader.BYTES;
+          address += BatchHeader.getPaddedBytes(payload.readableBytes());
+          previous.clear().writeBytes(payload);
+        }
+      }
+    } while (LogLayout.getOffset(address) == oldLayout.segmentBytes());
+
+    Set<Integer> referencedNumbers = handler.listReferencedSegments();
+    RecordCodec.decodeRecords(previous, ReplayHandler.NO_ADDRESS, handler, false);
+    requireNoLaterBatch(oldLayout, checkpoint.salt(), address);
+    freeSegmentNumbers.addAll(
+        segmentNumbers.headSet(LogLayout.getSegmentNumber(checkpoint.startAddress())));
+    freeSegmentNumbers.removeAll(referencedNumbers);
+    endAddress = address;
+  }
+
+  private DiskFile openSegment(LogLayout oldLayout, int number) throws IOException {
+    String name = oldLayout.getSegmentName(number);
+    DiskFile file = directory.open(name, Directory.Mode.READ);
+    long size = file.getSize();
+    if (size < oldLayout.segmentBytes()) {
+      file.close();
+      throw new CorruptDataException(
+          "%s has size=%d, expected %d".formatted(name, size, oldLayout.segmentBytes()));
+    }
+    return file;
+  }
+
+  /** Returns whether an intact batch starts at {@code address}, and reads its payload. */
+  private boolean readBatch(DiskFile file, long salt, long address, ByteBuf payload)
+      throws IOException {
+    long offset = LogLayout.getOffset(address);
+    file.read(offset, ByteBuffer.wrap(payload.array(), 0, BatchHeader.BYTES));
+    BatchHeader header = BatchHeader.parse(payload, 0);
+    if (header == null || header.salt() != salt || header.position() != address) {
+      return false;
+    }
+    file.read(
+        offset + BatchHeader.BYTES, ByteBuffer.wrap(payload.array(), 0, header.payloadBytes()));
+    if (!header.matchesPayload(payload.setIndex(0, header.payloadBytes()))) {
+      return false;
+    }
+    sequence = Math.max(sequence, header.sequence());
+    return true;
+  }
+
+  /** A batch is written only after its predecessor is durable, so no batch follows a torn one. */
+  private void requireNoLaterBatch(LogLayout oldLayout, long salt, long address)
+      throws IOException {
+    int lastNumber = LogLayout.getSegmentNumber(address);
+    for (int number : segmentNumbers.tailSet(lastNumber)) {
+      long start = number == lastNumber ? LogLayout.getOffset(address) : 0;
+      long end =
+          number == lastNumber ? oldLayout.segmentBytes() : 2L * oldLayout.getBatchCapacity();
+      try (DiskFile file = directory.open(layout.getSegmentName(number), Directory.Mode.READ)) {
+        if (BatchHeader.hasLaterBatch(file, start, end, salt, address)) {
+          throw new CorruptDataException(
+              "%s is corrupt before the log's tail, at offset=%d"
+                  .formatted(layout.getSegmentName(lastNumber), LogLayout.getOffset(address)));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package io.chainfs.storage.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.chainfs.storage.disk.CorruptDataException;
+import io.netty.buffer.ByteBuf;
+
+/** Encodes the records that it handles, and decodes batches of them. */
+final class RecordCodec implements RecordHandler {
+  /** Provides the batch that receives the next record. */
+  interface Output {
+    /** Returns a buffer with at least {@code byteCount} writable bytes. */
+    ByteBuf reserveBytes(int byteCount);
+  }
+
+  private static final int CREATE = 1;
+  private static final int STAMP = 2;
+  private static final int VERSION_1_APPEND = 3;
+  private static final int FILE_LENGTH = 4;
+  private static final int SEAL = 5;
+  private static final int FINALIZE = 6;
+  private static final int DAMAGE = 7;
+  private static final int DELETE = 8;
+  private static final int VERSION_1_NODE = 9;
+  private static final int VOLUME = 10;
+  private static final int EXTENT = 13;
+  private static final int NODE = 14;
+  private static final int SHARD = 15;
+
+  private final Output output;
+
+  RecordCodec(Output output) {
+    this.output = output;
+  }
+
+  @Override
+  public void createReplica(long instanceId, long replicaId, long blockId, long stamp) {
+    startRecord(CREATE, instanceId, 24).writeLong(replicaId).writeLong(blockId).writeLong(stamp);
+  }
+
+  @Override
+  public void setStamp(long instanceId, long stamp) {
+    startRecord(STAMP, instanceId, 8).writeLong(stamp);
+  }
+
+  @Override
+  public void addExtent(long instanceId, long lastAddress, int endOffset) {
+    startRecord(EXTENT, instanceId, 12).writeLong(lastAddress).writeInt(endOffset);
+  }
+
+  @Override
+  public void setFileLength(long instanceId, int fileLength, int[] checksums) {
+    ByteBuf batch = startRecord(FILE_LENGTH, instanceId, 6 + Integer.BYTES * checksums.length);
+    batch.writeInt(fileLength).writeShort(checksums.length);
+    for (int checksum : checksums) {
+      batch.writeInt(checksum);
+    }
+  }
+
+  @Override
+  public void sealReplica(long instanceId, int length, int storedLength) {
+    startRecord(SEAL, instanceId, 8).writeInt(length).writeInt(storedLength);
+  }
+
+  @Override
+  public void finalizeReplica(long instanceId) {
+    startRecord(FINALIZE, instanceId, 0);
+  }
+
+  @Override
+  public void markDamaged(long instanceId) {
+    startRecord(DAMAGE, instanceId, 0);
+  }
+
+  @Override
+  public void deleteReplica(long instanceId) {
+    startRecord(DELETE, instanceId, 0);
+  }
+
+  @Override
+  public void setNodeState(
+      String clusterId, long witnessedLogIndex, long witnessedLogTerm, boolean journalLost) {
+    byte[] text = clusterId.getBytes(UTF_8);
+    ByteBuf batch =
+        startRecord(NODE, witnessedLogIndex, 11 + text.length).writeLong(witnessedLogTerm);
+    batch.writeBoolean(journalLost).writeShort(text.length).writeBytes(text);
+  }
+
+  @Override
+  public void setVolumeSequence(long volumeId, long sequence) {
+    startRecord(VOLUME, volumeId, 8).writeLong(sequence);
+  }
+
+  @Override
+  public void setShardSequence(int shardIndex, long sequence) {
+    startRecord(SHARD, shardIndex, 8).writeLong(sequence);
+  }
+
+  private ByteBuf startRecord(int type, long key, int bodyBytes) {
+    return output.reserveBytes(1 + Long.BYTES + bodyBytes).writeByte(type).writeLong(key);
+  }
+
+  /**
+   * Passes the records in {@code payload} to the handler.
+   *
+   * @param address the log address of index 0, or {@link ReplayHandler#NO_ADDRESS}
+   * @param appendsOnly skips the state records, as parts of a version 1 journal require
+   */
+  static void decodeRecords(
+      ByteBuf payload, long address, ReplayHandler handler, boolean appendsOnly)
+      throws CorruptDataException {
+    try {
+      while (payload.isReadable()) {
+        int type = payload.readByte();
+        if (type == DataRecord.APPEND_TYPE || type == DataRecord.RELOCATION_TYPE) {
+          decodeDataRecord(payload, payload.readerIndex() - 1, address, handler);
+          continue;
+        }
+        Runnable application = decodeRecord(type, payload.readLong(), payload, handler);
+        if (type == VERSION_1_APPEND || !appendsOnly) {
+          application.run();
+        }
+      }
+    } catch (IndexOutOfBoundsException | IllegalArgumentException error) {
+      throw new CorruptDataException("malformed record at index=" + payload.readerIndex(), error);
+    }
+  }
+
+  private static void decodeDataRecord(
+      ByteBuf payload, int start, long address, ReplayHandler handler) {
+    long instanceId = payload.getLong(start + DataRecord.INSTANCE_ID_INDEX);
+    ByteBuf data =
+        payload
+            .readerIndex(start + DataRecord.HEADER_BYTES)
+            .readSlice(payload.getInt(start + DataRecord.LENGTH_INDEX));
+    if (payload.getByte(start) == DataRecord.RELOCATION_TYPE) {
+      handler.discardLoggedBytes(instanceId);
+    }
+    handler.appendBytes(
+        instanceId,
+        payload.getInt(start + DataRecord.BLOCK_OFFSET_INDEX),
+        data,
+        address == ReplayHandler.NO_ADDRESS ? address : address + start,
+        payload.getInt(start + DataRecord.PREVIOUS_INDEX) == DataRecord.NO_PREVIOUS_RECORD);
+  }
+
+  private static Runnable decodeRecord(int type, long key, ByteBuf input, ReplayHandler handler)
+      throws CorruptDataException {
+    return switch (type) {
+      case CREATE -> {
+        ByteBuf body = input.readSlice(24);
+        yield () -> handler.createReplica(key, body.readLong(), body.readLong(), body.readLong());
+      }
+      case STAMP -> {
+        long stamp = input.readLong();
+        yield () -> handler.setStamp(key, stamp);
+      }
+      case VERSION_1_APPEND -> {
+        int offset = input.readInt();
+        ByteBuf data = input.readSlice(input.readInt());
+        yield () -> handler.appendBytes(key, offset, data, ReplayHandler.NO_ADDRESS, false);
+      }
+      case FILE_LENGTH -> {
+        int fileLength = input.readInt();
+        int[] checksums = new int[input.readUnsignedShort()];
+        input.readSlice(Integer.BYTES * checksums.length).nioBuffer().asIntBuffer().get(checksums);
+        yield () -> handler.setFileLength(key, fileLength, checksums);
+      }
+      case SEAL -> {
+        ByteBuf body = input.readSlice(8);
+        yield () -> handler.sealReplica(key, body.readInt(), body.readInt());
+      }
+      case FINALIZE -> () -> handler.finalizeReplica(key);
+      case DAMAGE -> () -> handler.markDamaged(key);
+      case DELETE -> () -> handler.deleteReplica(key);
+      case EXTENT -> {
+        ByteBuf body = input.readSlice(12);
+        yield () -> handler.addExtent(key, body.readLong(), body.readInt());
+      }
+      case SHARD -> {
+        long sequence = input.readLong();
+        yield () -> handler.setShardSequence((int) key, sequence);
+      }
+      case NODE, VERSION_1_NODE -> {
+        long term = type == NODE ? input.readLong() : 0;
+        boolean journalLost = input.readBoolean();
+        String clusterId = input.readSlice(input.readUnsignedShort()).toString(UTF_8);
+        yield () -> handler.setNodeState(clusterId, key, term, journalLost);
+      }
+      case VOLUME -> {
+        long sequence = input.readLong();
+        yield () -> handler.setVolumeSequence(key, sequence);
+      }
+      default -> throw new CorruptDataException("unknown record type=" + type);
+    };
+  }
+}

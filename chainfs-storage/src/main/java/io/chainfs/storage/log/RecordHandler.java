@@ -1,0 +1,44 @@
+package io.chainfs.storage.log;
+
+/**
+ * The state records of the log and of checkpoints, one method each. An instance ID is random and
+ * names one creation of a replica, so the records of a deleted replica never apply to a later one.
+ */
+public interface RecordHandler {
+  /** The sequence number that removes a volume from the node. */
+  long REMOVED_VOLUME = -1;
+
+  void createReplica(long instanceId, long replicaId, long blockId, long stamp);
+
+  void setStamp(long instanceId, long stamp);
+
+  /** Occurs only in checkpoints. See {@link ExtentIndex}. */
+  void addExtent(long instanceId, long lastAddress, int endOffset);
+
+  /**
+   * The replica file is durable up to {@code fileLength}.
+   *
+   * @param checksums those of the last chunks before {@code fileLength} that neither the file nor
+   *     an earlier record holds
+   */
+  void setFileLength(long instanceId, int fileLength, int[] checksums);
+
+  /** Takes effect once the replica has {@code storedLength} durable bytes. */
+  void sealReplica(long instanceId, int length, int storedLength);
+
+  /** The sealed file is complete and durable, so earlier records are obsolete. */
+  void finalizeReplica(long instanceId);
+
+  void markDamaged(long instanceId);
+
+  void deleteReplica(long instanceId);
+
+  void setNodeState(
+      String clusterId, long witnessedLogIndex, long witnessedLogTerm, boolean journalLost);
+
+  /** The marker of a data directory durably holds {@code sequence}. */
+  void setVolumeSequence(long volumeId, long sequence);
+
+  /** The log of another shard was durable up to {@code sequence}. */
+  void setShardSequence(int shardIndex, long sequence);
+}

@@ -1,0 +1,353 @@
+package io.chainfs.storage.log;
+
+import io.chainfs.storage.disk.Directory;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.disk.DiskFile;
+import io.chainfs.storage.disk.ResourceExhaustedException;
+import io.chainfs.storage.volume.Volume;
+import io.chainfs.storage.volume.WorkClass;
+import io.chainfs.transport.EventLoop;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segment files of one log. A segment becomes free when replay starts after it and neither an
+ * extent nor a read references it. It is then renamed to a future number, because overwriting
+ * allocated blocks changes no file system metadata. Without a free segment the log grows.
+ */
+public final class SegmentPool {
+  /** Receives the outcome of background file operations. */
+  interface Listener {
+    void onSegmentPrepared();
+
+    void onError(IOException error);
+  }
+
+  private static final int SPARE_SEGMENT_COUNT = 2;
+  private static final Duration FREE_SEGMENT_RETENTION = Duration.ofMinutes(5);
+  private static final int ZERO_WRITE_BYTES = 2 << 20;
+
+  /** The random reads of this many extents take as long as one sequential read of the segment. */
+  private static final int PREFETCH_EXTENT_COUNT = 8;
+
+  private static final Duration PREFETCH_INTERVAL = Duration.ofSeconds(60);
+
+  private static final class Segment {
+    private int referenceCount;
+    private int readExtentCount;
+    private long firstReadNanos;
+  }
+
+  private record FreeSegment(int number, long releaseNanos) {}
+
+  private record OpenSegment(int number, DiskFile file) {}
+
+  private final EventLoop loop;
+  private final Volume volume;
+  private final LogLayout layout;
+  private final Listener listener;
+  private final Counter readCounter;
+
+  /** The segments that are not free. */
+  private final NavigableMap<Integer, Segment> segments = new TreeMap<>();
+
+  private final ArrayDeque<FreeSegment> freeSegments = new ArrayDeque<>();
+
+  /** The segment that is being written, and its prepared successors. */
+  private final ArrayDeque<OpenSegment> openSegments = new ArrayDeque<>();
+
+  private int replayNumber;
+  private int requiredNumber = -1;
+  private int preparedNumber;
+  private boolean preparing;
+  private boolean deleting;
+  private boolean outOfSpace;
+  private boolean stopped;
+
+  /** No segment becomes free before the first {@link #setReplayStart}. */
+  SegmentPool(
+      EventLoop loop,
+      Volume volume,
+      LogLayout layout,
+      Collection<Integer> existingNumbers,
+      int firstNumber,
+      Listener listener,
+      MeterRegistry meters) {
+    this.loop = loop;
+    this.volume = volume;
+    this.layout = layout;
+    this.listener = listener;
+    readCounter = meters.counter("chainfs.storage.journal.reads");
+    existingNumbers.forEach(number -> segments.put(number, new Segment()));
+    preparedNumber = firstNumber - 1;
+  }
+
+  /**
+   * Blocks until the log has its preallocated size or the disk is full, and adds the new segments
+   * to {@code numbers}.
+   */
+  static void preallocateSegments(
+      Disk disk,
+      Directory directory,
+      LogLayout layout,
+      NavigableSet<Integer> numbers,
+      int firstNumber)
+      throws IOException {
+    if (numbers.size() >= layout.getMinSegmentCount()) {
+      return;
+    }
+    ByteBuffer zeros =
+        disk.allocateAlignedBuffer(Math.min(ZERO_WRITE_BYTES, layout.segmentBytes()));
+    for (int number = firstNumber;
+        numbers.size() < layout.getMinSegmentCount()
+            && directory.getSpace().usableBytes() > 4L * layout.segmentBytes();
+        number++) {
+      if (numbers.add(number)) {
+        String name = layout.getSegmentName(number);
+        directory.open(name, Directory.Mode.WRITE).close();
+        try (DiskFile file = directory.open(name, Directory.Mode.SYNCHRONOUS)) {
+          for (int offset = 0; offset < layout.segmentBytes(); offset += zeros.capacity()) {
+            file.write(offset, zeros.clear());
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns the size of the segments that only the bytes of replicas keep from being recycled. */
+  public long getPinnedBytes() {
+    return (long) (segments.size() - segments.tailMap(replayNumber).size()) * layout.segmentBytes();
+  }
+
+  /** Returns the number of the segment that completes the oldest {@code byteCount} pinned bytes. */
+  public int findPinnedSegment(long byteCount) {
+    return segments.headMap(replayNumber).keySet().stream()
+        .skip((byteCount - 1) / layout.segmentBytes())
+        .findFirst()
+        .orElse(replayNumber - 1);
+  }
+
+  /** Returns whether the log should shrink to its preallocated size. */
+  public boolean isShortOfSpace() {
+    return volume.getAvailableBytes() < layout.minBytes();
+  }
+
+  /** Returns whether the next segment would have to come from the volume's reserve. */
+  public boolean isGrowingIntoReserve() {
+    return freeSegments.isEmpty() && volume.getAvailableBytes() == 0;
+  }
+
+  public long getAllocatedBytes() {
+    return (long) (segments.size() + freeSegments.size()) * layout.segmentBytes();
+  }
+
+  /** Deletes a free segment that the log has not needed recently, or all that the volume needs. */
+  public void deleteSurplus() {
+    FreeSegment oldest = freeSegments.peekFirst();
+    if (oldest == null
+        || deleting
+        || stopped
+        || getAllocatedBytes() <= layout.minBytes()
+        || (!isShortOfSpace()
+            && loop.nanoTime() - oldest.releaseNanos < FREE_SEGMENT_RETENTION.toNanos())) {
+      return;
+    }
+    deleting = true;
+    freeSegments.removeFirst();
+    Disk.Task task =
+        new Disk.Task() {
+          @Override
+          public void run(Directory directory) throws IOException {
+            directory.delete(layout.getSegmentName(oldest.number));
+            directory.sync();
+            volume.setSpace(directory.getSpace());
+          }
+
+          @Override
+          public void complete(@Nullable IOException error) {
+            deleting = false;
+            if (error instanceof ResourceExhaustedException) {
+              freeSegments.addFirst(oldest);
+            } else if (error != null) {
+              listener.onError(error);
+            } else if (isShortOfSpace()) {
+              deleteSurplus();
+            }
+          }
+        };
+    volume.submit(loop, WorkClass.DELETION, () -> stopped ? null : task);
+  }
+
+  void retainSegment(int number) {
+    segments.computeIfAbsent(number, absent -> new Segment()).referenceCount++;
+  }
+
+  void releaseSegment(int number) {
+    if (--getSegment(number).referenceCount == 0 && number < replayNumber) {
+      freeSegment(number);
+    }
+  }
+
+  /** Returns whether the reader should first load the whole segment into the page cache. */
+  boolean recordExtentRead(int number) {
+    Segment segment = getSegment(number);
+    long nowNanos = loop.nanoTime();
+    if (segment.readExtentCount == 0
+        || nowNanos - segment.firstReadNanos > PREFETCH_INTERVAL.toNanos()) {
+      segment.readExtentCount = 0;
+      segment.firstReadNanos = nowNanos;
+    }
+    return ++segment.readExtentCount == PREFETCH_EXTENT_COUNT;
+  }
+
+  void recordReads(int readCount) {
+    readCounter.increment(readCount);
+  }
+
+  /** Frees the unreferenced segments before the one at which a durable checkpoint starts. */
+  void setReplayStart(int number) {
+    List<Integer> candidates = List.copyOf(segments.subMap(replayNumber, number).keySet());
+    replayNumber = number;
+    candidates.stream()
+        .filter(candidate -> getSegment(candidate).referenceCount == 0)
+        .forEach(this::freeSegment);
+  }
+
+  void freeSegment(int number) {
+    segments.remove(number);
+    freeSegments.addLast(new FreeSegment(number, loop.nanoTime()));
+  }
+
+  /** Prepares all segments up to {@code number}, and spare ones after it. */
+  void requireSegment(int number) {
+    if (number > requiredNumber) {
+      requiredNumber = number;
+      prepareNextSegment();
+    }
+  }
+
+  boolean isPrepared(int number) {
+    return number <= preparedNumber;
+  }
+
+  /** Returns whether the last attempt to prepare a segment lacked space. */
+  boolean isOutOfSpace() {
+    return outOfSpace;
+  }
+
+  /** Returns the file of a prepared segment. Writes to earlier segments must have completed. */
+  DiskFile advanceToSegment(int number) {
+    while (openSegments.element().number < number) {
+      closeFile(openSegments.remove().file);
+    }
+    return openSegments.element().file;
+  }
+
+  /** No write may be running. */
+  void stop() {
+    stopped = true;
+    openSegments.forEach(segment -> closeFile(segment.file));
+    openSegments.clear();
+  }
+
+  private Segment getSegment(int number) {
+    return Objects.requireNonNull(segments.get(number));
+  }
+
+  private void closeFile(DiskFile file) {
+    try {
+      // Every write was synchronous, so this does not wait for the device.
+      file.close();
+    } catch (IOException error) {
+      loop.execute(() -> listener.onError(error));
+    }
+  }
+
+  private void prepareNextSegment() {
+    if (preparing || stopped || preparedNumber >= requiredNumber + SPARE_SEGMENT_COUNT) {
+      return;
+    }
+    preparing = true;
+    volume.getDisk().submit(loop, Disk.Queue.WRITE, new Preparation(preparedNumber + 1));
+  }
+
+  /** Gives a segment its durable name and size, so that replay can tell loss from the log's end. */
+  private final class Preparation implements Disk.Task {
+    private final int number;
+
+    /** The latest one, so that a surplus stays unused and expires. Null once it is renamed. */
+    private @Nullable FreeSegment recycled = freeSegments.pollLast();
+
+    private @Nullable DiskFile file;
+
+    Preparation(int number) {
+      this.number = number;
+    }
+
+    @Override
+    public void run(Directory directory) throws IOException {
+      String name = layout.getSegmentName(number);
+      if (recycled != null && !exists(directory, name)) {
+        String oldName = layout.getSegmentName(recycled.number);
+        if (exists(directory, oldName)) {
+          directory.rename(oldName, name);
+        }
+        recycled = null;
+      }
+      try (DiskFile resized = directory.open(name, Directory.Mode.WRITE)) {
+        if (resized.getSize() < layout.segmentBytes()) {
+          // The file stays sparse: zeros would double the writes of a growing log.
+          resized.write(layout.segmentBytes() - 1L, ByteBuffer.allocate(1));
+        }
+        resized.sync();
+      }
+      directory.sync();
+      volume.setSpace(directory.getSpace());
+      file = directory.open(name, Directory.Mode.SYNCHRONOUS);
+    }
+
+    private static boolean exists(Directory directory, String name) throws IOException {
+      try {
+        directory.open(name, Directory.Mode.READ).close();
+        return true;
+      } catch (NoSuchFileException absent) {
+        return false;
+      }
+    }
+
+    @Override
+    public void complete(@Nullable IOException error) {
+      preparing = false;
+      outOfSpace = error instanceof ResourceExhaustedException;
+      if (recycled != null) {
+        freeSegments.addLast(recycled);
+      }
+      if (outOfSpace) {
+        loop.schedule(Volume.RETRY_DELAY, SegmentPool.this::prepareNextSegment);
+      }
+      if (error != null) {
+        listener.onError(error);
+      } else if (stopped) {
+        closeFile(Objects.requireNonNull(file));
+      } else {
+        segments.computeIfAbsent(number, absent -> new Segment());
+        openSegments.add(new OpenSegment(number, Objects.requireNonNull(file)));
+        preparedNumber = number;
+        prepareNextSegment();
+        listener.onSegmentPrepared();
+      }
+    }
+  }
+}

@@ -1,0 +1,416 @@
+package io.chainfs.storage.log;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.storage.disk.Directory;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.disk.DiskFile;
+import io.chainfs.storage.disk.ResourceExhaustedException;
+import io.chainfs.storage.volume.Volume;
+import io.chainfs.transport.EventLoop;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log of one shard, with group commit. One synchronous write runs at a time, and the records
+ * that arrive meanwhile form the next batch. Confined to the shard's event loop.
+ */
+public final class SegmentedLog {
+  /** Waits for durability without allocating a future. */
+  public interface Observer {
+    /** Called once for each {@link #notifyWhenDurable}, in order, with its value. */
+    void onDurable(int value);
+  }
+
+  /** Receives the events of the whole log. */
+  public interface Listener {
+    void onBatchDurable();
+
+    /**
+     * After a {@link ResourceExhaustedException} the operation is repeated. After any other error
+     * the listener must call {@link #stop}.
+     */
+    void onLogError(IOException error);
+  }
+
+  private static final int SATURATED_BATCH_COUNT = 4;
+  private static final int MAX_SPARE_BATCH_COUNT = 16;
+
+  private final EventLoop loop;
+  private final Volume volume;
+  private final Directory directory;
+  private final LogLayout layout;
+  private final CheckpointHeader origin;
+  private final Listener listener;
+  private final SegmentPool segments;
+  private final Timer syncTimer;
+  private final Counter writtenByteCounter;
+  private final Counter stallCounter;
+  private final RecordHandler encoder =
+      new RecordCodec(byteCount -> reserveBytes(byteCount).getContent());
+  private final Runnable writeStarter = this::startWrite;
+  private final Observer segmentReleaser;
+  private final WriteTask writeTask = new WriteTask();
+  private final ArrayDeque<Batch> closedBatches = new ArrayDeque<>();
+  private final ArrayDeque<Batch> spareBatches = new ArrayDeque<>();
+  private @Nullable Batch openBatch;
+  private @Nullable ChainFsException stopCause;
+  private boolean writeScheduled;
+  private boolean writeOutOfSpace;
+  private long endAddress;
+  private long closedBytes;
+  private long closedSequence;
+  private volatile long durableSequence;
+  private boolean sequenceRunning;
+  private boolean waiting;
+  private long waitStartNanos;
+  private int intervalSyncCount;
+  private long intervalSyncNanos;
+
+  /**
+   * Continues a replayed log. Its batches count once a checkpoint has the salt of {@code origin}.
+   */
+  public SegmentedLog(
+      EventLoop loop,
+      Volume volume,
+      LogReplay replay,
+      CheckpointHeader origin,
+      Listener listener,
+      MeterRegistry meters) {
+    this.loop = loop;
+    this.volume = volume;
+    this.origin = origin;
+    this.listener = listener;
+    directory = replay.getDirectory();
+    layout = replay.getLayout();
+    syncTimer = meters.timer("chainfs.storage.journal.sync");
+    writtenByteCounter = meters.counter("chainfs.storage.journal.written.bytes");
+    stallCounter = meters.counter("chainfs.storage.journal.stalls");
+    endAddress = origin.startAddress();
+    closedSequence = origin.sequence();
+    durableSequence = closedSequence;
+    SegmentPool.Listener poolListener =
+        new SegmentPool.Listener() {
+          @Override
+          public void onSegmentPrepared() {
+            scheduleWrite();
+          }
+
+          @Override
+          public void onError(IOException error) {
+            listener.onLogError(error);
+          }
+        };
+    segments =
+        new SegmentPool(
+            loop,
+            volume,
+            layout,
+            replay.getSegmentNumbers(),
+            LogLayout.getSegmentNumber(endAddress),
+            poolListener,
+            meters);
+    segmentReleaser = segments::releaseSegment;
+    replay.listFreeSegments().forEach(segments::freeSegment);
+  }
+
+  public LogLayout getLayout() {
+    return layout;
+  }
+
+  public SegmentPool getSegments() {
+    return segments;
+  }
+
+  /** Returns the handler that adds records to the next batch. */
+  public RecordHandler getEncoder() {
+    return encoder;
+  }
+
+  /** Copies replica bytes into the next batches, and adds them to {@code extents}. */
+  public void appendData(
+      long instanceId, ExtentIndex extents, int blockOffset, ByteBuf data, int index, int length) {
+    for (int copiedBytes = 0; copiedBytes < length; ) {
+      Batch batch = reserveBytes(DataRecord.HEADER_BYTES + 1);
+      int byteCount =
+          Math.min(length - copiedBytes, batch.getWritableBytes() - DataRecord.HEADER_BYTES);
+      startDataRecord(
+          batch, DataRecord.APPEND_TYPE, instanceId, extents, blockOffset + copiedBytes, byteCount);
+      batch.getContent().writeBytes(data, index + copiedBytes, byteCount);
+      copiedBytes += byteCount;
+    }
+  }
+
+  /** Replaces all extents of a replica with one record, which a crash keeps or loses whole. */
+  public void relocateData(
+      long instanceId, ExtentIndex extents, int blockOffset, List<ByteBuffer> data) {
+    int length = data.stream().mapToInt(ByteBuffer::remaining).sum();
+    Objects.checkIndex(length - 1, layout.getMaxRelocationBytes());
+    Batch batch = reserveBytes(DataRecord.HEADER_BYTES + length);
+    releaseExtents(extents, Integer.MAX_VALUE);
+    startDataRecord(batch, DataRecord.RELOCATION_TYPE, instanceId, extents, blockOffset, length);
+    data.forEach(part -> batch.getContent().writeBytes(part.duplicate()));
+  }
+
+  private void startDataRecord(
+      Batch batch, int type, long instanceId, ExtentIndex extents, int blockOffset, int length) {
+    long address = batch.startDataRecord();
+    int previousOffset = extents.getPreviousOffset(address);
+    boolean startsExtent = previousOffset == DataRecord.NO_PREVIOUS_RECORD;
+    if (startsExtent) {
+      segments.retainSegment(LogLayout.getSegmentNumber(address));
+    }
+    extents.addRecord(address, blockOffset + length, startsExtent);
+    DataRecord.writeHeader(
+        batch.getContent(), type, instanceId, blockOffset, length, previousOffset);
+  }
+
+  /** Takes the segment references of replayed extents. */
+  public void retainExtents(ExtentIndex extents) {
+    extents.closeDurableExtents(Integer.MAX_VALUE);
+    extents.listSegmentNumbers().forEach(segments::retainSegment);
+  }
+
+  /**
+   * Removes the extents that end at or before {@code blockOffset}. The record that makes them
+   * obsolete must have been added, because their segments are released once it is durable.
+   */
+  public void releaseExtents(ExtentIndex extents, int blockOffset) {
+    int count = extents.countExtentsBefore(blockOffset);
+    for (int index = 0; index < count; index++) {
+      notifyWhenDurable(segmentReleaser, extents.getSegmentNumber(index));
+    }
+    extents.removeFirstExtents(count);
+  }
+
+  /**
+   * The bytes between the two block offsets must be in {@linkplain ExtentIndex#closeDurableExtents
+   * closed extents}.
+   */
+  public LogRange retainRange(long instanceId, ExtentIndex extents, int start, int end) {
+    return new LogRange(directory, layout, segments, instanceId, extents, start, end);
+  }
+
+  /** Calls the observer once all records added so far are durable, unless the log stops. */
+  public void notifyWhenDurable(Observer observer, int value) {
+    if (stopCause == null) {
+      getOpenBatch().addObserver(observer, value);
+    }
+  }
+
+  /** Completes once all records added so far are durable. Always causes a write. */
+  public CompletableFuture<Void> sync() {
+    return stopCause == null
+        ? getOpenBatch().addFuture()
+        : CompletableFuture.failedFuture(stopCause);
+  }
+
+  /** Thread-safe. */
+  public long getDurableSequence() {
+    return durableSequence;
+  }
+
+  /**
+   * Gives the open batch a sequence number above {@code minimumSequence}. Until the first call, the
+   * number stays at its recovered value, so that new writes cannot conceal a rollback.
+   */
+  public void raiseSequence(long minimumSequence) {
+    sequenceRunning = true;
+    closedSequence = Math.max(closedSequence, minimumSequence);
+  }
+
+  /** Returns the total size of the batches that this process has closed. */
+  public long getClosedBytes() {
+    return closedBytes;
+  }
+
+  public boolean isStopped() {
+    return stopCause != null;
+  }
+
+  public boolean isSaturated() {
+    return closedBatches.size() >= SATURATED_BATCH_COUNT && !isOutOfSpace();
+  }
+
+  /** Returns whether the remaining space should be left to deletions and compaction. */
+  public boolean isOutOfSpace() {
+    return writeOutOfSpace || segments.isOutOfSpace();
+  }
+
+  /** Closes the open batch, and describes a checkpoint of the state after it. */
+  CheckpointHeader createCheckpointHeader() {
+    closeBatch();
+    return new CheckpointHeader(
+        origin.storageId(),
+        origin.salt(),
+        origin.shardCount(),
+        layout.segmentBytes(),
+        endAddress,
+        closedSequence);
+  }
+
+  /** Sets the sync fields and starts a new measurement interval. */
+  public void collectLoad(NodeLoad.Builder load) {
+    long meanNanos = intervalSyncCount == 0 ? 0 : intervalSyncNanos / intervalSyncCount;
+    long runningNanos = waiting ? loop.nanoTime() - waitStartNanos : 0;
+    load.setSyncCount(intervalSyncCount);
+    load.setSyncLatencyMicros(TimeUnit.NANOSECONDS.toMicros(Math.max(meanNanos, runningNanos)));
+    intervalSyncCount = 0;
+    intervalSyncNanos = 0;
+  }
+
+  /** Fails pending futures, discards later records, and closes the files. */
+  public void stop(ChainFsException cause) {
+    if (stopCause != null) {
+      return;
+    }
+    closeBatch();
+    stopCause = cause;
+    List<Batch> unwrittenBatches = List.copyOf(closedBatches);
+    closedBatches.clear();
+    loop.execute(() -> unwrittenBatches.forEach(batch -> batch.fail(cause)));
+    if (writeTask.batch == null) {
+      segments.stop();
+    }
+  }
+
+  /** A record never spans batches, and a batch never spans segments. */
+  private Batch reserveBytes(int byteCount) {
+    Batch batch = getOpenBatch();
+    while (batch.getWritableBytes() < byteCount) {
+      closeBatch();
+      batch = getOpenBatch();
+    }
+    return batch;
+  }
+
+  private Batch getOpenBatch() {
+    Batch batch = openBatch;
+    if (batch == null) {
+      batch =
+          spareBatches.isEmpty()
+              ? new Batch(volume.getDisk().allocateAlignedBuffer(layout.getBatchCapacity()))
+              : spareBatches.pop();
+      batch.open(endAddress, layout.segmentBytes() - LogLayout.getOffset(endAddress));
+      openBatch = batch;
+      scheduleWrite();
+    }
+    return batch;
+  }
+
+  private void closeBatch() {
+    if (openBatch != null) {
+      closedSequence += sequenceRunning ? 1 : 0;
+      openBatch.close(closedSequence);
+      closedBytes += openBatch.getPaddedBytes();
+      endAddress = getEndAddress(openBatch);
+      (stopCause == null ? closedBatches : spareBatches).add(openBatch);
+      openBatch = null;
+    }
+  }
+
+  private long getEndAddress(Batch batch) {
+    return layout.normalizeAddress(batch.getAddress() + batch.getPaddedBytes());
+  }
+
+  private void scheduleWrite() {
+    if (!writeScheduled
+        && writeTask.batch == null
+        && (openBatch != null || !closedBatches.isEmpty())) {
+      writeScheduled = true;
+      loop.executeAfterBatch(writeStarter);
+    }
+  }
+
+  private void startWrite() {
+    writeScheduled = false;
+    if (closedBatches.isEmpty()) {
+      closeBatch();
+    }
+    Batch batch = closedBatches.peek();
+    if (batch == null) {
+      return;
+    }
+    // Replay takes an absent segment for a loss, so the one that follows this batch must exist.
+    int nextNumber = LogLayout.getSegmentNumber(getEndAddress(batch));
+    boolean prepared = segments.isPrepared(nextNumber);
+    if (!waiting) {
+      waiting = true;
+      waitStartNanos = loop.nanoTime();
+      segments.requireSegment(nextNumber);
+      if (!prepared && sequenceRunning) {
+        stallCounter.increment();
+      }
+    }
+    if (prepared) {
+      writeTask.batch = batch;
+      writeTask.file = segments.advanceToSegment(LogLayout.getSegmentNumber(batch.getAddress()));
+      volume.getDisk().submit(loop, Disk.Queue.LOG, writeTask);
+    }
+  }
+
+  private void completeWrite(long endNanos) {
+    Batch batch = closedBatches.remove();
+    waiting = false;
+    durableSequence = batch.getSequence();
+    intervalSyncCount++;
+    intervalSyncNanos += endNanos - waitStartNanos;
+    syncTimer.record(endNanos - waitStartNanos, TimeUnit.NANOSECONDS);
+    writtenByteCounter.increment(batch.getPaddedBytes());
+    volume.getQueue().recordLogWrite(batch.getDataRecordCount(), endNanos);
+    scheduleWrite();
+    batch.complete();
+    if (spareBatches.size() < MAX_SPARE_BATCH_COUNT) {
+      spareBatches.push(batch);
+    }
+    listener.onBatchDurable();
+  }
+
+  private final class WriteTask implements Disk.Task {
+    /** The first closed batch while it is being written, otherwise null. */
+    private @Nullable Batch batch;
+
+    private @Nullable DiskFile file;
+    private long endNanos;
+
+    @Override
+    public void run(Directory target) throws IOException {
+      try {
+        Objects.requireNonNull(batch).writeTo(Objects.requireNonNull(file), origin.salt());
+        endNanos = loop.nanoTime();
+      } catch (ResourceExhaustedException error) {
+        ReserveFile.release(target);
+        throw error;
+      }
+    }
+
+    @Override
+    public void complete(@Nullable IOException error) {
+      batch = null;
+      writeOutOfSpace = error instanceof ResourceExhaustedException;
+      if (stopCause != null) {
+        segments.stop();
+      } else if (error == null) {
+        completeWrite(endNanos);
+      } else {
+        if (writeOutOfSpace) {
+          // A copy-on-write file system needs space even to overwrite. The retry writes every byte
+          // again, so it does not depend on pages that the failed sync may have dropped.
+          writeScheduled = true;
+          loop.schedule(Volume.RETRY_DELAY, writeStarter);
+        }
+        listener.onLogError(error);
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.chainfs.storage.replica;
+
+import io.chainfs.storage.disk.Directory;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.log.LogRange;
+import io.chainfs.storage.log.SegmentedLog;
+import io.chainfs.storage.volume.Volume;
+import io.chainfs.storage.volume.WorkClass;
+import io.chainfs.transport.EventLoop;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the few unwritten bytes of an open replica to the end of the log. Its file cannot take a
+ * partial chunk, and a few chunks cost less to copy than a file sync.
+ */
+final class Relocator {
+  private final EventLoop loop;
+  private final SegmentedLog log;
+  private final Volume logVolume;
+  private final Set<ReplicaWriter> loadingWriters = new HashSet<>();
+
+  Relocator(EventLoop loop, SegmentedLog log, Volume logVolume) {
+    this.loop = loop;
+    this.log = log;
+    this.logVolume = logVolume;
+  }
+
+  /** Returns false if the replica has too many unwritten bytes. */
+  boolean tryRelocate(ReplicaWriter writer) {
+    if (!isSmall(writer)) {
+      return false;
+    }
+    ReplicaContent content = writer.getContent();
+    if (content.buffer.getStart() > content.fileLength) {
+      if (loadingWriters.add(writer)) {
+        logVolume.submit(loop, WorkClass.REWRITE, () -> createLoadTask(writer));
+      }
+    } else if (content.recordedLength > content.fileLength) {
+      writer.relocateBytes();
+    }
+    return true;
+  }
+
+  private boolean isSmall(ReplicaWriter writer) {
+    return writer.getUnwrittenBytes() <= log.getLayout().getMaxRelocationBytes();
+  }
+
+  private Disk.@Nullable Task createLoadTask(ReplicaWriter writer) {
+    LogRange range = isSmall(writer) ? writer.retainLoggedRange(0, Integer.MAX_VALUE) : null;
+    if (range == null) {
+      loadingWriters.remove(writer);
+      return null;
+    }
+    return new LoadTask(writer, range);
+  }
+
+  private final class LoadTask implements Disk.Task {
+    private final ReplicaWriter writer;
+    private final LogRange range;
+    private final ByteBuffer bytes;
+
+    LoadTask(ReplicaWriter writer, LogRange range) {
+      this.writer = writer;
+      this.range = range;
+      bytes = ByteBuffer.allocate(range.getLength());
+    }
+
+    @Override
+    public void run(Directory directory) throws IOException {
+      range.readBytes(bytes);
+    }
+
+    @Override
+    public void complete(@Nullable IOException error) {
+      loadingWriters.remove(writer);
+      range.release();
+      ReplicaBuffer buffer = writer.getContent().buffer;
+      if (error != null) {
+        writer.getReplica().onLogUnreadable(error);
+      } else if (writer.getUnwrittenBytes() > 0
+          && buffer.getStart() == range.getStart() + range.getLength()) {
+        buffer.prependBytes(Unpooled.wrappedBuffer(bytes));
+        writer.updateState();
+        tryRelocate(writer);
+      }
+    }
+  }
+}

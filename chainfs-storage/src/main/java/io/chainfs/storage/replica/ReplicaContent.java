@@ -1,0 +1,51 @@
+package io.chainfs.storage.replica;
+
+import io.chainfs.storage.log.ExtentIndex;
+import io.chainfs.storage.log.RecordHandler;
+import io.chainfs.storage.volume.ReplicaFile;
+import io.chainfs.storage.volume.ReplicaFileName;
+import io.netty.buffer.ByteBufAllocator;
+
+/**
+ * Where the bytes of a replica are until it is finalized: a prefix in its file, the rest in the
+ * log, and a suffix in memory. Bytes in neither the file nor the log are always in memory.
+ */
+final class ReplicaContent {
+  final ExtentIndex extents = new ExtentIndex();
+  final ReplicaBuffer buffer;
+
+  /** The durable length of the file, which is a chunk boundary. */
+  int fileLength;
+
+  /** See {@link ReplicaFile}. The array is never modified. */
+  int[] pendingChecksums = ReplicaFile.NO_CHECKSUMS;
+
+  /** The prefix that the file and the extents cover together. */
+  int recordedLength;
+
+  long stamp;
+
+  ReplicaContent(ByteBufAllocator allocator, long stamp) {
+    this.stamp = stamp;
+    buffer = new ReplicaBuffer(allocator);
+  }
+
+  /** Forgets all bytes that the file lacks. The caller releases the extents' segments first. */
+  void truncateToFile() {
+    extents.removeFirstExtents(extents.getExtentCount());
+    recordedLength = fileLength;
+    buffer.reset(fileLength);
+  }
+
+  void writeRecords(ReplicaFileName name, RecordHandler records) {
+    long instanceId = name.instanceId();
+    records.createReplica(instanceId, name.replicaId(), name.blockId(), stamp);
+    if (fileLength > 0) {
+      records.setFileLength(instanceId, fileLength, pendingChecksums);
+    }
+    extents.writeRecords(instanceId, records);
+    if (name.isSealed()) {
+      records.sealReplica(instanceId, name.length(), name.storedLength());
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.chainfs.storage.replica;
+
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.volume.Volume;
+import io.chainfs.transport.EventLoop;
+import io.netty.buffer.ByteBufAllocator;
+
+/** Runs each read where its bytes are: on the event loop, the log's volume or a data volume. */
+final class ReplicaReader {
+  /** Followers read a few cached bytes at a time, which costs less than a thread handoff. */
+  private static final int MAX_INLINE_BYTES = 64 << 10;
+
+  private final EventLoop loop;
+  private final ByteBufAllocator allocator;
+  private final Volume logVolume;
+  private final long storageId;
+
+  ReplicaReader(EventLoop loop, ByteBufAllocator allocator, Volume logVolume, long storageId) {
+    this.loop = loop;
+    this.allocator = allocator;
+    this.logVolume = logVolume;
+    this.storageId = storageId;
+  }
+
+  void startRead(StoredReplica replica, ReplicaRead.Request request) {
+    ReplicaRead read = new ReplicaRead(replica, request, allocator, storageId);
+    if (read.needsFile()) {
+      replica.getPartition().getVolume().submit(loop, request.workClass(), () -> read);
+    } else if (read.needsLog()) {
+      logVolume.submit(loop, request.workClass(), () -> read);
+    } else if (request.length() > MAX_INLINE_BYTES) {
+      logVolume.getDisk().submit(loop, Disk.Queue.READ, read);
+    } else {
+      read.finishData();
+      loop.execute(() -> read.complete(null));
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package io.chainfs.storage.volume;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.Directory;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.disk.ResourceExhaustedException;
+import io.chainfs.transport.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The space, health and fair queue of one directory, which all shards share. Thread-safe. */
+public final class Volume {
+  /** The delay before an operation that lacked space is repeated, and between space checks. */
+  public static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration BLOCKED_WRITE_DURATION = Duration.ofSeconds(2);
+  private static final Duration INODE_PROBE_INTERVAL = Duration.ofSeconds(10);
+
+  /** Exceeds the temporary files of checkpoints and markers, whose inodes come and go. */
+  private static final int MIN_FREE_INODE_COUNT = 4;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Volume.class);
+
+  private final Disk disk;
+  private final Device device;
+  private final long reservedBytes;
+  private final WriteLatencyMeter latencyMeter;
+
+  private final AtomicBoolean checkingSpace = new AtomicBoolean();
+  private final CompletableFuture<ChainFsException> failure = new CompletableFuture<>();
+
+  private volatile long nextSpaceCheckNanos;
+  private volatile long nextInodeProbeNanos;
+  private volatile boolean exhausted;
+  private volatile boolean blocked;
+
+  Volume(Disk disk, Device device, long reservedBytes, LongSupplier clock) {
+    this.disk = disk;
+    this.device = device;
+    this.reservedBytes = reservedBytes;
+    latencyMeter = new WriteLatencyMeter(clock);
+    nextSpaceCheckNanos = clock.getAsLong();
+    nextInodeProbeNanos = clock.getAsLong();
+  }
+
+  public Disk getDisk() {
+    return disk;
+  }
+
+  public FairQueue getQueue() {
+    return device.queue;
+  }
+
+  public WriteLatencyMeter getLatencyMeter() {
+    return latencyMeter;
+  }
+
+  /** See {@link FairQueue#submit}. */
+  public void submit(EventLoop loop, WorkClass workClass, FairQueue.TaskFactory factory) {
+    device.queue.submit(loop, disk, workClass, factory);
+  }
+
+  /** Takes the volume out of service permanently. Its replacement is another instance. */
+  public void fail(Throwable error) {
+    failure.complete(createDiskError(disk, error));
+  }
+
+  public boolean isFailed() {
+    return failure.isDone();
+  }
+
+  /** Runs the listener on {@code loop} after the volume has failed. */
+  public void addFailureListener(EventLoop loop, Consumer<ChainFsException> listener) {
+    failure.thenAccept(cause -> loop.execute(() -> listener.accept(cause)));
+  }
+
+  public static ChainFsException createDiskError(Disk disk, Throwable error) {
+    if (error instanceof ChainFsException coded) {
+      return coded;
+    }
+    return new ChainFsException(
+        error instanceof ResourceExhaustedException ? ErrorCode.NO_SPACE : ErrorCode.DISK_FAILED,
+        "I/O error in directory %s: %s".formatted(disk.getName(), error),
+        error);
+  }
+
+  /** Updates {@link #isBlocked}, and returns for how long a write has been blocked, or 0. */
+  public long checkBlockedWrites() {
+    long runningNanos = latencyMeter.getRunningNanos();
+    boolean exceeded = runningNanos > BLOCKED_WRITE_DURATION.toNanos();
+    blocked = exceeded;
+    return exceeded ? runningNanos : 0;
+  }
+
+  public boolean isBlocked() {
+    return blocked;
+  }
+
+  public long getCapacityBytes() {
+    return isFailed() ? 0 : device.space.capacityBytes();
+  }
+
+  /** Returns the free space beyond the reserve and the accepted bytes that no file holds yet. */
+  public long getAvailableBytes() {
+    return exhausted || isFailed()
+        ? 0
+        : Math.max(0, device.space.usableBytes() - reservedBytes - device.unwrittenBytes.get());
+  }
+
+  public ChainFsException createNoSpaceError() {
+    return new ChainFsException(
+        ErrorCode.NO_SPACE,
+        "directory %s is full%s: usableBytes=%d, unwrittenBytes=%d, storage.reserved.size=%d"
+            .formatted(
+                disk.getName(),
+                exhausted ? " or has no free inodes" : "",
+                device.space.usableBytes(),
+                device.unwrittenBytes.get(),
+                reservedBytes));
+  }
+
+  public void addUnwrittenBytes(long delta) {
+    device.unwrittenBytes.addAndGet(delta);
+  }
+
+  public void setSpace(Directory.Space measuredSpace) {
+    device.space = measuredSpace;
+  }
+
+  /** Makes the volume count as full, whatever its free bytes, until files can be created again. */
+  public void recordExhaustion(ResourceExhaustedException cause) {
+    if (!exhausted) {
+      LOG.warn("Directory {} accepts no new data: {}", disk.getName(), cause.getMessage());
+    }
+    exhausted = true;
+  }
+
+  public boolean isExhausted() {
+    return exhausted;
+  }
+
+  /** Measures the free space in the background, unless the last measurement is recent. */
+  public void refreshSpace(EventLoop loop) {
+    long nowNanos = loop.nanoTime();
+    if (isFailed() || nowNanos - nextSpaceCheckNanos < 0 || checkingSpace.getAndSet(true)) {
+      return;
+    }
+    nextSpaceCheckNanos = nowNanos + RETRY_DELAY.toNanos();
+    boolean probing = exhausted || nowNanos - nextInodeProbeNanos >= 0;
+    if (probing) {
+      nextInodeProbeNanos = nowNanos + INODE_PROBE_INTERVAL.toNanos();
+    }
+    disk.call(loop, Disk.Queue.READ, directory -> measureSpace(directory, probing))
+        .whenComplete(
+            (measuredSpace, error) -> {
+              if (error == null) {
+                device.space = measuredSpace;
+                if (probing) {
+                  exhausted = false;
+                }
+              } else if (error instanceof ResourceExhaustedException exhaustion) {
+                recordExhaustion(exhaustion);
+              } else {
+                fail(error);
+              }
+              checkingSpace.set(false);
+            });
+  }
+
+  /** The JDK does not report free inodes, so the probe creates files. */
+  private static Directory.Space measureSpace(Directory directory, boolean probing)
+      throws IOException {
+    int createdCount = 0;
+    try {
+      for (; probing && createdCount < MIN_FREE_INODE_COUNT; createdCount++) {
+        directory.open("probe-" + createdCount, Directory.Mode.WRITE).close();
+      }
+    } finally {
+      for (int index = 0; index < createdCount; index++) {
+        directory.delete("probe-" + index);
+      }
+    }
+    return directory.getSpace();
+  }
+}

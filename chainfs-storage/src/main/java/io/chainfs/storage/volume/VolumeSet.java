@@ -1,0 +1,198 @@
+package io.chainfs.storage.volume;
+
+import io.chainfs.storage.disk.Directory;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.disk.ResourceExhaustedException;
+import io.chainfs.transport.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The data directories of a node: their markers, and the replacement of failed ones. It is confined
+ * to the loop of shard 0, except for {@link #listVolumes}.
+ */
+public final class VolumeSet {
+  /** The log that records which volumes the node has. */
+  public interface Registry {
+    /** Returns a marker with the node's current durable state. */
+    VolumeMarker createMarker(long volumeId);
+
+    void recordMarker(VolumeMarker marker);
+
+    /** Completes when the removal and all earlier records are durable. */
+    CompletableFuture<Void> recordRemoval(long volumeId);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(VolumeSet.class);
+  private static final Duration REPLACEMENT_POLL_INTERVAL = Duration.ofSeconds(2);
+
+  private final EventLoop loop;
+  private final VolumeFactory factory;
+  private final List<Member> members = new ArrayList<>();
+  private volatile List<Volume> volumes = List.of();
+
+  /** Null before {@link #start} and after {@link #stop}. */
+  private @Nullable Registry registry;
+
+  public VolumeSet(EventLoop loop, List<VolumeScan> scans, VolumeFactory factory) {
+    this.loop = loop;
+    this.factory = factory;
+    scans.forEach(scan -> members.add(new Member(scan)));
+    publishVolumes();
+  }
+
+  /** Returns the current volume of each configured directory, in their order. Thread-safe. */
+  public List<Volume> listVolumes() {
+    return volumes;
+  }
+
+  /** Returns the durable markers. */
+  public List<VolumeMarker> listMarkers() {
+    return members.stream().map(member -> member.marker).filter(Objects::nonNull).toList();
+  }
+
+  /** Writes the markers of new directories, and starts to watch for failures. */
+  public CompletableFuture<Void> start(Registry newRegistry) {
+    registry = newRegistry;
+    members.forEach(Member::watchFailure);
+    return updateMarkers(member -> member.marker == null);
+  }
+
+  public void stop() {
+    registry = null;
+  }
+
+  /** Copies the node's durable state into every marker, after earlier updates. Never fails. */
+  public CompletableFuture<Void> updateMarkers() {
+    return updateMarkers(member -> !member.volume.isBlocked());
+  }
+
+  private CompletableFuture<Void> updateMarkers(Predicate<Member> filter) {
+    return CompletableFuture.allOf(
+        members.stream()
+            .filter(filter)
+            .map(Member::updateMarker)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Like {@link #updateMarkers()}, but skips the volumes whose previous update is running. */
+  public void refreshMarkers() {
+    updateMarkers(member -> member.markerUpdate.isDone());
+  }
+
+  private void publishVolumes() {
+    volumes = members.stream().map(member -> member.volume).toList();
+  }
+
+  /** Leaves no file open while it waits, so that the operator can unmount the disk. */
+  private static Optional<VolumeScan> scanReplacement(Disk disk, Directory directory)
+      throws IOException {
+    directory.unlock();
+    directory.open(KnownDirectories.REPLACEMENT_FILE_NAME, Directory.Mode.READ).close();
+    VolumeScan scan = new VolumeScan(disk).scanDirectory(directory);
+    return scan.isFailed() || scan.hasMarker() || scan.hasReplicaFiles()
+        ? Optional.empty()
+        : Optional.of(scan);
+  }
+
+  private final class Member {
+    private final Volume volume;
+    private final long volumeId;
+    private @Nullable VolumeMarker marker;
+    private CompletableFuture<Void> markerUpdate = CompletableFuture.completedFuture(null);
+
+    Member(VolumeScan scan) {
+      volume = factory.createVolume(scan.getDisk(), scan.getDeviceId(), scan.getSpace());
+      marker = scan.hasMarker() ? scan.getMarker() : null;
+      volumeId = marker == null ? loop.getRandom().nextLong(1, Long.MAX_VALUE) : marker.volumeId();
+      scan.getFailure().ifPresent(volume::fail);
+    }
+
+    CompletableFuture<Void> updateMarker() {
+      markerUpdate = markerUpdate.thenCompose(unused -> writeMarker());
+      return markerUpdate;
+    }
+
+    private CompletableFuture<Void> writeMarker() {
+      if (registry == null || volume.isFailed()) {
+        return CompletableFuture.completedFuture(null);
+      }
+      Registry target = registry;
+      VolumeMarker next = target.createMarker(volumeId);
+      return volume
+          .getDisk()
+          .call(loop, Disk.Queue.WRITE, next::write)
+          .handle(
+              (written, error) -> {
+                if (error == null) {
+                  marker = next;
+                  target.recordMarker(next);
+                } else if (!(error instanceof ResourceExhaustedException)) {
+                  volume.fail(error);
+                }
+                return null;
+              });
+    }
+
+    void watchFailure() {
+      volume.addFailureListener(
+          loop,
+          cause -> {
+            LOG.error(
+                "A data directory is out of service: {}. To replace it, mount an empty disk and run 'touch {}/{}'",
+                cause.getMessage(),
+                volume.getDisk().getName(),
+                KnownDirectories.REPLACEMENT_FILE_NAME);
+            pollReplacement();
+          });
+    }
+
+    private void pollReplacement() {
+      if (registry == null) {
+        return;
+      }
+      Disk disk = volume.getDisk();
+      disk.call(loop, Disk.Queue.WRITE, directory -> scanReplacement(disk, directory))
+          .whenComplete(
+              loop.guardCallback(
+                  (scan, error) -> {
+                    if (error == null && scan.isPresent() && registry != null) {
+                      replaceVolume(scan.get(), registry);
+                    } else {
+                      loop.schedule(REPLACEMENT_POLL_INTERVAL, this::pollReplacement);
+                    }
+                  }));
+    }
+
+    /** The declaration stays until the log knows the new volume, so a crash needs no operator. */
+    private void replaceVolume(VolumeScan scan, Registry target) {
+      Member successor = new Member(scan);
+      members.set(members.indexOf(this), successor);
+      successor.watchFailure();
+      successor
+          .updateMarker()
+          .thenCompose(unused -> target.recordRemoval(volumeId))
+          .thenCompose(
+              unused ->
+                  scan.getDisk().call(loop, Disk.Queue.WRITE, KnownDirectories::removeDeclaration))
+          .whenComplete(
+              (unused, error) -> {
+                if (error == null) {
+                  LOG.info("Data directory {} has been replaced", scan.getDisk().getName());
+                  publishVolumes();
+                } else {
+                  successor.volume.fail(error);
+                }
+              });
+    }
+  }
+}

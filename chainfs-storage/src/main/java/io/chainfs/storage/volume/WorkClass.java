@@ -1,0 +1,34 @@
+package io.chainfs.storage.volume;
+
+import io.chainfs.storage.disk.Disk;
+
+/** The kinds of work that share a device with the log. */
+public enum WorkClass {
+  /** Copies for which a writer waits. */
+  RECOVERY(Disk.Queue.WRITE, 400, 50),
+  READ(Disk.Queue.READ, 200, 100),
+  /** The weight is {@code storage.bulk.disk.percent}. */
+  BULK(Disk.Queue.WRITE, 100, 50),
+  /** The weight is half that of {@link #BULK}. */
+  REPAIR(Disk.Queue.WRITE, 50, 50),
+  /** Moves bytes from the log to replica files. */
+  REWRITE(Disk.Queue.WRITE, 50, 50),
+  /** The same, when the log is nearly at its limit. */
+  URGENT_REWRITE(Disk.Queue.WRITE, 400, 100),
+  DELETION(Disk.Queue.WRITE, 10, 25),
+  SCRUB(Disk.Queue.READ, 10, 25);
+
+  final Disk.Queue queue;
+
+  /** Device time relative to that of a busy log, which has 100. */
+  final int weight;
+
+  /** The most threads of its queue that the class occupies, rounded up. */
+  final int threadPercent;
+
+  WorkClass(Disk.Queue queue, int weight, int threadPercent) {
+    this.queue = queue;
+    this.weight = weight;
+    this.threadPercent = threadPercent;
+  }
+}
