@@ -308,14 +308,19 @@ final class RaftNode implements AutoCloseable {
     }
   }
 
-  /** Blocks until the most up-to-date follower leads. Failing that, steps down. */
+  /** Blocks until the preferred or the most up-to-date follower leads. Failing that, steps down. */
   void transferLeadership() {
+    String preferredAddress = context.log().takeSuccessorAddress();
     transport.getRunningAppenders().stream()
         .filter(
             appender ->
                 appender.isResponsive()
                     && getConfiguration().getPeer(appender.getFollowerId()) != null)
-        .max(Comparator.comparingLong(appender -> appender.getFollower().getMatchIndex()))
+        .max(
+            Comparator.comparing(
+                    (FollowerAppender appender) ->
+                        appender.getFollower().getPeer().getAddress().equals(preferredAddress))
+                .thenComparingLong(appender -> appender.getFollower().getMatchIndex()))
         .ifPresent(appender -> requestTransfer(appender.getFollowerId()));
     if (getInfo().isLeader()) {
       requestTransfer(null);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -51,6 +52,7 @@ final class RatisLog implements ReplicatedLog {
   private volatile TermIndex appliedPosition = TermIndex.valueOf(0, 0);
   private volatile long resignedTerm;
   private volatile boolean halted;
+  private final AtomicReference<String> successorAddress = new AtomicReference<>("");
 
   /** Present while the listener has been told that it leads. */
   private volatile @Nullable LeadershipConfirmer leadership;
@@ -109,6 +111,15 @@ final class RatisLog implements ReplicatedLog {
                         witness, logIndex, currentNode.getLastIndex()));
               }
             });
+  }
+
+  @Override
+  public void transferLeadership(String address) {
+    LeadershipConfirmer current = leadership;
+    if (current != null) {
+      successorAddress.set(address);
+      resign(current.getTerm());
+    }
   }
 
   @Override
@@ -175,6 +186,11 @@ final class RatisLog implements ReplicatedLog {
   synchronized void resign(long term) {
     resignedTerm = Math.max(resignedTerm, term);
     scheduleLeadershipUpdate();
+  }
+
+  /** Returns and clears the preferred next leader, which may be empty. */
+  String takeSuccessorAddress() {
+    return successorAddress.getAndSet("");
   }
 
   long getResignedTerm() {

@@ -49,6 +49,9 @@ public interface ReplicatedLog {
    */
   void reportWitnessedIndex(long logIndex, String witness);
 
+  /** Ends the current leadership, preferably in favor of the member at {@code address}. */
+  void transferLeadership(String address);
+
   /** Returns the RPC address of the presumed leader, or an empty string. */
   String getLeaderAddress();
 

@@ -36,6 +36,7 @@ final class LeadershipContext implements LeaderContext {
     rpcClient = new RpcClient(dependencies.network());
     batcher = new ProposalBatcher(dependencies, view.getSummary().getTokenKey().isEmpty());
     barriers = new ReadBarriers(dependencies);
+    new ReachabilityMonitor(dependencies.log(), this).scheduleRound();
   }
 
   @SuppressWarnings("unchecked") // register stores each handler under a method of the same types.

@@ -16,6 +16,7 @@ import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
+import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
@@ -37,6 +38,8 @@ public final class MetadataService {
   private final ServiceDependencies dependencies;
   private final KeyValueStore store;
   private final Leader.Factory leaderFactory;
+  private final RpcClient rpcClient;
+  private final CallRelay relay;
   private @Nullable MetadataState state;
   private @Nullable Leadership leadership;
   private boolean closed;
@@ -83,6 +86,14 @@ public final class MetadataService {
     this.store = store;
     this.leaderFactory = leaderFactory;
     rpcServer.setClusterUuid(this::getClusterUuid);
+    rpcClient = new RpcClient(network);
+    relay =
+        new CallRelay(
+            dependencies, rpcServer, rpcClient, () -> leadership != null, this::getClusterUuid);
+    NodeProber prober = new NodeProber(network.getEventLoop(), rpcClient);
+    rpcServer.register(
+        ServiceMethods.PROBE_NODES,
+        (peer, request) -> prober.listReachableNodes(request, getStorageAddresses()));
     NamespaceHandlers.getMethods().forEach(method -> registerMethod(rpcServer, method));
     leaderFactory.getMethods().forEach(method -> registerMethod(rpcServer, method));
   }
@@ -102,6 +113,7 @@ public final class MetadataService {
   public void close() {
     closed = true;
     endLeadership();
+    rpcClient.close();
   }
 
   /** Returns the addresses of the storage nodes in this member's applied state. */
@@ -142,12 +154,13 @@ public final class MetadataService {
 
   private <Q extends MessageLite, R extends MessageLite> void registerMethod(
       RpcServer rpcServer, RpcMethod<Q, R> method) {
-    rpcServer.register(
-        method,
+    RpcServer.Handler<Q, R> handler =
         (peer, request) ->
             leadership == null
                 ? dependencies.createNotLeaderFuture()
-                : leadership.handleCall(method, peer, request));
+                : leadership.handleCall(method, peer, request);
+    rpcServer.register(method, handler);
+    relay.registerMethod(method, handler);
   }
 
   private MetadataState getState() {

@@ -14,11 +14,13 @@ import java.util.random.RandomGenerator;
 public final class InMemoryKeyValueStore implements KeyValueStore {
   private static final int MAX_UNSYNCED_BATCHES = 64;
 
-  private record UndoBatch(List<Mutation> previousValues, long previousAppliedIndex) {}
+  private record UndoBatch(
+      List<Mutation> previousValues, long previousAppliedIndex, long previousDigest) {}
 
   private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
   private final Deque<UndoBatch> undoLog = new ArrayDeque<>();
   private long appliedIndex;
+  private long digest;
 
   @Override
   public void prefetch(List<Runnable> lookups) {
@@ -49,7 +51,10 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
     for (Mutation mutation : mutations) {
       previousValues.add(new Mutation(mutation.key().clone(), applyMutation(mutation)));
     }
-    undoLog.addLast(new UndoBatch(previousValues, this.appliedIndex));
+    undoLog.addLast(new UndoBatch(previousValues, this.appliedIndex, digest));
+    if (appliedIndex > this.appliedIndex) {
+      digest = DigestHistory.computeDigest(digest, appliedIndex, mutations);
+    }
     if (undoLog.size() > MAX_UNSYNCED_BATCHES) {
       undoLog.removeFirst();
     }
@@ -59,6 +64,10 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
   @Override
   public long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  public long getDigest() {
+    return digest;
   }
 
   /** Makes every batch durable. */
@@ -74,6 +83,7 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
         applyMutation(batch.previousValues().get(index));
       }
       appliedIndex = batch.previousAppliedIndex();
+      digest = batch.previousDigest();
     }
     sync();
   }
@@ -83,6 +93,7 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
     entries.clear();
     entries.putAll(source.entries);
     appliedIndex = source.appliedIndex;
+    digest = source.digest;
     sync();
   }
 

@@ -157,11 +157,13 @@ final class LeaderFixture {
   }
 
   void changeLeader() {
-    String successor =
-        ADDRESSES.get((ADDRESSES.indexOf(getLeaderAddress()) + 1) % ADDRESSES.size());
     String predecessor = getLeaderAddress();
+    int attemptCount = 0;
     do {
-      group.forceElection(successor);
+      // A follower that lacks the last entry never wins, so both are tried.
+      group.forceElection(
+          ADDRESSES.get(
+              (ADDRESSES.indexOf(predecessor) + 1 + attemptCount++ % 2) % ADDRESSES.size()));
       simulation.runFor(Duration.ofMillis(20));
     } while (getLeaderAddress().isEmpty() || getLeaderAddress().equals(predecessor));
   }

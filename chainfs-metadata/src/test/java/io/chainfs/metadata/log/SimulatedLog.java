@@ -115,6 +115,21 @@ final class SimulatedLog implements ReplicatedLog {
   }
 
   @Override
+  public void transferLeadership(String successor) {
+    long term = disk.term;
+    loop.execute(
+        () -> {
+          if (serving && disk.term == term) {
+            replicate(successor);
+            stepDown();
+            loop.schedule(
+                Duration.ofMillis(5),
+                () -> group.send(this, successor, peer -> peer.requestVotes(false)));
+          }
+        });
+  }
+
+  @Override
   public String getLeaderAddress() {
     return isLeader() && !serving ? "" : leaderAddress;
   }
@@ -346,6 +361,7 @@ final class SimulatedLog implements ReplicatedLog {
       Entry entry = disk.entries.get(++appliedIndex);
       if (entry.data() != null) {
         listener.applyEntry(appliedIndex, entry.data());
+        group.checkDigest(appliedIndex, disk.store.getDigest());
       } else if (isLeader() && entry.term() == disk.term) {
         serving = true;
         listener.onLeadershipAcquired();

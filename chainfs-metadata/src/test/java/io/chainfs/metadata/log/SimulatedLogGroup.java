@@ -7,6 +7,7 @@ import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ public final class SimulatedLogGroup {
   }
 
   private final Simulation simulation;
+  private final Map<Integer, Long> digestsByIndex = new HashMap<>();
   private final Map<String, Disk> disks = new LinkedHashMap<>();
   private final Map<String, SimulatedLog> members = new LinkedHashMap<>();
 
@@ -69,6 +71,13 @@ public final class SimulatedLogGroup {
   public void forceElection(String address) {
     SimulatedLog member = members.get(address);
     member.getProcess().getEventLoop().execute(() -> member.requestVotes(false));
+  }
+
+  /** A real member would rejoin, and three different digests would stop all reads. */
+  void checkDigest(int index, long digest) {
+    if (digestsByIndex.computeIfAbsent(index, unused -> digest) != digest) {
+      throw new AssertionError("members wrote different records for the entry at index " + index);
+    }
   }
 
   Duration drawDelay() {

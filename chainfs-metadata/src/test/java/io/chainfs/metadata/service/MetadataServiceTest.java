@@ -11,6 +11,7 @@ import com.google.protobuf.MessageLite;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.kv.KeyValueStore.Mutation;
+import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
@@ -18,6 +19,7 @@ import io.chainfs.metadata.message.StartRecoveryCommand;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Role;
@@ -37,6 +39,7 @@ import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.Pipeline;
@@ -61,6 +64,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataServiceTest {
   private static final List<String> ADDRESSES =
@@ -395,6 +400,71 @@ class MetadataServiceTest {
   }
 
   @Test
+  void followerRelaysUnderTheIdentityOfAClientThatDoesNotReachTheLeader() {
+    callLeader(
+        NamespaceMethods.CREATE_DIRECTORIES,
+        CreateDirectoriesRequest.newBuilder()
+            .setCall(createCall())
+            .setPath("/shared")
+            .setMode(0777)
+            .build());
+    SimulatedProcess user = simulation.startProcess("user");
+    user.setIdentity(new PeerIdentity("alice", List.of("staff"), Role.USER, true));
+    String leaderAddress = group.getLeaderAddress();
+    simulation.getNetwork().partition("user", processes.get(leaderAddress).getName());
+    MetadataChannel userChannel =
+        new MetadataChannel(
+            user.getEventLoop(), new RpcClient(user), List.of(leaderAddress, findFollower()));
+    Function<String, CompletableFuture<?>> create =
+        path ->
+            userChannel.mutate(
+                NamespaceMethods.CREATE,
+                call -> CreateRequest.newBuilder().setCall(call).setPath(path).build(),
+                Duration.ofSeconds(2));
+
+    simulation.await(create.apply("/shared/file"));
+    assertThat(
+            callLeader(
+                    NamespaceMethods.GET_STATUS,
+                    PathRequest.newBuilder().setPath("/shared/file").build())
+                .getOwner())
+        .isEqualTo("alice");
+    assertThat(simulation.awaitFailure(create.apply("/denied")).getCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(group.getLeaderAddress()).isEqualTo(leaderAddress);
+
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(10));
+    simulation.await(create.apply("/shared/healed"));
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getNetwork().partition("user", processes.get(findFollower()).getName());
+    CompletableFuture<?> direct = create.apply("/shared/direct");
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(direct).isCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followerHoldsACallDuringAnElection(boolean frozen) {
+    SimulatedProcess oldLeader = processes.get(group.getLeaderAddress());
+    String follower = findFollower();
+    if (frozen) {
+      oldLeader.pause();
+    } else {
+      oldLeader.crash();
+    }
+    CreateRequest request =
+        CreateRequest.newBuilder().setCall(createCall()).setPath("/file").build();
+    assertThat(
+            simulation
+                .await(
+                    rpcClient.call(
+                        follower, NamespaceMethods.CREATE.withRelayFlag(), request, TIMEOUT))
+                .hasHandle())
+        .isTrue();
+  }
+
+  @Test
   void oversizedRequestDoesNotEnterTheLog() {
     long appliedIndex = leader.context.getView().getAppliedIndex();
     assertThat(simulation.awaitFailure(createFile("/a".repeat(100_000))).getCode())
@@ -475,6 +545,12 @@ class MetadataServiceTest {
     SimulatedProcess process = simulation.startProcess(address.substring(0, address.indexOf(':')));
     processes.put(address, process);
     RpcServer server = new RpcServer(process.getEventLoop());
+    ReplicatedLog log = group.startMember(address, process);
+    server.register(
+        GroupMethods.GET_MEMBER_STATUS,
+        (peer, request) ->
+            CompletableFuture.completedFuture(
+                MemberStatus.newBuilder().setLeaderAddress(log.getLeaderAddress()).build()));
     Leader.Factory factory =
         new Leader.Factory() {
           @Override
@@ -490,7 +566,7 @@ class MetadataServiceTest {
         };
     new MetadataService(
             process,
-            group.startMember(address, process),
+            log,
             group.getStore(address),
             server,
             Settings.empty(),

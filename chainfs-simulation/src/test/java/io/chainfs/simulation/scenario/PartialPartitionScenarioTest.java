@@ -55,6 +55,22 @@ class PartialPartitionScenarioTest {
         cluster.locateLastBlock(writer.getPath(0)).subList(0, 2), List.of(writer.client));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void leaderReachesNoStorageNode(long seed) {
+    startWriters(seed);
+
+    verifyProgressDuringPartition(List.of(cluster.awaitLeader()), cluster.getStorageHosts());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void oneClientDoesNotReachTheLeader(long seed) {
+    startWriters(seed);
+
+    verifyProgressDuringPartition(List.of(cluster.awaitLeader()), List.of(writers.get(0).client));
+  }
+
   private void startWriters(long seed) {
     simulation = new Simulation(seed);
     cluster =

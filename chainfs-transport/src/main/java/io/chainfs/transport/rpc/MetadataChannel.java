@@ -26,14 +26,19 @@ import org.jspecify.annotations.Nullable;
  * Calls the metadata leader, wherever it is. Confined to one event loop.
  *
  * <p>A slow call is not repeated, because the leader may be busy or may hold a long poll. Instead
- * the channel asks another member who leads, and moves its calls only if the answer has changed.
+ * the channel pings the member, and moves its calls only if that is silent. The next member relays
+ * them, and holds them during an election, until the channel has reached the leader again.
  */
 public final class MetadataChannel {
   private static final Duration MAX_ATTEMPT_TIMEOUT =
       Duration.ofMillis(Limits.MAX_WAIT_MILLIS).plusSeconds(5);
-  private static final Duration SLOW_CALL_THRESHOLD = Duration.ofMillis(100);
-  private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(200);
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final Duration PING_TIMEOUT = Duration.ofMillis(400);
+  private static final long MAX_PING_TIMEOUT_FACTOR = 5;
+
+  /** Between the pings for a long poll, and between the attempts to leave a relay. */
+  private static final Duration PING_INTERVAL = Duration.ofSeconds(1);
+
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(5).toNanos();
@@ -42,7 +47,7 @@ public final class MetadataChannel {
 
   private final EventLoop eventLoop;
   private final RpcClient rpcClient;
-  private final MemberDirectory members;
+  private final MemberSelector members;
   private final @Nullable PinnedNetwork pinnedNetwork;
   private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
 
@@ -54,9 +59,11 @@ public final class MetadataChannel {
   private long nextSequence = 1;
   private boolean membersRequested;
   private boolean contacted;
-  private boolean leaderCheckScheduled;
-  private String statusAddress = "";
-  private boolean statusNamedLeader;
+  private boolean checkScheduled;
+  private boolean pingPending;
+  private String responseAddress = "";
+  private long responseNanos;
+  private long leaderSearchNanos;
   private boolean closed;
 
   /**
@@ -83,7 +90,8 @@ public final class MetadataChannel {
     this.pinnedNetwork = pinnedNetwork;
     this.eventLoop = eventLoop;
     this.rpcClient = rpcClient;
-    this.members = new MemberDirectory(addresses);
+    leaderSearchNanos = eventLoop.nanoTime() - PING_INTERVAL.toNanos();
+    this.members = new MemberSelector(eventLoop, addresses);
   }
 
   /** Returns the random identity in this channel's call IDs. */
@@ -136,7 +144,7 @@ public final class MetadataChannel {
         .whenComplete(
             (status, error) -> {
               if (error == null) {
-                members.update(status.getMemberAddressesList(), "");
+                members.addMembers(status.getMemberAddressesList());
               }
               if (!closed) {
                 refreshTimer =
@@ -149,7 +157,7 @@ public final class MetadataChannel {
 
   /** Sets how much longer than usual the current connection to the leader may stay idle. */
   public void setIdleExtension(Duration extension) {
-    rpcClient.setIdleExtension(members.getPresumedLeader(), extension);
+    rpcClient.setIdleExtension(members.getTarget(), extension);
   }
 
   /** Fails all pending and later calls. The {@link RpcClient} stays open. */
@@ -184,52 +192,69 @@ public final class MetadataChannel {
       }
     }
     contacted = true;
-    members.update(status.getMemberAddressesList(), "");
+    members.addMembers(status.getMemberAddressesList());
     return status;
   }
 
-  private void scheduleLeaderCheck() {
-    if (!leaderCheckScheduled && !calls.isEmpty()) {
-      leaderCheckScheduled = true;
-      eventLoop.schedule(LEADER_CHECK_INTERVAL, this::checkLeader);
+  private void scheduleCheck() {
+    if (!checkScheduled && !calls.isEmpty()) {
+      checkScheduled = true;
+      eventLoop.schedule(CHECK_INTERVAL, this::checkSlowCalls);
     }
   }
 
-  private void checkLeader() {
-    leaderCheckScheduled = false;
-    scheduleLeaderCheck();
-    String slowAddress =
-        calls.stream()
-            .filter(Call::isSlow)
-            .map(call -> call.attemptAddress)
-            .findFirst()
-            .orElse(null);
-    if (slowAddress == null || members.getAddresses().size() == 1) {
-      return;
+  private void checkSlowCalls() {
+    checkScheduled = false;
+    scheduleCheck();
+    if (!pingPending && members.getAddresses().size() > 1) {
+      calls.stream()
+          .filter(Call::needsPing)
+          .findFirst()
+          .ifPresent(call -> pingMember(call.attemptAddress, call.getPingTimeout()));
     }
-    // Staying with a member that knows the leader saves a connection per client.
-    if (!statusNamedLeader) {
-      statusAddress = members.getSuccessor(statusAddress);
-    }
-    if (statusAddress.equals(slowAddress)) {
-      statusAddress = members.getSuccessor(slowAddress);
-    }
-    statusNamedLeader = false;
-    requestStatus(statusAddress, STATUS_TIMEOUT).thenAccept(this::moveSlowCalls);
   }
 
-  private void moveSlowCalls(MemberStatus status) {
-    String leaderAddress = status.getLeaderAddress();
-    if (leaderAddress.isEmpty()) {
-      return;
+  private void pingMember(String address, Duration timeout) {
+    pingPending = true;
+    long pingNanos = eventLoop.nanoTime();
+    listCalls(address).forEach(call -> call.nextPingNanos = pingNanos + PING_INTERVAL.toNanos());
+    requestStatus(address, timeout)
+        .whenComplete(
+            (status, error) -> {
+              pingPending = false;
+              // A busy member is still answering earlier calls.
+              boolean responding = address.equals(responseAddress) && responseNanos - pingNanos > 0;
+              if (error != null && !responding) {
+                ChainFsException failure =
+                    new ChainFsException(ErrorCode.TIMEOUT, address + " does not answer", error);
+                listCalls(address)
+                    .forEach(
+                        call -> {
+                          call.failedPingCount++;
+                          call.handleFailure(failure);
+                        });
+              }
+            });
+  }
+
+  private List<Call<?, ?>> listCalls(String address) {
+    return calls.stream().filter(call -> call.attemptAddress.equals(address)).toList();
+  }
+
+  private void recordResponse(String address) {
+    contacted = true;
+    responseAddress = address;
+    responseNanos = eventLoop.nanoTime();
+    if (members.isRelaying() && responseNanos - leaderSearchNanos >= PING_INTERVAL.toNanos()) {
+      leaderSearchNanos = responseNanos;
+      requestStatus(address, PING_INTERVAL)
+          .thenAccept(status -> selectLeaderIfReachable(status.getLeaderAddress()));
     }
-    statusNamedLeader = true;
-    members.update(status.getMemberAddressesList(), leaderAddress);
-    for (Call<?, ?> call : List.copyOf(calls)) {
-      if (call.isSlow() && !call.attemptAddress.equals(leaderAddress)) {
-        call.retryOrTimeOut(
-            new ChainFsException(ErrorCode.NOT_LEADER, call.attemptAddress + " is not the leader"));
-      }
+  }
+
+  private void selectLeaderIfReachable(String address) {
+    if (!address.isEmpty()) {
+      requestStatus(address, PING_INTERVAL).thenRun(() -> members.selectLeader(address));
     }
   }
 
@@ -241,7 +266,8 @@ public final class MetadataChannel {
     private final long startNanos = eventLoop.nanoTime();
     private int attemptCount;
     private boolean redirected;
-    private long attemptStartNanos;
+    private long nextPingNanos;
+    private int failedPingCount;
 
     /** Empty between attempts. */
     private String attemptAddress = "";
@@ -252,9 +278,14 @@ public final class MetadataChannel {
       this.totalTimeout = totalTimeout;
     }
 
-    boolean isSlow() {
-      return !attemptAddress.isEmpty()
-          && eventLoop.nanoTime() - attemptStartNanos >= SLOW_CALL_THRESHOLD.toNanos();
+    boolean needsPing() {
+      return !attemptAddress.isEmpty() && eventLoop.nanoTime() - nextPingNanos >= 0;
+    }
+
+    /** Grows once every member has been silent, because they may only be distant or overloaded. */
+    Duration getPingTimeout() {
+      return PING_TIMEOUT.multipliedBy(
+          Math.min(MAX_PING_TIMEOUT_FACTOR, 1L + failedPingCount / members.getAddresses().size()));
     }
 
     void startAttempt() {
@@ -263,26 +294,28 @@ public final class MetadataChannel {
         return;
       }
       int attempt = ++attemptCount;
-      attemptAddress = members.getPresumedLeader();
-      attemptStartNanos = eventLoop.nanoTime();
+      String address = members.getTarget();
+      attemptAddress = address;
+      long attemptStartNanos = eventLoop.nanoTime();
+      nextPingNanos = attemptStartNanos + CHECK_INTERVAL.toNanos();
       long remainingNanos = totalTimeout.toNanos() - (attemptStartNanos - startNanos);
       Duration timeout =
           Duration.ofNanos(Math.max(0, Math.min(remainingNanos, MAX_ATTEMPT_TIMEOUT.toNanos())));
-      scheduleLeaderCheck();
+      scheduleCheck();
       if (pinnedNetwork != null && !pinnedNetwork.isPinned()) {
         identifyCluster(pinnedNetwork, attempt, timeout);
         return;
       }
       discoverMembers(attemptAddress);
       rpcClient
-          .call(attemptAddress, method, request, timeout)
+          .call(address, members.isRelaying() ? method.withRelayFlag() : method, request, timeout)
           .whenComplete(
               (response, error) -> {
                 if (error == null) {
-                  contacted = true;
+                  recordResponse(address);
                   calls.remove(this);
                   future.complete(response);
-                } else if (attempt == attemptCount) {
+                } else if (isCurrent(attempt)) {
                   handleFailure(ChainFsException.from(error));
                 }
               });
@@ -294,11 +327,15 @@ public final class MetadataChannel {
               ErrorCode.UNAVAILABLE, method.name() + " failed: the client is closed"));
     }
 
+    private boolean isCurrent(int attempt) {
+      return attempt == attemptCount && !attemptAddress.isEmpty();
+    }
+
     private void identifyCluster(PinnedNetwork network, int attempt, Duration timeout) {
       requestStatus(attemptAddress, timeout)
           .whenComplete(
               (status, error) -> {
-                if (attempt != attemptCount) {
+                if (!isCurrent(attempt)) {
                   return;
                 }
                 if (error != null) {
@@ -322,20 +359,23 @@ public final class MetadataChannel {
       switch (error.getCode()) {
         case NOT_LEADER -> {
           contacted = true;
-          members.update(response.getMemberAddressesList(), response.getLeaderAddress());
-          if (response.getLeaderAddress().isEmpty()) {
-            members.reportFailure(address);
+          members.addMembers(response.getMemberAddressesList());
+          if (response.getLeaderAddress().isEmpty() || members.isExcluded(response.getLeaderAddress())) {
+            members.selectRelay(address);
+          } else {
+            members.selectLeader(response.getLeaderAddress());
           }
         }
-        case UNAVAILABLE, TIMEOUT -> members.reportFailure(address);
+        case UNAVAILABLE, TIMEOUT -> members.reportUnreachable(address);
         case OVERLOADED -> contacted = true;
         default -> {
+          recordResponse(address);
           fail(error);
           return;
         }
       }
       // Two redirects in a row need a backoff, because members can name each other.
-      redirected = !redirected && !response.getLeaderAddress().isEmpty();
+      redirected = !redirected && response.getLeaderAddress().equals(members.getTarget());
       scheduleRetry(error);
     }
 

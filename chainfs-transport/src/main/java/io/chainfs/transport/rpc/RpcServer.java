@@ -112,6 +112,9 @@ public final class RpcServer {
   Registration<?, ?> getRegistration(int methodId) throws ChainFsException {
     Registration<?, ?> registration = registrations.get(methodId);
     if (registration == null) {
+      registration = registrations.get(methodId & ~RpcMethod.RELAY_FLAG);
+    }
+    if (registration == null) {
       throw new ChainFsException(
           ErrorCode.UNSUPPORTED_VERSION,
           "methodId=%d is unknown to this server; check the address and the version"

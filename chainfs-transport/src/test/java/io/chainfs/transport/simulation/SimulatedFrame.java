@@ -62,7 +62,7 @@ public final class SimulatedFrame {
   }
 
   public boolean isRequest(RpcMethod<?, ?> method) {
-    return request == this && rpcFrame.code() == method.id();
+    return request == this && (rpcFrame.code() & ~RpcMethod.RELAY_FLAG) == method.id();
   }
 
   /** Returns whether this is a response to {@code method}, successful or not. */

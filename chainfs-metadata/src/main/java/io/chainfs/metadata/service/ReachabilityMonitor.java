@@ -1,0 +1,125 @@
+package io.chainfs.metadata.service;
+
+import io.chainfs.metadata.log.ReplicatedLog;
+import io.chainfs.metadata.message.NodeAddresses;
+import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Transfers the leadership to a follower that reaches far more storage nodes. Followers relay the
+ * nodes' calls, but recovery and repair need a leader that can call the nodes itself.
+ */
+final class ReachabilityMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(ReachabilityMonitor.class);
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+
+  private final ReplicatedLog log;
+  private final LeadershipContext context;
+  private final EventLoop loop;
+  private final NodeProber prober;
+
+  ReachabilityMonitor(ReplicatedLog log, LeadershipContext context) {
+    this.log = log;
+    this.context = context;
+    loop = context.getEventLoop();
+    prober = new NodeProber(loop, context.getRpcClient());
+  }
+
+  /** Runs rounds until the leadership ends. */
+  void scheduleRound() {
+    if (!context.isClosed()) {
+      loop.schedule(
+          INTERVAL,
+          () ->
+              runRound()
+                  .whenComplete(
+                      loop.guardCallback(
+                          (unused, error) -> {
+                            if (error != null) {
+                              throw new IllegalStateException(
+                                  "the reachability check failed", error);
+                            }
+                            scheduleRound();
+                          })));
+    }
+  }
+
+  private CompletableFuture<Void> runRound() {
+    List<String> sample =
+        context.isClosed() || log.getMemberAddresses().size() == 1 ? List.of() : sampleNodes();
+    Set<String> reached = new HashSet<>();
+    return prober
+        .probeNodes(sample, reached)
+        .thenCompose(
+            unused ->
+                isFarFewer(reached.size(), sample.size())
+                    ? compareWithFollowers(sample, reached)
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  /** The second probe keeps nodes that were slow or starting from counting against this member. */
+  private CompletableFuture<Void> compareWithFollowers(List<String> sample, Set<String> reached) {
+    NodeAddresses request = NodeAddresses.newBuilder().addAllAddresses(sample).build();
+    Map<String, Integer> followerCounts = new TreeMap<>();
+    CompletableFuture<?>[] calls =
+        log.getMemberAddresses().stream()
+            .filter(address -> !address.equals(log.getLeaderAddress()))
+            .map(
+                address ->
+                    context
+                        .getRpcClient()
+                        .call(
+                            address,
+                            ServiceMethods.PROBE_NODES,
+                            request,
+                            NodeProber.PROBE_TIMEOUT.multipliedBy(2))
+                        .handle(
+                            (response, error) ->
+                                followerCounts.put(
+                                    address, error == null ? response.getAddressesCount() : 0)))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(calls)
+        .thenCompose(unused -> prober.probeNodes(sample, reached))
+        .thenRun(
+            () ->
+                followerCounts.entrySet().stream()
+                    .max(Map.Entry.comparingByValue())
+                    .filter(
+                        best -> !context.isClosed() && isFarFewer(reached.size(), best.getValue()))
+                    .ifPresent(
+                        best -> {
+                          LOG.warn(
+                              "Transferring the leadership to {}, which reaches {} of {} sampled storage nodes; this member reaches {}",
+                              best.getKey(),
+                              best.getValue(),
+                              sample.size(),
+                              reached.size());
+                          log.transferLeadership(best.getKey());
+                        }));
+  }
+
+  /** Storage IDs are random, so the lowest ones are a stable sample of all hosts and racks. */
+  private List<String> sampleNodes() {
+    return context.getView().getNodes().stream()
+        .sorted(Comparator.comparingLong(NodeRecord::getStorageId))
+        .map(NodeRecord::getAddress)
+        .distinct()
+        .limit(NodeProber.MAX_NODE_COUNT)
+        .toList();
+  }
+
+  /** At least two nodes and a quarter fewer, so that two members never hand over to each other. */
+  private static boolean isFarFewer(int count, int otherCount) {
+    return otherCount - count >= 2 && 4 * count <= 3 * otherCount;
+  }
+}

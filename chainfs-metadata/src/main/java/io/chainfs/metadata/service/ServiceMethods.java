@@ -1,0 +1,19 @@
+package io.chainfs.metadata.service;
+
+import io.chainfs.metadata.message.NodeAddresses;
+import io.chainfs.metadata.message.RelayedCall;
+import io.chainfs.metadata.message.RelayedResponse;
+import io.chainfs.protocol.Role;
+import io.chainfs.protocol.RpcMethod;
+
+/** Calls between the members' services, on the client RPC port. */
+final class ServiceMethods {
+  static final RpcMethod<RelayedCall, RelayedResponse> RELAY_CALL =
+      new RpcMethod<>(470, "RelayCall", Role.NODE, RelayedCall.parser(), RelayedResponse.parser());
+
+  /** Returns those of the storage nodes that the member reaches. */
+  static final RpcMethod<NodeAddresses, NodeAddresses> PROBE_NODES =
+      new RpcMethod<>(471, "ProbeNodes", Role.NODE, NodeAddresses.parser(), NodeAddresses.parser());
+
+  private ServiceMethods() {}
+}

@@ -1,0 +1,88 @@
+package io.chainfs.transport.rpc;
+
+import io.chainfs.config.ConfigurationException;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Selects the member that receives a channel's calls: the presumed leader, or after a failure
+ * another member, which relays them.
+ */
+final class MemberSelector {
+  private static final int MAX_ADDRESSES = 32;
+
+  /** Longer than an election. */
+  private static final Duration EXCLUSION_TIME = Duration.ofSeconds(5);
+
+  private final EventLoop eventLoop;
+  private List<String> addresses;
+  private String target;
+  private boolean relaying;
+  private String unreachableAddress = "";
+  private long unreachableNanos;
+
+  MemberSelector(EventLoop eventLoop, List<String> seedAddresses) {
+    if (seedAddresses.isEmpty()) {
+      throw new ConfigurationException(
+          "metadata.addresses is empty; expected at least one host:port");
+    }
+    this.eventLoop = eventLoop;
+    addresses = seedAddresses.stream().distinct().toList();
+    target = addresses.get(0);
+  }
+
+  List<String> getAddresses() {
+    return addresses;
+  }
+
+  String getTarget() {
+    return target;
+  }
+
+  boolean isRelaying() {
+    return relaying;
+  }
+
+  /** Keeps the earlier addresses, because the reporting member may have an outdated view. */
+  void addMembers(List<String> memberAddresses) {
+    if (!addresses.containsAll(memberAddresses)) {
+      addresses =
+          Stream.concat(memberAddresses.stream(), addresses.stream())
+              .distinct()
+              .limit(MAX_ADDRESSES)
+              .toList();
+    }
+  }
+
+  void selectLeader(String address) {
+    target = address;
+    relaying = false;
+  }
+
+  void reportUnreachable(String address) {
+    selectRelay(address);
+    unreachableAddress = address;
+    unreachableNanos = eventLoop.nanoTime();
+  }
+
+  /** Moves on to the next member, unless another call's failure has already done so. */
+  void selectRelay(String failedAddress) {
+    if (!failedAddress.equals(target)) {
+      return;
+    }
+    relaying = true;
+    target = getSuccessor(target);
+    if (isExcluded(target) && addresses.size() > 2) {
+      target = getSuccessor(target);
+    }
+  }
+
+  /** Returns whether the member has recently failed to answer. */
+boolean isExcluded(String address) { return address.equals(unreachableAddress) && eventLoop.nanoTime() - unreachableNanos < EXCLUSION_TIME.toNanos(); }
+
+private String getSuccessor(String address) {
+    return addresses.get((addresses.indexOf(address) + 1) % addresses.size());
+  }
+}
