@@ -7,6 +7,8 @@ import io.chainfs.protocol.message.ReadBackupRequest;
 import io.chainfs.protocol.message.ReadBackupResponse;
 import io.chainfs.protocol.message.ReleaseBackupRequest;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
+import io.chainfs.protocol.message.UpgradeRequest;
+import io.chainfs.protocol.message.UpgradeStatus;
 
 /** Calls that concern the metadata group itself. IDs 450 to 499 are used between members. */
 public final class GroupMethods {
@@ -23,6 +25,9 @@ public final class GroupMethods {
   public static final RpcMethod<ReleaseBackupRequest, Empty> RELEASE_BACKUP =
       new RpcMethod<>(
           404, "ReleaseBackup", Role.ADMIN, ReleaseBackupRequest.parser(), Empty.parser());
+
+  public static final RpcMethod<UpgradeRequest, UpgradeStatus> UPGRADE =
+      new RpcMethod<>(410, "Upgrade", Role.ADMIN, UpgradeRequest.parser(), UpgradeStatus.parser());
 
   private GroupMethods() {}
 }

@@ -1,5 +1,6 @@
 package io.chainfs.transport;
 
+import io.chainfs.protocol.VersionRange;
 import io.netty.buffer.ByteBuf;
 
 /**
@@ -29,6 +30,13 @@ public interface Connection {
 
   /** Returns the peer of an accepted connection. */
   PeerIdentity getPeer();
+
+  /**
+   * Returns the negotiated version. A client has its lowest until the server selects a higher one.
+   */
+  default int getWireVersion() {
+    return VersionRange.WIRE_VERSIONS.min();
+  }
 
   boolean isOpen();
 

@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
       ReloadCommand.class,
       ReplaceMemberCommand.class,
       RotateTokenKeyCommand.class,
+      UpgradeCommand.class,
       BackupCommand.class
     },
     footer = "  chainfs admin nodes")

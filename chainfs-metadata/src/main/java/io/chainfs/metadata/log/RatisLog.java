@@ -123,6 +123,11 @@ final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public long getAppliedTerm() {
+    return appliedPosition.getTerm();
+  }
+
+  @Override
   public String getLeaderAddress() {
     RaftNode currentNode = getNode();
     if (currentNode == null) {

@@ -57,4 +57,7 @@ public interface ReplicatedLog {
 
   /** Returns the RPC addresses of all members. */
   List<String> getMemberAddresses();
+
+  /** Returns the term of the last applied entry. */
+  long getAppliedTerm();
 }

@@ -7,7 +7,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
  * compares candidates with these values as well.
  *
  * @param committedIndex the highest index that a witness has seen committed
- * @param committedTerm the highest term in which a peer has seen an entry committed
+ * @param committedTerm the highest term in which a witness has seen an entry committed
  * @param votedTerm the highest term in which the member may have cast a vote that it has lost
  */
 record VoteFloor(long committedIndex, long committedTerm, long votedTerm) {

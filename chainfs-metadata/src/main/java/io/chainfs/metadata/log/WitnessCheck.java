@@ -70,14 +70,22 @@ final class WitnessCheck {
     voters.forEach(voter -> storageAddresses.addAll(voter.getWitnessAddressesList()));
     long committedIndex =
         Math.max(own.getFoundingIndex(), getMaximum(voters, PeerState::getCommittedIndex));
+    long committedTerm = getMaximum(voters, PeerState::getCommittedTerm);
+    long witnessedTerm = 0;
     for (Authority history : client.queryStorageNodes(storageAddresses)) {
-      if (context.queryState(view -> view.isOwnNode(history))) {
-        committedIndex = Math.max(committedIndex, history.getLogIndex());
+      // Terms start again after a restore, so only that of the highest index counts.
+      if (history.getLogIndex() > committedIndex
+          && context.queryState(view -> view.isOwnNode(history))) {
+        committedIndex = history.getLogIndex();
+        witnessedTerm = history.getLogTerm();
       }
     }
     long peerTerm = getMaximum(voters, PeerState::getTerm);
     VoteFloor floor =
-        new VoteFloor(committedIndex, getMaximum(voters, PeerState::getCommittedTerm), peerTerm);
+        new VoteFloor(
+            committedIndex,
+            Math.max(committedTerm, witnessedTerm),
+            Math.max(peerTerm, witnessedTerm));
 
     if (committedIndex > getMaximum(voters, PeerState::getLastIndex)) {
       // A running leader may have committed the entry after it answered.

@@ -227,7 +227,7 @@ final class CallRelay {
     attempt.whenComplete(
         loop.guardCallback(
             (response, error) -> {
-              if (attempt.equals(call.attempt)) {
+              if (attempt == call.attempt) {
                 finishAttempt(call, response, error == null ? null : ChainFsException.from(error));
               }
             }));

@@ -34,6 +34,9 @@ public interface LeaderContext {
 
   String getClusterId();
 
+  /** Returns the term of the last applied entry. */
+  long getAppliedTerm();
+
   /** Returns an empty string until the cluster's first log entry is applied. */
   default String getClusterUuid() {
     return ClusterIdentity.getUuid(getView().getSummary());
@@ -67,6 +70,8 @@ public interface LeaderContext {
         .setClusterId(getClusterId())
         .setClusterUuid(getClusterUuid())
         .setLogIndex(getView().getAppliedIndex())
+        .setLogTerm(getAppliedTerm())
+        .setFeatureLevel(getView().getSummary().getFormatVersion())
         .setStorageId(storageId)
         .build();
   }

@@ -5,6 +5,7 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.transport.PeerIdentity;
 import java.util.List;
@@ -27,6 +28,9 @@ final class Leadership {
     reclaimDriver = new ReclaimDriver(context, state, leader);
     new NamespaceHandlers(context, state, leader, reclaimDriver).registerHandlers();
     maintenance = new NamespaceMaintenance(context, state.getReader());
+    UpgradeHandler upgrades = new UpgradeHandler(context, dependencies.features());
+    context.register(GroupMethods.UPGRADE, (peer, request) -> upgrades.handleUpgrade(request));
+    new ReachabilityMonitor(dependencies.log(), context).scheduleRound();
     reclaimDriver.continueReclaim();
   }
 

@@ -34,9 +34,8 @@ final class LeadershipContext implements LeaderContext {
     this.dependencies = dependencies;
     this.view = view;
     rpcClient = new RpcClient(dependencies.network());
-    batcher = new ProposalBatcher(dependencies, view.getSummary().getTokenKey().isEmpty());
+    batcher = new ProposalBatcher(dependencies, view.getSummary());
     barriers = new ReadBarriers(dependencies);
-    new ReachabilityMonitor(dependencies.log(), this).scheduleRound();
   }
 
   @SuppressWarnings("unchecked") // register stores each handler under a method of the same types.
@@ -47,6 +46,10 @@ final class LeadershipContext implements LeaderContext {
 
   void completeBatch(LogEntry entry, List<CommandResult> results) {
     batcher.completeBatch(entry, results);
+  }
+
+  CompletableFuture<Void> commitFeatureLevel(int level) {
+    return closed ? dependencies.createNotLeaderFuture() : batcher.commitFeatureLevel(level);
   }
 
   boolean isClosed() {
@@ -125,5 +128,10 @@ final class LeadershipContext implements LeaderContext {
   @Override
   public List<String> getMemberAddresses() {
     return dependencies.log().getMemberAddresses();
+  }
+
+  @Override
+  public long getAppliedTerm() {
+    return dependencies.log().getAppliedTerm();
   }
 }

@@ -12,8 +12,10 @@ import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.StateListener;
+import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.ServerLevel;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcClient;
@@ -80,9 +82,28 @@ public final class MetadataService {
       MeterRegistry registry,
       Leader.Factory leaderFactory,
       RandomGenerator keyRandom) {
-    this.dependencies =
+    this(
         new ServiceDependencies(
-            network, log, settings, clusterId, registry, new ServiceMetrics(registry), keyRandom);
+            network,
+            log,
+            settings,
+            clusterId,
+            registry,
+            new ServiceMetrics(registry),
+            keyRandom,
+            FeatureSet.CURRENT),
+        store,
+        rpcServer,
+        leaderFactory);
+  }
+
+  MetadataService(
+      ServiceDependencies dependencies,
+      KeyValueStore store,
+      RpcServer rpcServer,
+      Leader.Factory leaderFactory) {
+    Network network = dependencies.network();
+    this.dependencies = dependencies;
     this.store = store;
     this.leaderFactory = leaderFactory;
     rpcServer.setClusterUuid(this::getClusterUuid);
@@ -94,6 +115,12 @@ public final class MetadataService {
     rpcServer.register(
         ServiceMethods.PROBE_NODES,
         (peer, request) -> prober.listReachableNodes(request, getStorageAddresses()));
+    ServerLevel ownLevel =
+        ServerLevel.newBuilder().setFeatureLevel(dependencies.features().levels().max()).build();
+    rpcServer.register(
+        ServiceMethods.GET_FEATURE_LEVEL,
+        (peer, request) -> CompletableFuture.completedFuture(ownLevel));
+    registerMethod(rpcServer, GroupMethods.UPGRADE);
     NamespaceHandlers.getMethods().forEach(method -> registerMethod(rpcServer, method));
     leaderFactory.getMethods().forEach(method -> registerMethod(rpcServer, method));
   }
@@ -165,7 +192,11 @@ public final class MetadataService {
 
   private MetadataState getState() {
     if (state == null) {
-      state = new MetadataState(store, dependencies.settings().get(ServiceSettings.CACHE_RECORDS));
+      state =
+          new MetadataState(
+              store,
+              dependencies.settings().get(ServiceSettings.CACHE_RECORDS),
+              dependencies.features().levels().max());
     }
     return state;
   }

@@ -5,8 +5,9 @@ import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
-import io.chainfs.metadata.state.MetadataState;
+import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,7 +39,11 @@ final class ProposalBatcher {
   private record Proposal(
       Command command, boolean expensive, CompletableFuture<CommandResult> future) {}
 
-  private record Batch(long proposalId, long startNanos, List<Proposal> proposals) {
+  private record Batch(
+      long proposalId,
+      long startNanos,
+      List<Proposal> proposals,
+      CompletableFuture<Void> committed) {
     boolean isShort() {
       return proposals.size() <= MAX_SHORT_ENTRY_COMMANDS
           && proposals.stream().noneMatch(Proposal::expensive);
@@ -55,19 +60,29 @@ final class ProposalBatcher {
   private final Map<RequestClass, ClassQueue> queues = new EnumMap<>(RequestClass.class);
   private final Queue<Batch> batchesInFlight = new ArrayDeque<>();
   private boolean tokenKeyRequired;
+  private int featureLevel;
   private long clockNanos;
   private boolean flushScheduled;
 
-  ProposalBatcher(ServiceDependencies dependencies, boolean tokenKeyRequired) {
+  ProposalBatcher(ServiceDependencies dependencies, StateSummary summary) {
     this.dependencies = dependencies;
     this.eventLoop = dependencies.network().getEventLoop();
-    this.tokenKeyRequired = tokenKeyRequired;
+    this.tokenKeyRequired = summary.getTokenKey().isEmpty();
+    this.featureLevel = dependencies.features().getLevel(summary);
     this.clockNanos = eventLoop.nanoTime();
   }
 
   CompletableFuture<CommandResult> propose(Command command, RequestClass requestClass) {
     if (command.getOperationCase() == Command.OperationCase.OPERATION_NOT_SET) {
       throw new IllegalArgumentException("command has no operation");
+    }
+    int requiredLevel = dependencies.features().getRequiredLevel(command);
+    if (requiredLevel > featureLevel) {
+      return CompletableFuture.failedFuture(
+          new ChainFsException(
+              ErrorCode.UNSUPPORTED_VERSION,
+              "%s needs featureLevel=%d, but the cluster has featureLevel=%d; run 'admin upgrade --finalize'"
+                  .formatted(command.getOperationCase(), requiredLevel, featureLevel)));
     }
     int commandBytes = command.getSerializedSize();
     if (commandBytes > MAX_COMMAND_BYTES) {
@@ -90,6 +105,12 @@ final class ProposalBatcher {
     return proposal.future();
   }
 
+  /** Appends an empty entry with the new level, which all later entries have too. */
+  CompletableFuture<Void> commitFeatureLevel(int level) {
+    featureLevel = Math.max(featureLevel, level);
+    return appendEntry(List.of()).committed();
+  }
+
   void completeBatch(LogEntry entry, List<CommandResult> results) {
     Batch batch = batchesInFlight.poll();
     if (batch == null || batch.proposalId() != entry.getProposalId()) {
@@ -98,6 +119,7 @@ final class ProposalBatcher {
     }
     dependencies.metrics().recordCommit(eventLoop.nanoTime() - batch.startNanos());
     scheduleFlush();
+    batch.committed().complete(null);
     for (int index = 0; index < results.size(); index++) {
       CommandResult result = results.get(index);
       CompletableFuture<CommandResult> future = batch.proposals().get(index).future();
@@ -164,13 +186,13 @@ final class ProposalBatcher {
     return proposals;
   }
 
-  private void appendEntry(List<Proposal> proposals) {
+  private Batch appendEntry(List<Proposal> proposals) {
     long nowNanos = eventLoop.nanoTime();
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - clockNanos);
     clockNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
     LogEntry.Builder entry =
         LogEntry.newBuilder()
-            .setFormatVersion(MetadataState.FORMAT_VERSION)
+            .setFormatVersion(featureLevel)
             .setProposalId(eventLoop.getRandom().nextLong())
             .setTimeMillis(eventLoop.currentTimeMillis())
             .setElapsedMillis(Math.min(elapsedMillis, MAX_ELAPSED_TIME.toMillis()));
@@ -179,7 +201,9 @@ final class ProposalBatcher {
       tokenKeyRequired = false;
     }
     proposals.forEach(proposal -> entry.addCommands(proposal.command()));
-    batchesInFlight.add(new Batch(entry.getProposalId(), nowNanos, proposals));
+    Batch batch = new Batch(entry.getProposalId(), nowNanos, proposals, new CompletableFuture<>());
+    batchesInFlight.add(batch);
     dependencies.log().append(entry.build().toByteString());
+    return batch;
   }
 }

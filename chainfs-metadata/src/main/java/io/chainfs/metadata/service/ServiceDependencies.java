@@ -21,7 +21,8 @@ record ServiceDependencies(
     String clusterId,
     MeterRegistry registry,
     ServiceMetrics metrics,
-    RandomGenerator keyRandom) {
+    RandomGenerator keyRandom,
+    FeatureSet features) {
   ByteString generateTokenKey() {
     byte[] key = new byte[BlockTokens.KEY_BYTES];
     keyRandom.nextBytes(key);

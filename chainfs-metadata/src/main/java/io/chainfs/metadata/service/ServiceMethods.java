@@ -5,6 +5,8 @@ import io.chainfs.metadata.message.RelayedCall;
 import io.chainfs.metadata.message.RelayedResponse;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ServerLevel;
 
 /** Calls between the members' services, on the client RPC port. */
 final class ServiceMethods {
@@ -14,6 +16,9 @@ final class ServiceMethods {
   /** Returns those of the storage nodes that the member reaches. */
   static final RpcMethod<NodeAddresses, NodeAddresses> PROBE_NODES =
       new RpcMethod<>(471, "ProbeNodes", Role.NODE, NodeAddresses.parser(), NodeAddresses.parser());
+
+  static final RpcMethod<Empty, ServerLevel> GET_FEATURE_LEVEL =
+      new RpcMethod<>(472, "GetFeatureLevel", Role.NODE, Empty.parser(), ServerLevel.parser());
 
   private ServiceMethods() {}
 }

@@ -16,9 +16,7 @@ final class Counters {
   Counters(RecordStore records) {
     this.records = records;
     StateSummary stored = records.get(Table.SUMMARY, Table.SUMMARY.prefix());
-    if (stored != null) {
-      MetadataState.checkFormatVersion("the metadata store", stored.getFormatVersion());
-    }
+
     summary = stored == null ? StateSummary.newBuilder().setFormatVersion(1) : stored.toBuilder();
   }
 

@@ -13,6 +13,7 @@ import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.Collection;
@@ -26,9 +27,10 @@ import org.jspecify.annotations.Nullable;
  * entries. Confined to one thread. After the store is replaced, a new instance must be created.
  */
 public final class MetadataState implements StateView {
-  /** The version of the stored records and of the log entries. */
-  public static final int FORMAT_VERSION = 2;
+  /** The highest version of the stored records and of the log entries. */
+  public static final int FORMAT_VERSION = VersionRange.FEATURE_LEVELS.max();
 
+  private final int maxFormatVersion;
   private final Tables tables;
   private final Reclaimer reclaimer;
   private final CommandDispatcher dispatcher;
@@ -38,7 +40,13 @@ public final class MetadataState implements StateView {
 
   /** Loads the node records and open files. {@code cacheCapacity} is a number of records. */
   public MetadataState(KeyValueStore store, int cacheCapacity) {
+    this(store, cacheCapacity, FORMAT_VERSION);
+  }
+
+  public MetadataState(KeyValueStore store, int cacheCapacity, int maxFormatVersion) {
+    this.maxFormatVersion = maxFormatVersion;
     tables = new Tables(store, cacheCapacity);
+    checkFormatVersion("the metadata store", tables.counters.getSummary().getFormatVersion());
     reclaimer = new Reclaimer(tables);
     dispatcher = new CommandDispatcher(tables, reclaimer);
     reader = new NamespaceReader(tables);
@@ -64,11 +72,11 @@ public final class MetadataState implements StateView {
     }
   }
 
-  static void checkFormatVersion(String subject, int formatVersion) {
-    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+  private void checkFormatVersion(String subject, int formatVersion) {
+    if (formatVersion < 1 || formatVersion > maxFormatVersion) {
       throw new IllegalStateException(
           "%s has formatVersion=%d, but this release supports formatVersion=1 to %d"
-              .formatted(subject, formatVersion, FORMAT_VERSION));
+              .formatted(subject, formatVersion, maxFormatVersion));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.config.Settings;
+import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,33 @@ class MemberRestartTest extends GroupTestBase {
 
     leader.crash();
     group.commitValues(1);
+    group.awaitConvergence();
+  }
+
+  @Test
+  void rolledBackMemberDoesNotElectADeposedLeaderWithALongerLog() throws IOException {
+    group.start(3);
+    TestMember deposed = group.awaitLeader();
+    TestMember rolledBack = group.getOthers(deposed).get(0);
+    TestMember current = group.getOthers(deposed).get(1);
+    group.isolate(deposed);
+    for (int index = 0; index < 50; index++) {
+      deposed.commit("uncommitted-" + index);
+    }
+    assertFailsWith(ErrorCode.NOT_LEADER, deposed.commit("uncommitted"));
+    group.crashAll();
+    rolledBack.saveDiskImage();
+    rolledBack.start();
+    current.start();
+    group.setWitnessedIndex(group.commitValues(5));
+    group.setWitnessedTerm(group.awaitLeader().getStatus().getTerm());
+    group.crashAll();
+
+    rolledBack.restoreDiskImage();
+    rolledBack.start();
+    deposed.start();
+    group.assertNoLeaderIsElected();
+    current.start();
     group.awaitConvergence();
   }
 

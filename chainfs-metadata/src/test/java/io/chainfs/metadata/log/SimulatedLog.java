@@ -130,6 +130,11 @@ final class SimulatedLog implements ReplicatedLog {
   }
 
   @Override
+  public long getAppliedTerm() {
+    return getTerm(appliedIndex);
+  }
+
+  @Override
   public String getLeaderAddress() {
     return isLeader() && !serving ? "" : leaderAddress;
   }

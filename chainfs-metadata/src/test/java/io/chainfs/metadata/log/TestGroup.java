@@ -40,6 +40,7 @@ public final class TestGroup implements AutoCloseable {
   private final LoopbackFixture witnessFixture = new LoopbackFixture("auto");
   private final String witnessAddress = MemberAddresses.findFreeAddress();
   private volatile long witnessedIndex;
+  private volatile long witnessedTerm;
   private int valueCount;
 
   TestGroup(Path directory) throws IOException {
@@ -53,6 +54,7 @@ public final class TestGroup implements AutoCloseable {
                 Authority.newBuilder()
                     .setClusterId(CLUSTER_ID)
                     .setLogIndex(witnessedIndex)
+                    .setLogTerm(witnessedTerm)
                     .build()));
     network.listen(witnessAddress, server::accept);
   }
@@ -68,6 +70,10 @@ public final class TestGroup implements AutoCloseable {
 
   void setSetting(String key, String value) {
     settings.put(key, value);
+  }
+
+  void setWitnessedTerm(long witnessedTerm) {
+    this.witnessedTerm = witnessedTerm;
   }
 
   void setWitnessedIndex(long witnessedIndex) {

@@ -52,6 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class MetadataServerTest {
+  private static final long BOOT_ID = 1;
   private static final NodeLoad NODE_LOAD =
       NodeLoad.newBuilder().setCapacityBytes(1L << 40).setAvailableBytes(1L << 40).build();
 
@@ -62,7 +63,6 @@ class MetadataServerTest {
   private ServerFixture fixture;
   private long witnessedIndex;
   private Authority authority = Authority.getDefaultInstance();
-  private long bootId;
 
   @AfterEach
   void closeAll() {
@@ -324,7 +324,7 @@ class MetadataServerTest {
           HeartbeatRequest.newBuilder()
               .setClusterId("test-cluster")
               .setStorageId(index + 1L)
-              .setBootId(bootId)
+              .setBootId(BOOT_ID)
               .setLoad(NODE_LOAD)
               .build());
     }
@@ -340,7 +340,7 @@ class MetadataServerTest {
         .setClusterId(authority.getClusterId())
         .setClusterUuid(authority.getClusterUuid())
         .setStorageId(nodeIndex + 1L)
-        .setBootId(++bootId)
+        .setBootId(BOOT_ID)
         .setAddress(storageAddresses.get(nodeIndex))
         .setHost("host-" + nodeIndex)
         .setWitnessedLogIndex(witnessedIndex)

@@ -104,7 +104,15 @@ final class ScenarioFile {
   }
 
   List<StorageHost> locateChain() {
-    return cluster.locateLastBlock(path);
+    // The writer may already have opened the next block.
+    return simulation.await(cluster.getDefaultClient().locateBlocks(path)).stream()
+        .filter(block -> block.getFileOffset() <= writtenLength)
+        .reduce((first, second) -> second)
+        .orElseThrow()
+        .getReplicasList()
+        .stream()
+        .map(cluster::getStorageHost)
+        .toList();
   }
 
   /** Checks that a new reader gets a prefix with every flushed byte, and returns its length. */

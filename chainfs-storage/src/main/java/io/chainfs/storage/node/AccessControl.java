@@ -5,6 +5,7 @@ import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Role;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
@@ -20,6 +21,7 @@ final class AccessControl {
   private final ReplicaStore store;
   private @Nullable BlockTokens tokens;
   private long witnessedLogIndex;
+  private long witnessedLogTerm;
 
   AccessControl(EventLoop loop, ReplicaStore store) {
     this.loop = loop;
@@ -42,8 +44,24 @@ final class AccessControl {
     return witnessedLogIndex;
   }
 
-  void witnessLogIndex(long logIndex) {
-    witnessedLogIndex = Math.max(witnessedLogIndex, logIndex);
+  long getWitnessedLogTerm() {
+    return witnessedLogTerm;
+  }
+
+  void witnessHistory(Authority authority) {
+    if (authority.getLogIndex() > witnessedLogIndex) {
+      witnessedLogIndex = authority.getLogIndex();
+      witnessedLogTerm = authority.getLogTerm();
+    }
+  }
+
+  static void checkFeatureLevel(Authority authority) throws ChainFsException {
+    if (authority.getFeatureLevel() > VersionRange.FEATURE_LEVELS.max()) {
+      throw new ChainFsException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "the cluster has featureLevel=%d, but this release supports featureLevel=%s"
+              .formatted(authority.getFeatureLevel(), VersionRange.FEATURE_LEVELS));
+    }
   }
 
   void checkRead(PeerIdentity peer, long blockId, ByteString token) throws ChainFsException {
@@ -92,6 +110,7 @@ final class AccessControl {
           "the node belongs to cluster %s, the metadata service to cluster %s"
               .formatted(store.getClusterId(), ClusterReference.format(authority)));
     }
+    checkFeatureLevel(authority);
   }
 
   /** Must pass before the node deletes or truncates anything. */
@@ -102,7 +121,7 @@ final class AccessControl {
           "logIndex=%d is below witnessedLogIndex=%d"
               .formatted(authority.getLogIndex(), witnessedLogIndex));
     }
-    witnessLogIndex(authority.getLogIndex());
+    witnessHistory(authority);
   }
 
   BlockTokens checkServing() throws ChainFsException {

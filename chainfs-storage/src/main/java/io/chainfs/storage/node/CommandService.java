@@ -3,6 +3,7 @@ package io.chainfs.storage.node;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.CopyReplicaRequest;
 import io.chainfs.protocol.message.Empty;
@@ -143,6 +144,8 @@ final class CommandService {
         .setClusterUuid(access.getCluster().uuid())
         .setStorageId(store.getStorageId())
         .setLogIndex(access.getWitnessedLogIndex())
+        .setLogTerm(access.getWitnessedLogTerm())
+        .setFeatureLevel(VersionRange.FEATURE_LEVELS.max())
         .build();
   }
 

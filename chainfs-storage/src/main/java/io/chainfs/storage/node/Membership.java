@@ -3,6 +3,7 @@ package io.chainfs.storage.node;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.HeartbeatResponse;
@@ -199,11 +200,17 @@ final class Membership {
   }
 
   private void applyResponse(HeartbeatRequest request, HeartbeatResponse response) {
+    try {
+      AccessControl.checkFeatureLevel(response.getAuthority());
+    } catch (ChainFsException e) {
+      fatalErrorHandler.accept(e);
+      return;
+    }
     replicas.confirmDamageReported(request.getDamagedReplicaIdsList());
     if (response.getAuthority().getLogIndex() >= access.getWitnessedLogIndex()) {
       access.startServing(response.getTokenKeysList());
     }
-    witnessLogIndex(response.getAuthority().getLogIndex());
+    witnessHistory(response.getAuthority());
     streams.requestReplacements(response.getLeavePipelines(), response.getSlowPeerStorageIdsList());
     monitor.applyInstructions(response);
     if (request.getDraining() && (streams.getStreamCount() == 0 || !response.getLeavePipelines())) {
@@ -215,8 +222,9 @@ final class Membership {
     heartbeatTimer = loop.schedule(Duration.ofMillis(delayMillis), this::sendHeartbeat);
   }
 
-  private void witnessLogIndex(long logIndex) {
-    access.witnessLogIndex(logIndex);
+  private void witnessHistory(Authority authority) {
+    access.witnessHistory(authority);
+    long logIndex = authority.getLogIndex();
     if (logIndex > store.getWitnessedLogIndex() && loop.nanoTime() - nextWitnessRecordNanos >= 0) {
       nextWitnessRecordNanos = loop.nanoTime() + WITNESS_RECORD_INTERVAL.toNanos();
       store.recordWitnessedLogIndex(logIndex);
@@ -238,6 +246,7 @@ final class Membership {
 
   private void retryCall(String callName, ChainFsException error, Runnable retry) {
     if (error.getCode() == ErrorCode.WRONG_CLUSTER
+        || error.getCode() == ErrorCode.UNSUPPORTED_VERSION
         || error.getCode() == ErrorCode.STORAGE_ID_IN_USE
         || error.getCode() == ErrorCode.PERMISSION_DENIED) {
       fatalErrorHandler.accept(error);

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
-import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ErrorResponse;
 import io.chainfs.transport.Connection;
@@ -14,8 +14,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 
-/** The first frame that a client sends. A server answers it only to refuse the connection. */
-record Hello(TrafficClass trafficClass, int shardIndex, String userName) {
+/**
+ * The first frame that a client sends. A server answers it only to refuse the connection, or to
+ * select a wire version above the client's lowest, so negotiation costs no round trip.
+ */
+record Hello(VersionRange versions, TrafficClass trafficClass, int shardIndex, String userName) {
   static final int MAX_FRAME_BYTES = 1024;
 
   /** "CHFS" in ASCII. */
@@ -23,22 +26,24 @@ record Hello(TrafficClass trafficClass, int shardIndex, String userName) {
 
   private static final int HEADER_BYTES = 8;
 
+  /** No protobuf message, and so no refusal, starts with this byte. */
+  private static final byte ACCEPTANCE_TAG = 0;
+
   static Hello decode(ByteBuf frame) throws IOException {
     if (frame.readableBytes() < HEADER_BYTES
         || frame.readByte() != FrameType.HELLO
         || frame.readInt() != MAGIC) {
       throw new IOException("the first frame is not a ChainFS HELLO");
     }
-    int version = frame.readUnsignedShort();
-    if (version != Limits.WIRE_VERSION) {
-      throw new ChainFsException(
-          ErrorCode.UNSUPPORTED_VERSION,
-          "the client has wireVersion=%d, but the server has wireVersion=%d"
-              .formatted(version, Limits.WIRE_VERSION));
-    }
+    int versionSpan = frame.readUnsignedByte();
+    int minVersion = frame.readUnsignedByte();
     int route = frame.readUnsignedByte();
     TrafficClass trafficClass = (route & 1) != 0 ? TrafficClass.BULK : TrafficClass.LOW_LATENCY;
-    return new Hello(trafficClass, route >> 1, frame.toString(UTF_8));
+    return new Hello(
+        new VersionRange(minVersion, minVersion + versionSpan),
+        trafficClass,
+        route >> 1,
+        frame.toString(UTF_8));
   }
 
   static void sendRefusal(Connection connection, ChainFsException reason) {
@@ -49,13 +54,43 @@ record Hello(TrafficClass trafficClass, int shardIndex, String userName) {
     return new ChainFsException(ErrorResponse.parseFrom(ByteBufUtil.getBytes(frame.skipBytes(1))));
   }
 
+  /** Returns the wire version that the server has selected, or throws its refusal. */
+  static int decodeAnswer(ByteBuf frame) throws IOException {
+    if (frame.readableBytes() != 3 || frame.getByte(frame.readerIndex() + 1) != ACCEPTANCE_TAG) {
+      throw decodeRefusal(frame);
+    }
+    return frame.skipBytes(2).readUnsignedByte();
+  }
+
+  /** Selects the wire version of an accepted connection. */
+  int negotiateVersion(Connection connection, VersionRange serverVersions) throws ChainFsException {
+    int version =
+        versions
+            .findCommonVersion(serverVersions)
+            .orElseThrow(
+                () ->
+                    new ChainFsException(
+                        ErrorCode.UNSUPPORTED_VERSION,
+                        "the client has wireVersion=%s, but the server has wireVersion=%s"
+                            .formatted(versions, serverVersions)));
+    if (version > versions.min()) {
+      connection
+          .appendFrame(3)
+          .writeByte(FrameType.HELLO)
+          .writeByte(ACCEPTANCE_TAG)
+          .writeByte(version);
+    }
+    return version;
+  }
+
   void send(Connection connection) {
     byte[] name = userName.getBytes(UTF_8);
     connection
         .appendFrame(HEADER_BYTES + name.length)
         .writeByte(FrameType.HELLO)
         .writeInt(MAGIC)
-        .writeShort(Limits.WIRE_VERSION)
+        .writeByte(versions.max() - versions.min())
+        .writeByte(versions.min())
         .writeByte(shardIndex << 1 | (trafficClass == TrafficClass.BULK ? 1 : 0))
         .writeBytes(name);
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection as its state machine sees it: the output queue and the handler. */
 final class NettyConnection implements Connection {
+  private int wireVersion;
   private final NettyEventLoop eventLoop;
   private final OutputQueue output;
   private final Runnable socketWrite = this::writeOutput;
@@ -60,6 +61,15 @@ final class NettyConnection implements Connection {
   @Override
   public PeerIdentity getPeer() {
     return requireNonNull(peer, "the peer's identity is not known");
+  }
+
+  @Override
+  public int getWireVersion() {
+    return wireVersion;
+  }
+
+  void setWireVersion(int wireVersion) {
+    this.wireVersion = wireVersion;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.chainfs.transport.netty;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Shards;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
@@ -27,8 +28,18 @@ final class NettyNetwork implements Network {
   private final Settings settings;
   private final @Nullable TlsContext tls;
   private final String userName;
+  private final VersionRange wireVersions;
 
   NettyNetwork(NettyTransport transport, NettyEventLoop eventLoop, Settings settings) {
+    this(transport, eventLoop, settings, VersionRange.WIRE_VERSIONS);
+  }
+
+  NettyNetwork(
+      NettyTransport transport,
+      NettyEventLoop eventLoop,
+      Settings settings,
+      VersionRange wireVersions) {
+    this.wireVersions = wireVersions;
     this.transport = transport;
     this.eventLoop = eventLoop;
     this.settings = settings;
@@ -52,7 +63,9 @@ final class NettyNetwork implements Network {
   @Override
   public Connection connect(String address, TrafficClass trafficClass, ConnectionHandler handler) {
     NettyConnection connection = new NettyConnection(eventLoop, unused -> handler);
-    new Hello(trafficClass, Shards.parseShardIndex(address), userName).send(connection);
+    connection.setWireVersion(wireVersions.min());
+    new Hello(wireVersions, trafficClass, Shards.parseShardIndex(address), userName)
+        .send(connection);
     SocketConnector connector = new SocketConnector(transport, eventLoop);
     connection.setConnectAttempt(connector.getResult());
     connector
@@ -116,6 +129,7 @@ final class NettyNetwork implements Network {
       Hello hello;
       try {
         hello = Hello.decode(frame);
+        connection.setWireVersion(hello.negotiateVersion(connection, wireVersions));
         connection.setPeer(identifyPeer(hello.userName()));
       } catch (ChainFsException e) {
         Hello.sendRefusal(connection, e);
@@ -131,6 +145,7 @@ final class NettyNetwork implements Network {
       } else {
         NettyConnection owner = new NettyConnection(ownerLoop, unused -> this);
         owner.setPeer(connection.getPeer());
+        owner.setWireVersion(connection.getWireVersion());
         connection.getSocket().transferTo(owner, acceptor.handlerFactory());
       }
     }

@@ -229,7 +229,8 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
 
   private void handleFrame(ByteBuf frame) throws IOException {
     if (!receivedFrame && !accepted && frame.getByte(frame.readerIndex()) == FrameType.HELLO) {
-      throw Hello.decodeRefusal(frame);
+      connection.setWireVersion(Hello.decodeAnswer(frame));
+      return;
     }
     receivedFrame = true;
     if (heldFrames == null) {

@@ -80,9 +80,12 @@ final class MemberSelector {
   }
 
   /** Returns whether the member has recently failed to answer. */
-boolean isExcluded(String address) { return address.equals(unreachableAddress) && eventLoop.nanoTime() - unreachableNanos < EXCLUSION_TIME.toNanos(); }
+  boolean isExcluded(String address) {
+    return address.equals(unreachableAddress)
+        && eventLoop.nanoTime() - unreachableNanos < EXCLUSION_TIME.toNanos();
+  }
 
-private String getSuccessor(String address) {
+  private String getSuccessor(String address) {
     return addresses.get((addresses.indexOf(address) + 1) % addresses.size());
   }
 }

@@ -360,7 +360,8 @@ public final class MetadataChannel {
         case NOT_LEADER -> {
           contacted = true;
           members.addMembers(response.getMemberAddressesList());
-          if (response.getLeaderAddress().isEmpty() || members.isExcluded(response.getLeaderAddress())) {
+          if (response.getLeaderAddress().isEmpty()
+              || members.isExcluded(response.getLeaderAddress())) {
             members.selectRelay(address);
           } else {
             members.selectLeader(response.getLeaderAddress());

@@ -1,0 +1,27 @@
+package io.chainfs.metadata.service;
+
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.protocol.VersionRange;
+import java.util.Map;
+
+/**
+ * What a release of the service supports. The committed feature level is the format version of the
+ * log entries and of the state, so it is replicated, saved and restored with them.
+ *
+ * @param commandLevels the commands that need more than the lowest of {@code levels}
+ */
+record FeatureSet(VersionRange levels, Map<Command.OperationCase, Integer> commandLevels) {
+  static final FeatureSet CURRENT = new FeatureSet(VersionRange.FEATURE_LEVELS, Map.of());
+
+  /** A new cluster starts at the highest level, and an existing one keeps its own. */
+  int getLevel(StateSummary summary) {
+    return summary.getTokenKey().isEmpty()
+        ? levels.max()
+        : Math.max(levels.min(), summary.getFormatVersion());
+  }
+
+  int getRequiredLevel(Command command) {
+    return commandLevels.getOrDefault(command.getOperationCase(), levels.min());
+  }
+}

@@ -1,0 +1,115 @@
+package io.chainfs.metadata.service;
+
+import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ServerLevel;
+import io.chainfs.protocol.message.UpgradeRequest;
+import io.chainfs.protocol.message.UpgradeStatus;
+import io.chainfs.transport.rpc.RpcClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reports the servers' feature levels, and commits a level once all of them support it. */
+final class UpgradeHandler {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
+
+  private final LeadershipContext context;
+  private final FeatureSet features;
+
+  UpgradeHandler(LeadershipContext context, FeatureSet features) {
+    this.context = context;
+    this.features = features;
+  }
+
+  CompletableFuture<UpgradeStatus> handleUpgrade(UpgradeRequest request) {
+    return queryServers()
+        .thenCompose(
+            servers ->
+                (request.getFinalize()
+                        ? finalizeUpgrade(request, servers)
+                        : context.awaitReadBarrier(RequestClass.MEMBERSHIP))
+                    .thenApply(
+                        unused ->
+                            UpgradeStatus.newBuilder()
+                                .setCommittedLevel(
+                                    features.getLevel(context.getView().getSummary()))
+                                .addAllServers(servers)
+                                .build()));
+  }
+
+  private CompletableFuture<Void> finalizeUpgrade(
+      UpgradeRequest request, List<ServerLevel> servers) {
+    int level =
+        servers.stream()
+            .mapToInt(ServerLevel::getFeatureLevel)
+            .reduce(features.levels().max(), Math::max);
+    for (ServerLevel server : servers) {
+      boolean unreachable = server.getFeatureLevel() == 0;
+      boolean skipped =
+          unreachable && !server.getMetadataMember() && request.getSkipUnreachableNodes();
+      if (server.getFeatureLevel() < level && !skipped) {
+        return CompletableFuture.failedFuture(
+            new ChainFsException(
+                ErrorCode.UNSUPPORTED_VERSION,
+                "cannot finalize featureLevel=%d: %s %s"
+                    .formatted(
+                        level,
+                        server.getAddress(),
+                        unreachable
+                            ? "does not answer"
+                            : "supports only featureLevel=" + server.getFeatureLevel())));
+      }
+    }
+    return context.commitFeatureLevel(level);
+  }
+
+  private CompletableFuture<List<ServerLevel>> queryServers() {
+    RpcClient client = context.getRpcClient();
+    Empty empty = Empty.getDefaultInstance();
+    List<CompletableFuture<ServerLevel>> calls = new ArrayList<>();
+    for (String address : context.getMemberAddresses()) {
+      calls.add(
+          describeServer(
+              address,
+              true,
+              client
+                  .call(address, ServiceMethods.GET_FEATURE_LEVEL, empty, QUERY_TIMEOUT)
+                  .thenApply(ServerLevel::getFeatureLevel)));
+    }
+    for (String address :
+        context.getView().getNodes().stream()
+            .map(NodeRecord::getAddress)
+            .distinct()
+            .sorted()
+            .toList()) {
+      calls.add(
+          describeServer(
+              address,
+              false,
+              client
+                  .call(address, StorageMethods.GET_WITNESSED_HISTORY, empty, QUERY_TIMEOUT)
+                  .thenApply(Authority::getFeatureLevel)));
+    }
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> calls.stream().map(CompletableFuture::join).toList());
+  }
+
+  private static CompletableFuture<ServerLevel> describeServer(
+      String address, boolean member, CompletableFuture<Integer> query) {
+    return query
+        .exceptionally(error -> 0)
+        .thenApply(
+            level ->
+                ServerLevel.newBuilder()
+                    .setAddress(address)
+                    .setMetadataMember(member)
+                    .setFeatureLevel(level)
+                    .build());
+  }
+}

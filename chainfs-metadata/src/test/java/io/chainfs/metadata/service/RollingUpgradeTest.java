@@ -1,0 +1,204 @@
+package io.chainfs.metadata.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainfs.config.Settings;
+import io.chainfs.metadata.log.ReplicatedLog;
+import io.chainfs.metadata.log.SimulatedLogGroup;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.VersionRange;
+import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.CreateDirectoriesRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.protocol.message.RenameRequest;
+import io.chainfs.protocol.message.UpgradeRequest;
+import io.chainfs.protocol.message.UpgradeStatus;
+import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.RpcClient;
+import io.chainfs.transport.rpc.RpcServer;
+import io.chainfs.transport.simulation.SimulatedProcess;
+import io.chainfs.transport.simulation.Simulation;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs two releases side by side under load. In the newer one, rename needs feature level 3. */
+class RollingUpgradeTest {
+  private static final List<String> ADDRESSES =
+      List.of("metadata-0:1", "metadata-1:1", "metadata-2:1");
+  private static final String NODE_ADDRESS = "storage-1:1";
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final FeatureSet OLD_RELEASE = new FeatureSet(new VersionRange(2, 2), Map.of());
+  private static final FeatureSet NEW_RELEASE =
+      new FeatureSet(new VersionRange(2, 3), Map.of(Command.OperationCase.RENAME, 3));
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedLogGroup group = new SimulatedLogGroup(simulation, ADDRESSES);
+  private final Map<String, SimulatedProcess> processes = new TreeMap<>();
+  private final SimulatedProcess client = simulation.startProcess("client");
+  private final MetadataChannel channel =
+      new MetadataChannel(client.getEventLoop(), new RpcClient(client), ADDRESSES);
+  private LeaderContext leaderContext;
+  private boolean loadRunning = true;
+  private int directoryCount;
+
+  @BeforeEach
+  void startOldRelease() throws IOException {
+    for (String address : ADDRESSES) {
+      startMember(address, OLD_RELEASE);
+    }
+    simulation.await(createDirectory(TIMEOUT));
+  }
+
+  @Test
+  void upgradeRollsForwardAndBackUntilItIsFinalized() throws IOException {
+    List<CompletableFuture<Empty>> writers = Stream.generate(this::runWriter).limit(8).toList();
+    restartMembers(ADDRESSES.subList(0, 2), NEW_RELEASE);
+    assertThat(simulation.awaitFailure(finalizeUpgrade(false)))
+        .hasMessageContaining("metadata-2:1 supports only featureLevel=2");
+    restartMembers(ADDRESSES, NEW_RELEASE);
+    assertThat(simulation.awaitFailure(renameDirectory()))
+        .hasMessageContaining("needs featureLevel=3");
+    restartMembers(ADDRESSES, OLD_RELEASE);
+    restartMembers(ADDRESSES, NEW_RELEASE);
+
+    assertThat(simulation.await(finalizeUpgrade(true)).getCommittedLevel()).isEqualTo(3);
+    restartMembers(ADDRESSES, NEW_RELEASE);
+    simulation.await(renameDirectory());
+    assertThatThrownBy(() -> restartMembers(ADDRESSES, OLD_RELEASE))
+        .hasMessageContaining("has formatVersion=3");
+
+    restartMembers(ADDRESSES, NEW_RELEASE);
+    loadRunning = false;
+    writers.forEach(simulation::await);
+    simulation.await(createDirectory(TIMEOUT));
+    assertThat(leaderContext.getView().getSummary().getDirectoryCount())
+        .isEqualTo(directoryCount)
+        .isGreaterThan(1000);
+  }
+
+  @Test
+  void oldOrSilentStorageNodePreventsFinalization() throws IOException {
+    SimulatedProcess node = simulation.startProcess("storage-1");
+    RpcServer server = new RpcServer(node.getEventLoop());
+    server.register(
+        StorageMethods.GET_WITNESSED_HISTORY,
+        (peer, request) ->
+            CompletableFuture.completedFuture(Authority.newBuilder().setFeatureLevel(2).build()));
+    node.listen(NODE_ADDRESS, server::accept);
+
+    restartMembers(ADDRESSES, NEW_RELEASE);
+    assertThat(simulation.awaitFailure(finalizeUpgrade(true)))
+        .hasMessageContaining(NODE_ADDRESS + " supports only");
+    node.crash();
+    assertThat(simulation.awaitFailure(finalizeUpgrade(false)))
+        .hasMessageContaining("does not answer");
+    simulation.await(finalizeUpgrade(true));
+    assertThat(leaderContext.createAuthority(1).getFeatureLevel()).isEqualTo(3);
+  }
+
+  private CompletableFuture<Empty> runWriter() {
+    return createDirectory(Duration.ofSeconds(3))
+        .thenCompose(
+            result ->
+                loadRunning
+                    ? client
+                        .getEventLoop()
+                        .sleep(Duration.ofMillis(50))
+                        .thenCompose(unused -> runWriter())
+                    : CompletableFuture.completedFuture(result));
+  }
+
+  private CompletableFuture<Empty> createDirectory(Duration timeout) {
+    String path = "/" + directoryCount++;
+    return channel.mutate(
+        NamespaceMethods.CREATE_DIRECTORIES,
+        call -> CreateDirectoriesRequest.newBuilder().setCall(call).setPath(path).build(),
+        timeout);
+  }
+
+  private CompletableFuture<Empty> renameDirectory() {
+    return channel.mutate(
+        NamespaceMethods.RENAME,
+        call ->
+            RenameRequest.newBuilder()
+                .setCall(call)
+                .setSource("/0")
+                .setDestination("/renamed")
+                .build(),
+        TIMEOUT);
+  }
+
+  private CompletableFuture<UpgradeStatus> finalizeUpgrade(boolean skipUnreachable) {
+    return channel.call(
+        GroupMethods.UPGRADE,
+        UpgradeRequest.newBuilder()
+            .setFinalize(true)
+            .setSkipUnreachableNodes(skipUnreachable)
+            .build(),
+        TIMEOUT);
+  }
+
+  private void restartMembers(List<String> addresses, FeatureSet release) throws IOException {
+    for (String address : addresses) {
+      processes.get(address).crash();
+      startMember(address, release);
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+  }
+
+  private void startMember(String address, FeatureSet release) throws IOException {
+    SimulatedProcess process = simulation.startProcess(address.substring(0, address.indexOf(':')));
+    processes.put(address, process);
+    RpcServer server = new RpcServer(process.getEventLoop());
+    ReplicatedLog log = group.startMember(address, process);
+    server.register(
+        GroupMethods.GET_MEMBER_STATUS,
+        (peer, request) ->
+            CompletableFuture.completedFuture(
+                MemberStatus.newBuilder().setLeaderAddress(log.getLeaderAddress()).build()));
+    Leader.Factory factory =
+        new Leader.Factory() {
+          @Override
+          public List<RpcMethod<?, ?>> getMethods() {
+            return List.of();
+          }
+
+          @Override
+          public Leader startLeader(LeaderContext context) {
+            leaderContext = context;
+            return new FixedPlacementLeader(context);
+          }
+        };
+    MeterRegistry registry = new SimpleMeterRegistry();
+    new MetadataService(
+            new ServiceDependencies(
+                process,
+                log,
+                Settings.empty(),
+                "cluster",
+                registry,
+                new ServiceMetrics(registry),
+                simulation.getRandom(),
+                release),
+            group.getStore(address),
+            server,
+            factory)
+        .start();
+    process.getNetwork().listen(address, server::accept);
+  }
+}

@@ -1,0 +1,23 @@
+package io.chainfs.protocol;
+
+import java.util.OptionalInt;
+
+/** The versions that a release supports, with both ends included. See docs/upgrade.md. */
+public record VersionRange(int min, int max) {
+  /** A later wire version may add frame types, but never redefines one. */
+  public static final VersionRange WIRE_VERSIONS = new VersionRange(2, Limits.WIRE_VERSION);
+
+  /** The commands and stored formats that the cluster may use once it has committed the level. */
+  public static final VersionRange FEATURE_LEVELS = new VersionRange(2, 2);
+
+  /** Returns the highest version in both ranges. */
+  public OptionalInt findCommonVersion(VersionRange other) {
+    int version = Math.min(max, other.max);
+    return version >= Math.max(min, other.min) ? OptionalInt.of(version) : OptionalInt.empty();
+  }
+
+  @Override
+  public String toString() {
+    return min == max ? Integer.toString(min) : min + ".." + max;
+  }
+}
