@@ -30,6 +30,7 @@
     <module>chainfs-bench</module>
     <module>chainfs-cli</module>
     <module>chainfs-hadoop</module>
+    <module>chainfs-flink</module>
     <module>chainfs-examples</module>
     <module>chainfs-simulation</module>
   </modules>

@@ -12,7 +12,10 @@
   <packaging>pom</packaging>
 
   <modules>
+    <module>distcp</module>
+    <module>flink</module>
     <module>hbase</module>
+    <module>spark-3</module>
     <module>spark-4</module>
     <module>spring-boot</module>
   </modules>

@@ -263,6 +263,15 @@ public final class ChainFsClient implements Closeable {
   }
 
   /**
+   * Returns the blocks of each of {@code files}, up to the length in its status, without a call to
+   * a storage node. A directory, a deleted file and an unreadable file have none.
+   */
+  public List<List<BlockLocation>> getBlockLocations(List<FileStatus> files) throws IOException {
+    List<FileStatus> statuses = List.copyOf(files);
+    return LoopCalls.call(loop, () -> client.getBlockLocations(statuses));
+  }
+
+  /**
    * Fences the file's writer, even a live one, and returns once the file is closed with every
    * flushed byte. Fails if the recovery is still pending after {@code client.metadata.timeout}.
    */

@@ -21,9 +21,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.hadoop.HadoopIllegalArgumentException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.CommonPathCapabilities;
+import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -32,10 +34,12 @@ import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FsStatus;
+import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathFilter;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
+import org.apache.hadoop.fs.QuotaUsage;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.fs.permission.FsPermission;
@@ -219,6 +223,27 @@ public class BaseChainFileSystem extends FileSystem {
     }
   }
 
+  /** Returns true, because the file needs no recovery afterward. */
+  @Override
+  public boolean truncate(Path path, long length) throws IOException {
+    statistics.incrementWriteOps(1);
+    try {
+      client.truncate(toClientPath(path), length);
+      return true;
+    } catch (ChainFsException e) {
+      if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {
+        throw new HadoopIllegalArgumentException(e.getMessage());
+      }
+      throw HadoopErrors.translateError(e);
+    }
+  }
+
+  @Override
+  public void concat(Path target, Path[] sources) throws IOException {
+    List<String> sourcePaths = Arrays.stream(sources).map(this::toClientPath).toList();
+    runMutation(() -> client.concat(toClientPath(target), sourcePaths));
+  }
+
   @Override
   public boolean mkdirs(Path path, @Nullable FsPermission permission) throws IOException {
     return primitiveMkdir(path, applyUmask(permission, FsPermission.getDirDefault()));
@@ -284,6 +309,23 @@ public class BaseChainFileSystem extends FileSystem {
   @Override
   public RemoteIterator<FileStatus> listStatusIterator(Path path) throws IOException {
     return runQuery(() -> new StatusIterator(client, uri, toClientPath(path)));
+  }
+
+  @Override
+  protected RemoteIterator<LocatedFileStatus> listLocatedStatus(Path path, PathFilter filter)
+      throws IOException {
+    return new LocatedStatusIterator(
+        client, uri, runQuery(() -> new StatusIterator(client, uri, toClientPath(path))), filter);
+  }
+
+  @Override
+  public QuotaUsage getQuotaUsage(Path path) throws IOException {
+    return runQuery(() -> new UsageReader(client).readQuotaUsage(toClientPath(path)));
+  }
+
+  @Override
+  public ContentSummary getContentSummary(Path path) throws IOException {
+    return runQuery(() -> new UsageReader(client).readContentSummary(toClientPath(path)));
   }
 
   @Override
@@ -398,6 +440,9 @@ public class BaseChainFileSystem extends FileSystem {
     return super.hasPathCapability(path, capability)
         || switch (capability.toLowerCase(Locale.ROOT)) {
           case CommonPathCapabilities.FS_APPEND,
+              CommonPathCapabilities.FS_CHECKSUMS,
+              CommonPathCapabilities.FS_CONCAT,
+              CommonPathCapabilities.FS_TRUNCATE,
               CommonPathCapabilities.FS_PERMISSIONS,
               CommonPathCapabilities.LEASE_RECOVERABLE ->
               true;

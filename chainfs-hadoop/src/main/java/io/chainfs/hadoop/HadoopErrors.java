@@ -3,6 +3,7 @@ package io.chainfs.hadoop;
 import io.chainfs.protocol.ChainFsException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import org.apache.hadoop.fs.ClusterStorageCapacityExceededException;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
@@ -50,6 +51,7 @@ final class HadoopErrors {
           case NOT_A_DIRECTORY -> new ParentNotDirectoryException(message);
           case DIRECTORY_NOT_EMPTY -> new PathIsNotEmptyDirectoryException(message);
           case PERMISSION_DENIED -> new AccessControlException(message);
+          case QUOTA_EXCEEDED -> new ClusterStorageCapacityExceededException(message);
           default -> new IOException(error.getCode() + ": " + message);
         };
     translated.initCause(error);

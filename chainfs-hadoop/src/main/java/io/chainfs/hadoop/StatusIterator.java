@@ -44,9 +44,13 @@ final class StatusIterator implements RemoteIterator<FileStatus> {
 
   @Override
   public FileStatus next() throws IOException {
+    return Conversions.convertStatus(fileSystemUri, takeEntry());
+  }
+
+  io.chainfs.client.FileStatus takeEntry() throws IOException {
     if (!hasNext()) {
       throw new NoSuchElementException("the listing of " + path + " has ended");
     }
-    return Conversions.convertStatus(fileSystemUri, page.entries().get(entryIndex++));
+    return page.entries().get(entryIndex++);
   }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.Quota;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
@@ -14,8 +16,10 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.apache.hadoop.HadoopIllegalArgumentException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.ClusterStorageCapacityExceededException;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -26,6 +30,8 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.LeaseRecoverable;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.QuotaUsage;
+import org.apache.hadoop.fs.contract.ContractTestUtils;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -234,6 +240,53 @@ class ChainFileSystemIT {
     fileSystem.createNewFile(path);
 
     assertThat(fileSystem.getFileStatus(path.getParent()).getPermission()).hasToString("rwx------");
+  }
+
+  /** Follows the section on truncate in Hadoop's specification, which has no contract test. */
+  @Test
+  void truncateShortensOnlyAClosedFile() throws IOException {
+    assertThatThrownBy(() -> fileSystem.truncate(path, 0))
+        .isInstanceOf(FileNotFoundException.class);
+    try (FSDataOutputStream output = fileSystem.create(path)) {
+      output.writeBytes("12345 discarded");
+      assertThatThrownBy(() -> fileSystem.truncate(path, 0)).hasMessageContaining("LEASE_HELD");
+    }
+    assertThatThrownBy(() -> fileSystem.truncate(path.getParent(), 0))
+        .isInstanceOf(FileNotFoundException.class);
+    assertThatThrownBy(() -> fileSystem.truncate(path, -1))
+        .isInstanceOf(HadoopIllegalArgumentException.class);
+    assertThatThrownBy(() -> fileSystem.truncate(path, 16))
+        .isInstanceOf(HadoopIllegalArgumentException.class);
+
+    assertThat(fileSystem.truncate(path, 5)).isTrue();
+    try (FSDataOutputStream output = fileSystem.append(path)) {
+      output.writeBytes("6789");
+    }
+
+    assertThat(readFile()).isEqualTo("123456789");
+    assertThat(fileSystem.getFileChecksum(path)).hasToString("COMPOSITE-CRC32C:0xe3069283");
+  }
+
+  @Test
+  void quotaIsReportedInTheUnitsOfHdfs() throws IOException {
+    Path directory = path.getParent();
+    ContractTestUtils.createFile(fileSystem, path, false, new byte[10]);
+    try (ChainFsClient client = ChainFsClient.connect(fileSystem.getUri())) {
+      client.setQuota(directory.toString(), new Quota(1000L, 1L));
+    }
+
+    for (QuotaUsage usage :
+        List.of(fileSystem.getQuotaUsage(directory), fileSystem.getContentSummary(directory))) {
+      assertThat(
+              List.of(
+                  usage.getFileAndDirectoryCount(),
+                  usage.getQuota(),
+                  usage.getSpaceConsumed(),
+                  usage.getSpaceQuota()))
+          .containsExactly(2L, 2L, 30L, 3000L);
+    }
+    assertThatThrownBy(() -> fileSystem.create(path.suffix("-2")))
+        .isInstanceOf(ClusterStorageCapacityExceededException.class);
   }
 
   @Test

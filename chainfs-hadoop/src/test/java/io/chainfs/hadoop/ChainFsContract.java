@@ -20,6 +20,7 @@ final class ChainFsContract extends AbstractFSContract {
           ContractOptions.SUPPORTS_ATOMIC_DIRECTORY_DELETE,
           ContractOptions.SUPPORTS_ATOMIC_RENAME,
           ContractOptions.SUPPORTS_BLOCK_LOCALITY,
+          ContractOptions.SUPPORTS_CONCAT,
           ContractOptions.SUPPORTS_GETFILESTATUS,
           ContractOptions.SUPPORTS_HFLUSH,
           ContractOptions.SUPPORTS_HSYNC,

@@ -2,6 +2,7 @@ package io.chainfs.hadoop;
 
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.contract.AbstractContractAppendTest;
+import org.apache.hadoop.fs.contract.AbstractContractConcatTest;
 import org.apache.hadoop.fs.contract.AbstractContractContentSummaryTest;
 import org.apache.hadoop.fs.contract.AbstractContractCreateTest;
 import org.apache.hadoop.fs.contract.AbstractContractDeleteTest;
@@ -22,6 +23,14 @@ import org.junit.jupiter.api.Nested;
 class ContractIT {
   @Nested
   class Append extends AbstractContractAppendTest {
+    @Override
+    protected AbstractFSContract createContract(Configuration configuration) {
+      return new ChainFsContract(configuration);
+    }
+  }
+
+  @Nested
+  class Concat extends AbstractContractConcatTest {
     @Override
     protected AbstractFSContract createContract(Configuration configuration) {
       return new ChainFsContract(configuration);

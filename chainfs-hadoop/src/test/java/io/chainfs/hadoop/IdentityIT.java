@@ -80,6 +80,15 @@ class IdentityIT {
   }
 
   @Test
+  void locatedListingOmitsOnlyTheHostsOfAnUnreadableFile() throws IOException {
+    assertThat(ContractTestUtils.toList(alice.listLocatedStatus(new Path("/files"))))
+        .extracting(
+            status ->
+                status.getPath().getName() + "=" + status.getBlockLocations()[0].getHosts().length)
+        .containsExactly("group=3", "login-user=0", "private=3");
+  }
+
+  @Test
   void trashIsInTheHomeDirectoryOfTheCertificate() throws IOException {
     Path file = new Path("/user/alice/file");
     alice.createNewFile(file);

@@ -129,6 +129,10 @@ public final class AsyncClient {
             reader -> reader.listBlocks(offset, endOffset, AsyncClient::createBlockLocation));
   }
 
+  public CompletableFuture<List<List<BlockLocation>>> getBlockLocations(List<FileStatus> files) {
+    return readSession.locateFiles(files, AsyncClient::createBlockLocation);
+  }
+
   public CompletableFuture<Empty> createDirectories(String path, int mode) {
     return mutate(
         NamespaceMethods.CREATE_DIRECTORIES,

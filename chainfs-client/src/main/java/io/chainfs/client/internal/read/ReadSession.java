@@ -1,13 +1,17 @@
 package io.chainfs.client.internal.read;
 
+import io.chainfs.client.FileStatus;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.LocateBlocksRequest;
+import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Opens the readers of one client. They share what they learn about slow nodes. */
 public final class ReadSession {
@@ -56,6 +60,12 @@ public final class ReadSession {
                 new LengthResolution(context.limitTimeout(timeout), blocks)
                     .start()
                     .thenApply(resolved -> blocks.getLength()));
+  }
+
+  /** Converts the blocks of each of {@code files}, up to the length in its status. */
+  public <T> CompletableFuture<List<List<T>>> locateFiles(
+      List<FileStatus> files, Function<LocatedBlock, T> converter) {
+    return new ListingLocator<>(context, files, converter).locateRemainingFiles();
   }
 
   private CompletableFuture<FileReader> openReader(LocateBlocksRequest.Builder request) {

@@ -1,0 +1,138 @@
+package io.chainfs.flink;
+
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.client.LengthMode;
+import io.chainfs.client.error.PathNotFoundException;
+import java.io.IOException;
+import java.util.UUID;
+import org.apache.flink.core.fs.Path;
+import org.apache.flink.core.fs.RecoverableFsDataOutputStream;
+import org.apache.flink.core.fs.RecoverableWriter;
+import org.apache.flink.core.io.SimpleVersionedSerializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes each file under a hidden staging name, and commits it with an atomic rename. A restore
+ * fences the previous writer and truncates the staging file to the checkpoint's length.
+ */
+final class FlinkRecoverableWriter implements RecoverableWriter {
+  private static final Logger logger = LoggerFactory.getLogger(FlinkRecoverableWriter.class);
+
+  private final FlinkFileSystem fileSystem;
+  private final ChainFsClient client;
+
+  private final class RenameCommitter implements RecoverableFsDataOutputStream.Committer {
+    private final StagedFile file;
+
+    RenameCommitter(StagedFile file) {
+      this.file = file;
+    }
+
+    @Override
+    public void commit() throws IOException {
+      client.rename(restoreStagingFile(file), fileSystem.toClientPath(file.targetPath()));
+    }
+
+    @Override
+    public void commitAfterRecovery() throws IOException {
+      try {
+        commit();
+      } catch (PathNotFoundException e) {
+        // An earlier attempt has committed. A consumer may have removed the target since.
+        if (!fileSystem.exists(file.targetPath())) {
+          logger.warn(
+              "Neither stagingPath={} nor targetPath={} exists",
+              file.stagingPath(),
+              file.targetPath());
+        }
+      }
+    }
+
+    @Override
+    public CommitRecoverable getRecoverable() {
+      return file;
+    }
+  }
+
+  FlinkRecoverableWriter(FlinkFileSystem fileSystem, ChainFsClient client) {
+    this.fileSystem = fileSystem;
+    this.client = client;
+  }
+
+  @Override
+  public RecoverableFsDataOutputStream open(Path targetPath) throws IOException {
+    String stagingName = "." + targetPath.getName() + ".inprogress." + UUID.randomUUID();
+    Path stagingPath = new Path(targetPath.getParent() + Path.SEPARATOR + stagingName);
+    return new RecoverableOutputStream(
+        this,
+        new StagedFile(targetPath, stagingPath, 0),
+        client.create(fileSystem.toClientPath(stagingPath)));
+  }
+
+  @Override
+  public RecoverableFsDataOutputStream recover(ResumeRecoverable recoverable) throws IOException {
+    StagedFile file = (StagedFile) recoverable;
+    ChainFsOutputStream output = client.append(restoreStagingFile(file));
+    if (output.getLength() != file.length()) {
+      // Another attempt wrote between the truncation and the append.
+      output.close();
+      throw createLengthMismatch(file, output.getLength());
+    }
+    return new RecoverableOutputStream(this, file, output);
+  }
+
+  @Override
+  public RecoverableFsDataOutputStream.Committer recoverForCommit(CommitRecoverable recoverable) {
+    return new RenameCommitter((StagedFile) recoverable);
+  }
+
+  @Override
+  public boolean supportsResume() {
+    return true;
+  }
+
+  @Override
+  public boolean requiresCleanupOfRecoverableState() {
+    return false;
+  }
+
+  @Override
+  public boolean cleanupRecoverableState(ResumeRecoverable recoverable) {
+    return false;
+  }
+
+  @Override
+  public SimpleVersionedSerializer<CommitRecoverable> getCommitRecoverableSerializer() {
+    return new StagedFile.Serializer<>(CommitRecoverable.class);
+  }
+
+  @Override
+  public SimpleVersionedSerializer<ResumeRecoverable> getResumeRecoverableSerializer() {
+    return new StagedFile.Serializer<>(ResumeRecoverable.class);
+  }
+
+  /** Closes the staging file at the checkpoint's length, and returns its path. */
+  private String restoreStagingFile(StagedFile file) throws IOException {
+    String path = fileSystem.toClientPath(file.stagingPath());
+    var status = client.getStatus(path, LengthMode.SEALED);
+    if (status.open()) {
+      client.recoverLease(path);
+      status = client.getStatus(path, LengthMode.SEALED);
+    }
+    if (status.length() < file.length()) {
+      throw createLengthMismatch(file, status.length());
+    }
+    if (status.length() > file.length()) {
+      client.truncate(path, file.length());
+    }
+    return path;
+  }
+
+  private static IOException createLengthMismatch(StagedFile file, long actualLength) {
+    return new IOException(
+        "stagingPath=%s has length=%d, but the checkpoint has length=%d"
+            .formatted(file.stagingPath(), actualLength, file.length()));
+  }
+}

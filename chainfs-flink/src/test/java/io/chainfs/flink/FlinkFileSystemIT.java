@@ -1,0 +1,145 @@
+package io.chainfs.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainfs.cli.cluster.ClusterSpec;
+import io.chainfs.cli.cluster.TemporaryCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Paths;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.fs.AbstractRecoverableWriterTest;
+import org.apache.flink.core.fs.FileStatus;
+import org.apache.flink.core.fs.FileSystem;
+import org.apache.flink.core.fs.FileSystemBehaviorTestSuite;
+import org.apache.flink.core.fs.FileSystemKind;
+import org.apache.flink.core.fs.Path;
+import org.apache.flink.core.fs.RecoverableFsDataOutputStream;
+import org.apache.flink.core.fs.RecoverableWriter;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** Runs Flink's contract tests, and the cases that they lack, on a cluster of real processes. */
+class FlinkFileSystemIT {
+  private static final URI CLUSTER_URI = startCluster();
+
+  private final Path directory = new Path(CLUSTER_URI + "/" + UUID.randomUUID());
+  private final Path targetPath = new Path(directory + "/part 10:30 %20");
+
+  @Nested
+  class Behavior extends FileSystemBehaviorTestSuite {
+    @Override
+    protected FileSystem getFileSystem() throws IOException {
+      return directory.getFileSystem();
+    }
+
+    @Override
+    protected FileSystemKind getFileSystemKind() {
+      return FileSystemKind.FILE_SYSTEM;
+    }
+
+    @Override
+    protected Path getBasePath() {
+      return directory;
+    }
+  }
+
+  @Nested
+  class Recovery extends AbstractRecoverableWriterTest {
+    @Override
+    public FileSystem initializeFileSystem() throws IOException {
+      return directory.getFileSystem();
+    }
+
+    @Override
+    public Path getBasePath() {
+      return directory;
+    }
+  }
+
+  @Test
+  void restoreFencesALiveWriterAndDiscardsItsLaterBytes() throws IOException {
+    RecoverableWriter writer = createWriter();
+    RecoverableFsDataOutputStream oldAttempt = createWriter().open(targetPath);
+    oldAttempt.write(1);
+    var serializer = writer.getResumeRecoverableSerializer();
+    byte[] state = serializer.serialize(oldAttempt.persist());
+    oldAttempt.write(2);
+    oldAttempt.sync();
+
+    RecoverableFsDataOutputStream newAttempt =
+        writer.recover(serializer.deserialize(serializer.getVersion(), state));
+    newAttempt.write(3);
+    assertThatThrownBy(
+            () -> {
+              oldAttempt.write(4);
+              oldAttempt.persist();
+            })
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(oldAttempt::closeForCommit).isInstanceOf(IOException.class);
+    newAttempt.closeForCommit().commit();
+
+    try (InputStream input = directory.getFileSystem().open(targetPath)) {
+      assertThat(input.readAllBytes()).containsExactly(1, 3);
+    }
+    assertThat(directory.getFileSystem().listStatus(directory))
+        .extracting(FileStatus::getPath)
+        .containsExactly(targetPath);
+  }
+
+  @Test
+  void stagingFileThatIsShorterThanTheCheckpointIsRefused() throws IOException {
+    RecoverableWriter writer = createWriter();
+    RecoverableFsDataOutputStream output = writer.open(targetPath);
+    var earlierState = output.persist();
+    output.write(1);
+    var laterState = output.persist();
+    writer.recover(earlierState).close();
+
+    assertThatThrownBy(() -> writer.recover(laterState)).hasMessageContaining("has length=0");
+    assertThatThrownBy(writer.recoverForCommit(laterState)::commitAfterRecovery)
+        .hasMessageContaining("has length=0");
+  }
+
+  @Test
+  void logicalNameComesFromTheConfigurationAndReachesNoOtherCluster() throws IOException {
+    FlinkFileSystemFactory factory = new FlinkFileSystemFactory();
+    factory.configure(
+        Configuration.fromMap(
+            Map.of(
+                "chainfs.clusters.production.addresses",
+                CLUSTER_URI.getAuthority(),
+                "parallelism.default",
+                "2")));
+    FileSystem production = factory.create(URI.create("chainfs://production"));
+    String path = directory.getPath();
+    production.mkdirs(new Path("chainfs://production" + path));
+
+    assertThatThrownBy(() -> production.delete(new Path("chainfs://backup" + path), true))
+        .hasMessageContaining("outside the file system");
+    assertThat(directory.getFileSystem().exists(directory)).isTrue();
+  }
+
+  /** Each writer has its own client, as two task managers do. */
+  private static RecoverableWriter createWriter() throws IOException {
+    return new FlinkFileSystemFactory().create(CLUSTER_URI).createRecoverableWriter();
+  }
+
+  /** A shutdown hook deletes the cluster. */
+  private static URI startCluster() {
+    try {
+      return TemporaryCluster.start(
+              Paths.get("target"),
+              new ClusterSpec(3, 1, ClusterSpec.ANY_PORT, Map.of("storage.journal.size", "8MiB")))
+          .getCluster()
+          .getUri();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
