@@ -38,7 +38,7 @@ public final class ChainFsClient implements Closeable {
   private static final int DEFAULT_DIRECTORY_MODE = 0755;
 
   private final EventLoop loop;
-  private final WakeupQueue wakeups;
+
   private final AsyncClient client;
   private final Duration metadataTimeout;
 
@@ -46,7 +46,7 @@ public final class ChainFsClient implements Closeable {
     ClientRuntime runtime = ClientRuntime.getInstance();
     Network network = runtime.createNetwork(settings);
     loop = network.getEventLoop();
-    wakeups = runtime.getWakeupQueue(loop);
+
     client = runtime.createClient(new PinnedNetwork(network, cluster), settings);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
   }
@@ -87,14 +87,14 @@ public final class ChainFsClient implements Closeable {
   public ChainFsOutputStream create(String path, CreateOptions options) throws IOException {
     PathArguments.checkEncoding(path);
     return new ChainFsOutputStream(
-        LoopCalls.call(loop, () -> client.create(path, options), FileWriter::close), wakeups);
+        LoopCalls.call(loop, () -> client.create(path, options), FileWriter::close));
   }
 
   /** Takes the lease of a closed file and continues it in a new block. */
   public ChainFsOutputStream append(String path) throws IOException {
     PathArguments.checkEncoding(path);
     return new ChainFsOutputStream(
-        LoopCalls.call(loop, () -> client.append(path), FileWriter::close), wakeups);
+        LoopCalls.call(loop, () -> client.append(path), FileWriter::close));
   }
 
   /** Opens a file with a length that covers every flush that returned before this call. */

@@ -2,6 +2,7 @@ package io.chainfs.client;
 
 import io.chainfs.client.error.Errors;
 import io.chainfs.client.internal.write.FileWriter;
+import io.chainfs.client.internal.write.WakeupQueue;
 import io.chainfs.protocol.ChainFsException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,7 +20,7 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 public final class ChainFsOutputStream extends OutputStream {
   private final FileWriter writer;
-  private final WakeupQueue wakeups;
+
   private final ReentrantLock writeLock = new ReentrantLock();
 
   /** Whether the holder of the lock waits for the window, and hence for the event loop. */
@@ -28,8 +29,7 @@ public final class ChainFsOutputStream extends OutputStream {
   /** Set by {@link #closeAsync}. Whoever next finds the lock free closes the writer. */
   private volatile boolean closeRequested;
 
-  ChainFsOutputStream(FileWriter writer, WakeupQueue wakeups) {
-    this.wakeups = wakeups;
+  ChainFsOutputStream(FileWriter writer) {
     this.writer = writer;
   }
 
@@ -49,7 +49,7 @@ public final class ChainFsOutputStream extends OutputStream {
    */
   public void write(ByteBuffer source) throws IOException {
     if (!tryLockWithoutBlocking()) {
-      LoopCalls.checkMayBlock();
+      LoopCalls.checkMayBlock(writer.getEventLoop());
       writeLock.lock();
     }
     int startPosition = source.position();
@@ -89,13 +89,23 @@ public final class ChainFsOutputStream extends OutputStream {
   /** Returns once all bytes written so far are on stable storage on three machines. */
   @Override
   public void flush() throws IOException {
-    LoopCalls.checkMayBlock();
-    wakeups.await(writer.flush());
+    LoopCalls.checkMayBlock(writer.getEventLoop());
+    if (!WakeupQueue.supportsThread(Thread.currentThread())) {
+      LoopCalls.await(writer.flush());
+      return;
+    }
+    try {
+      writer.flushAndWait();
+    } catch (ChainFsException e) {
+      throw Errors.createTypedException(e);
+    } catch (InterruptedException e) {
+      throw LoopCalls.translateInterrupt(e);
+    }
   }
 
   /** Like {@link #flush}, without blocking. Completes with the file's durable length. */
   public CompletableFuture<Long> flushAsync() {
-    return LoopCalls.translateFailure(writer.flush());
+    return writer.flush();
   }
 
   /** Returns the file's length, including bytes that are not flushed. */
@@ -106,7 +116,7 @@ public final class ChainFsOutputStream extends OutputStream {
   /** Flushes and releases the lease. A repeated call has the same outcome. */
   @Override
   public void close() throws IOException {
-    LoopCalls.checkMayBlock();
+    LoopCalls.checkMayBlock(writer.getEventLoop());
     CompletableFuture<Long> closed;
     writeLock.lock();
     try {
@@ -162,7 +172,7 @@ public final class ChainFsOutputStream extends OutputStream {
   }
 
   private void awaitWindow() throws IOException {
-    LoopCalls.checkMayBlock();
+    LoopCalls.checkMayBlock(writer.getEventLoop());
     lockHolderWaiting = true;
     try {
       LoopCalls.await(writer.whenWritable());

@@ -2,7 +2,10 @@ package io.chainfs.client;
 
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.read.ReadResources;
+import io.chainfs.client.internal.write.RecoveryWarmUp;
+import io.chainfs.client.internal.write.WakeupQueue;
 import io.chainfs.client.internal.write.WriteBudget;
+import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.config.Setting;
 import io.chainfs.config.Settings;
 import io.chainfs.transport.EventLoop;
@@ -21,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,9 +55,10 @@ final class ClientRuntime {
   private static @Nullable ClientRuntime instance;
 
   private final NettyTransport transport;
-  private final WriteBudget writeBudget = WriteBudget.createDefault();
+  private final WriteResources writeResources;
   private final ReadResources readResources;
-  private final CompletableFuture<String> hostName;
+  private final AtomicBoolean recoveryWarmedUp = new AtomicBoolean();
+
   private final Map<EventLoop, WakeupQueue> wakeupQueues = new ConcurrentHashMap<>();
 
   private ClientRuntime(Settings settings) {
@@ -71,7 +76,15 @@ final class ClientRuntime {
             new Semaphore((int) budgetBytes),
             new ForkJoinPool(
                 bulkThreadCount, ClientRuntime::createWorkerThread, null, /* asyncMode= */ true));
-    hostName = CompletableFuture.supplyAsync(ClientRuntime::findHostName, getWorkerExecutor());
+    CompletableFuture<String> hostName =
+        CompletableFuture.supplyAsync(ClientRuntime::findHostName, getWorkerExecutor());
+    writeResources =
+        new WriteResources(
+            WriteBudget.createDefault(),
+            loop -> wakeupQueues.computeIfAbsent(loop, this::createWakeupQueue),
+            settings.get(EVENT_LOOP_THREADS),
+            this::createNetwork,
+            () -> hostName.getNow(""));
   }
 
   static synchronized ClientRuntime getInstance() {
@@ -99,19 +112,21 @@ final class ClientRuntime {
     return network;
   }
 
-  WakeupQueue getWakeupQueue(EventLoop loop) {
-    return wakeupQueues.computeIfAbsent(loop, WakeupQueue::new);
-  }
-
   AsyncClient createClient(PinnedNetwork network, Settings settings) {
-    AsyncClient client = new AsyncClient(network, settings, writeBudget, readResources);
-    hostName.thenAccept(client.getWriteSession()::setHostName);
-    return client;
+    return new AsyncClient(network, settings, writeResources, readResources);
   }
 
   /** Returns the threads for checksums and copies. */
   Executor getWorkerExecutor() {
     return readResources.checksumExecutor();
+  }
+
+  private WakeupQueue createWakeupQueue(EventLoop loop) {
+    // The first queue is created for the JVM's first writer.
+    if (!recoveryWarmedUp.getAndSet(true)) {
+      getWorkerExecutor().execute(() -> RecoveryWarmUp.run(loop));
+    }
+    return new WakeupQueue(loop);
   }
 
   /** May wait for the name service. */

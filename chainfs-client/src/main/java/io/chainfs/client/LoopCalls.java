@@ -42,7 +42,7 @@ final class LoopCalls {
   /** Passes the result to {@code disposer} if an interrupt keeps it from the caller. */
   static <T> T call(EventLoop loop, Supplier<CompletableFuture<T>> operation, Consumer<T> disposer)
       throws IOException {
-    checkMayBlock();
+    checkMayBlock(loop);
     CompletableFuture<T> result = submit(loop, operation);
     try {
       return await(loop, result);
@@ -55,7 +55,8 @@ final class LoopCalls {
   @SuppressWarnings("CollectionUndefinedEquality")
   static <T> CompletableFuture<T> submit(EventLoop loop, Supplier<CompletableFuture<T>> operation) {
     CompletableFuture<T> call =
-        CompletableFuture.supplyAsync(operation, loop).thenCompose(result -> result);
+        CompletableFuture.supplyAsync(() -> countWaiter(loop, operation.get()), loop)
+            .thenCompose(result -> result);
     pendingCalls.add(call);
     call.whenComplete((result, error) -> pendingCalls.remove(call));
     return call;
@@ -94,7 +95,14 @@ final class LoopCalls {
     }
   }
 
-  private static InterruptedIOException translateInterrupt(InterruptedException cause) {
+  private static <T> CompletableFuture<T> countWaiter(
+      EventLoop loop, CompletableFuture<T> operation) {
+    loop.addWaiters(1);
+    operation.whenComplete((result, error) -> loop.execute(() -> loop.addWaiters(-1)));
+    return operation;
+  }
+
+  static InterruptedIOException translateInterrupt(InterruptedException cause) {
     Thread.currentThread().interrupt();
     InterruptedIOException interruption =
         new InterruptedIOException("interrupted; the operation may still take effect");
@@ -121,7 +129,16 @@ final class LoopCalls {
   }
 
   static void checkMayBlock() {
-    if (ClientRuntime.isEventLoopThread()) {
+    refuseBlockingIf(ClientRuntime.isEventLoopThread());
+  }
+
+  /** Also refuses a recovery listener that runs on a thread that has borrowed {@code loop}. */
+  static void checkMayBlock(EventLoop loop) {
+    refuseBlockingIf(ClientRuntime.isEventLoopThread() || loop.inEventLoop());
+  }
+
+  private static void refuseBlockingIf(boolean onEventLoop) {
+    if (onEventLoop) {
       throw new IllegalStateException(
           "a blocking ChainFS call would deadlock the event loop thread %s; run the callback on an executor, for example with thenRunAsync"
               .formatted(Thread.currentThread().getName()));

@@ -4,11 +4,12 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
  * The thread, clock and random source of a state machine. Only {@link #execute}, {@link
- * #inEventLoop} and the clock methods may be called from other threads.
+ * #inEventLoop}, {@link #tryRunUntil} and the clock methods may be called from other threads.
  */
 public interface EventLoop extends Executor {
   /** A scheduled task. */
@@ -38,6 +39,26 @@ public interface EventLoop extends Executor {
   void executeAfterBatch(Runnable task);
 
   Timer schedule(Duration delay, Runnable task);
+
+  /**
+   * Adjusts the number of operations whose callers wait for this loop's I/O. The loop is lent only
+   * while there are none.
+   */
+  default void addWaiters(int count) {}
+
+  /** Asks the loop's thread to sleep once it is idle, so that {@link #tryRunUntil} succeeds. */
+  default void offerToCallers() {}
+
+  /**
+   * If the loop is offered, runs {@code task} and then the loop on the calling thread, which saves
+   * the two thread handoffs of a blocking call. It returns when {@code done} holds, but earlier if
+   * another thread submits a task, the caller is interrupted or the wait is long.
+   *
+   * @return whether {@code task} has run
+   */
+  default boolean tryRunUntil(Runnable task, BooleanSupplier done) {
+    return false;
+  }
 
   /**
    * Wraps a callback of {@link CompletableFuture#whenComplete}, so that what it throws is treated

@@ -91,6 +91,48 @@ class JavaApiIT {
   }
 
   @Test
+  void loneWriterLeavesItsLoopToOtherCallers() throws Exception {
+    try (ChainFsOutputStream output = client.create("/lone-writer")) {
+      for (int round = 1; round <= 5; round++) {
+        for (int index = 1; index < 50; index++) {
+          output.write(index);
+          output.flush();
+        }
+        output.write(0);
+        assertThat(output.flushAsync().get()).isEqualTo(50L * round);
+        assertThat(client.getStatus("/lone-writer").length()).isEqualTo(50L * round);
+      }
+    }
+    assertThat(client.getMetrics().flushLatency().getCount()).isEqualTo(250);
+  }
+
+  @Test
+  void closeOfTheClientAbortsItsStreamsOnEveryLoop() throws Exception {
+    List<ChainFsOutputStream> outputs = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      outputs.add(client.create("/spread/" + index));
+    }
+    for (ChainFsOutputStream output : outputs) {
+      output.write(1);
+      output.flush();
+    }
+    assertThat(client.listDirectory("/spread")).map(FileStatus::length).hasSize(8).containsOnly(1L);
+
+    client.close();
+
+    for (ChainFsOutputStream output : outputs) {
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  output.write(1);
+                  output.flush();
+                }
+              })
+          .isInstanceOf(LeaseLostException.class);
+    }
+  }
+
+  @Test
   void everyKindOfReadReturnsTheWrittenBytes() throws IOException {
     byte[] content = writeRandomFile("/reads", 9_000_001);
     Random random = new Random(1);

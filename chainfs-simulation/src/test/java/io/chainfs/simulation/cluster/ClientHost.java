@@ -3,7 +3,7 @@ package io.chainfs.simulation.cluster;
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.read.ReadResources;
 import io.chainfs.client.internal.write.FileWriter;
-import io.chainfs.client.internal.write.WriteBudget;
+import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.AppendRequest;
@@ -95,7 +95,7 @@ public final class ClientHost extends SimulatedHost {
     return new AsyncClient(
         new PinnedNetwork(process, ClusterLocator.of(memberAddresses)),
         settings,
-        new WriteBudget(BUFFER_BYTES),
+        WriteResources.createForOneLoop(process, BUFFER_BYTES),
         new ReadResources(new Semaphore(BUFFER_BYTES), process.getEventLoop()));
   }
 
@@ -107,7 +107,7 @@ public final class ClientHost extends SimulatedHost {
   }
 
   private OpenedWriter openWriter(OpenWriterResponse lease) {
-    return new OpenedWriter(client.getWriteSession().openWriter(lease), lease);
+    return new OpenedWriter(client.getWriteSession().openWriter(lease).join(), lease);
   }
 
   private CompletableFuture<List<LocatedBlock>> collectBlocks(

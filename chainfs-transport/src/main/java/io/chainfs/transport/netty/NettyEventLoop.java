@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
@@ -38,6 +40,9 @@ final class NettyEventLoop implements EventLoop {
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(TASK_QUEUE_CHUNK_SIZE);
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
   private final Deque<Runnable> socketWrites = new ArrayDeque<>();
+  private final LoopOwnership ownership = new LoopOwnership();
+  private int waiterCount;
+  private boolean offered;
   private volatile boolean started;
 
   NettyEventLoop(
@@ -89,12 +94,44 @@ final class NettyEventLoop implements EventLoop {
     return () -> future.cancel(false);
   }
 
+  @Override
+  public void addWaiters(int count) {
+    waiterCount += count;
+  }
+
+  @Override
+  public void offerToCallers() {
+    offered = ioLoop.supportsBorrowers();
+  }
+
+  @Override
+  public boolean tryRunUntil(Runnable task, BooleanSupplier done) {
+    if (!ownership.tryBorrow()) {
+      return false;
+    }
+    try {
+      long deadlineNanos = System.nanoTime() + LoopOwnership.PERIOD_NANOS;
+      runTask(task);
+      runTasks(socketWrites);
+      while (!done.getAsBoolean()
+          && !ownership.isReclaimRequested()
+          && !Thread.currentThread().isInterrupted()
+          && System.nanoTime() - deadlineNanos < 0) {
+        ioLoop.runBorrowedIteration();
+      }
+    } finally {
+      ownership.returnLoop(waiterCount > 0 || ioLoop.hasTasks());
+    }
+    return true;
+  }
+
   /** Returns false if the loop has terminated. */
   boolean tryExecute(Runnable task) {
     if (ioLoop.isShutdown()) {
       return false;
     }
     tasks.add(task);
+    ownership.requestReclaim();
     if (!started) {
       started = true;
       ioLoop.execute(() -> {});
@@ -159,6 +196,41 @@ final class NettyEventLoop implements EventLoop {
       wakeup(false);
     }
 
+    /** The NIO handler would clear a borrower's interrupt status. */
+    boolean supportsBorrowers() {
+      return ioHandler() instanceof EpollIoHandler;
+    }
+
+    void runBorrowedIteration() {
+      super.runIo();
+      runAllTasks();
+    }
+
+    @Override
+    public boolean inEventLoop(Thread thread) {
+      return super.inEventLoop(thread) || ownership.isOwner(thread);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      super.execute(task);
+      if (!inEventLoop()) {
+        ownership.requestReclaim();
+      }
+    }
+
+    @Override
+    protected int runIo() {
+      if (offered && !hasTasks()) {
+        offered = false;
+        if (waiterCount == 0) {
+          ownership.lendLoop(this::hasTasks);
+          offered = false;
+        }
+      }
+      return super.runIo();
+    }
+
     @Override
     protected void run() {
       try {
@@ -180,7 +252,10 @@ final class NettyEventLoop implements EventLoop {
     @Override
     protected void afterRunningAllTasks() {
       super.afterRunningAllTasks();
-      runTasks(tasks);
+      // Tasks may call the application, which does not expect that on one of its own threads.
+      if (!ownership.isLent()) {
+        runTasks(tasks);
+      }
       runTasks(afterBatchTasks);
       runTasks(socketWrites);
     }

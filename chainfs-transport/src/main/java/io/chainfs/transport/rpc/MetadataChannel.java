@@ -138,6 +138,10 @@ public final class MetadataChannel {
     return future;
   }
 
+  public List<String> listMemberAddresses() {
+    return members.getAddresses();
+  }
+
   /** Learns the members now and periodically, so that an idle client outlives those it knows. */
   public void refreshMembers() {
     call(GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), REFRESH_INTERVAL)

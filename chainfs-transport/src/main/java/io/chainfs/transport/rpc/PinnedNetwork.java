@@ -64,6 +64,13 @@ public final class PinnedNetwork implements Network {
     return network;
   }
 
+  /** Confines {@code otherNetwork} to the same cluster, which must have been identified. */
+  public PinnedNetwork createSibling(Network otherNetwork, List<String> memberAddresses) {
+    PinnedNetwork sibling = new PinnedNetwork(otherNetwork, ClusterLocator.of(memberAddresses));
+    sibling.clusterUuid = clusterUuid;
+    return sibling;
+  }
+
   ClusterLocator getLocator() {
     return locator;
   }

@@ -17,7 +17,7 @@ import io.chainfs.client.internal.read.FileReader;
 import io.chainfs.client.internal.read.ReadResources;
 import io.chainfs.client.internal.read.ReadSession;
 import io.chainfs.client.internal.write.FileWriter;
-import io.chainfs.client.internal.write.WriteBudget;
+import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.client.internal.write.WriteSession;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.GroupMethods;
@@ -76,14 +76,14 @@ public final class AsyncClient {
   public AsyncClient(
       PinnedNetwork network,
       Settings settings,
-      WriteBudget writeBudget,
+      WriteResources writeResources,
       ReadResources readResources) {
     loop = network.getEventLoop();
     rpc = new RpcClient(network);
     unpinnedRpc = new RpcClient(network.getUnpinnedNetwork());
     metadata = new MetadataChannel(network, rpc);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
-    writeSession = new WriteSession(network, rpc, metadata, settings, writeBudget);
+    writeSession = new WriteSession(network, rpc, metadata, settings, writeResources);
     readSession = new ReadSession(loop, rpc, metadata, settings, readResources);
     statusReader = new StatusReader(metadata, metadataTimeout, readSession);
     loop.execute(metadata::refreshMembers);
@@ -98,14 +98,14 @@ public final class AsyncClient {
             .setBlockSize(options.blockSize())
             .setMode(options.mode());
     return mutate(NamespaceMethods.CREATE, call -> request.setCall(call).build())
-        .thenApply(writeSession::openWriter);
+        .thenCompose(writeSession::openWriter);
   }
 
   public CompletableFuture<FileWriter> append(String path) {
     return mutate(
             NamespaceMethods.APPEND,
             call -> AppendRequest.newBuilder().setCall(call).setPath(path).build())
-        .thenApply(writeSession::openWriter);
+        .thenCompose(writeSession::openWriter);
   }
 
   public CompletableFuture<FileReader> open(String path) {

@@ -86,7 +86,7 @@ final class BlockPlanner {
         .call(
             NamespaceMethods.GET_STATUS,
             PathRequest.newBuilder().setPath("/").build(),
-            WriteSession.TICK_INTERVAL)
+            LoopWriters.TICK_INTERVAL)
         .thenRun(
             () -> {
               if (file.isLastBlock(range)) {

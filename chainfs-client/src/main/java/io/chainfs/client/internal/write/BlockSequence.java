@@ -87,7 +87,9 @@ final class BlockSequence {
   }
 
   void reportRecovery(PipelineRecovery recovery) {
-    context.statistics().recordRecovery(path, recovery);
+    context.statistics().recordRecovery(recovery);
+    // Formatting follows the completion of the waiting flushes.
+    context.loop().execute(() -> WriteStatistics.logRecovery(path, recovery));
   }
 
   /** Takes every step that the current state allows. Each event ends with a call to this. */

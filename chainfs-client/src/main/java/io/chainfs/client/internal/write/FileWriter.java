@@ -1,5 +1,8 @@
 package io.chainfs.client.internal.write;
 
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.client.error.Errors;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenWriterResponse;
@@ -8,30 +11,49 @@ import io.chainfs.transport.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The application's side of an open file. All methods are thread-safe and none blocks. They record
- * what is requested and wake the event loop, where {@link BlockSequence} does the work. Futures
- * complete on that loop.
+ * The application's side of an open file. All methods are thread-safe and only {@link
+ * #flushAndWait} blocks. They record what is requested and wake the event loop, where {@link
+ * BlockSequence} does the work. Futures complete on that loop.
  */
 public final class FileWriter {
+  /** Completes as a future, or else wakes its waiter. */
   private static final class PendingFlush extends CompletableFuture<Long> {
-    final long length;
-    final long startNanos;
+    final WakeupQueue.@Nullable Waiter waiter;
+    long length;
+    long startNanos;
+    @Nullable ChainFsException failure;
 
-    PendingFlush(long length, long startNanos) {
-      this.startNanos = startNanos;
-      this.length = length;
+    PendingFlush(WakeupQueue.@Nullable Waiter waiter) {
+      this.waiter = waiter;
     }
   }
 
+  /** The load of a stream that is or may become bulk, in units of a log's load. */
+  static final int BULK_LOAD = 64;
+
   private final EventLoop loop;
+  private final WakeupQueue wakeups;
+  private final AtomicInteger sessionLoad;
   private final WriteBuffer buffer;
   private final BlockSequence blocks;
   private final FlushMeter meter;
+  private final AtomicBoolean submitScheduled = new AtomicBoolean();
   private final Runnable submitTask = this::submitDemand;
   private final CompletableFuture<Long> closeResult = new CompletableFuture<>();
+
+  // Confined to the loop.
+  private boolean countedAsWaiter;
+  private int load = BULK_LOAD;
+
+  /** Lets a blocking flush allocate nothing. */
+  private final AtomicReference<@Nullable PendingFlush> spareFlush = new AtomicReference<>();
 
   // The buffer's monitor guards the remaining fields.
   private final RateClassifier classifier;
@@ -44,9 +66,15 @@ public final class FileWriter {
   private long syncLength;
   private long durableLength;
   private boolean closing;
-  private boolean submitScheduled;
 
-  FileWriter(WriteContext context, OpenWriterResponse file) {
+  /** {@code sessionLoad} must already include {@link #BULK_LOAD} for this stream. */
+  FileWriter(
+      WriteContext context,
+      OpenWriterResponse file,
+      WakeupQueue wakeups,
+      AtomicInteger sessionLoad) {
+    this.wakeups = wakeups;
+    this.sessionLoad = sessionLoad;
     loop = context.loop();
     length = file.getFile().getSealedLength();
     classifier = new RateClassifier(loop);
@@ -110,21 +138,39 @@ public final class FileWriter {
 
   /** Completes with the durable length once all bytes written so far are synced on three nodes. */
   public CompletableFuture<Long> flush() {
-    PendingFlush flush;
-    synchronized (buffer) {
-      if (failure != null) {
-        return CompletableFuture.failedFuture(failure);
+    PendingFlush flush = new PendingFlush(null);
+    try {
+      if (addFlush(flush)) {
+        scheduleSubmit();
+      } else {
+        flush.complete(flush.length);
       }
-      if (length == durableLength) {
-        return CompletableFuture.completedFuture(length);
-      }
-      classifier.recordFlush(length - durableLength);
-      flush = new PendingFlush(length, loop.nanoTime());
-      pendingFlushes.addLast(flush);
-      requestSync();
+    } catch (ChainFsException e) {
+      failFlush(flush, e);
     }
-    scheduleSubmit();
     return flush;
+  }
+
+  /**
+   * Like {@link #flush}, but blocks a thread for which {@link WakeupQueue#supportsThread} holds.
+   */
+  public void flushAndWait() throws ChainFsException, InterruptedException {
+    PendingFlush flush = spareFlush.getAndSet(null);
+    if (flush == null) {
+      flush = new PendingFlush(new WakeupQueue.Waiter());
+    }
+    WakeupQueue.Waiter waiter = requireNonNull(flush.waiter);
+    waiter.prepareWait();
+    if (addFlush(flush)) {
+      if (!loop.tryRunUntil(submitTask, waiter)) {
+        scheduleSubmit();
+      }
+      wakeups.await(waiter);
+    }
+    if (flush.failure != null) {
+      throw flush.failure;
+    }
+    spareFlush.set(flush);
   }
 
   /** Flushes, seals the last block and releases the lease. Completes with the file's length. */
@@ -161,6 +207,10 @@ public final class FileWriter {
     }
   }
 
+  public EventLoop getEventLoop() {
+    return loop;
+  }
+
   BlockSequence getBlocks() {
     return blocks;
   }
@@ -181,21 +231,58 @@ public final class FileWriter {
     syncLength = length;
   }
 
-  private void scheduleSubmit() {
+  /** Returns false if all bytes are durable already. */
+  private boolean addFlush(PendingFlush flush) throws ChainFsException {
+    flush.startNanos = loop.nanoTime();
     synchronized (buffer) {
-      if (submitScheduled) {
-        return;
+      if (failure != null) {
+        throw failure;
       }
-      submitScheduled = true;
+      flush.length = length;
+      if (length == durableLength) {
+        return false;
+      }
+      classifier.recordFlush(length - durableLength);
+      pendingFlushes.addLast(flush);
+      requestSync();
+      return true;
     }
-    loop.execute(submitTask);
+  }
+
+  private void failFlush(PendingFlush flush, Throwable error) {
+    if (flush.waiter == null) {
+      flush.completeExceptionally(new CompletionException(Errors.createTypedException(error)));
+    } else {
+      flush.failure = ChainFsException.from(error);
+      wakeups.wakeWaiter(flush.waiter);
+    }
+  }
+
+  private void setWaiting(boolean waiting) {
+    if (countedAsWaiter != waiting) {
+      countedAsWaiter = waiting;
+      loop.addWaiters(waiting ? 1 : -1);
+    }
+  }
+
+  private void setLoad(int newLoad) {
+    if (load != newLoad) {
+      sessionLoad.addAndGet(newLoad - load);
+      load = newLoad;
+    }
+  }
+
+  private void scheduleSubmit() {
+    if (!submitScheduled.getAndSet(true)) {
+      loop.execute(submitTask);
+    }
   }
 
   private void submitDemand() {
     WriteDemand demand = blocks.getDemand();
+    submitScheduled.set(false);
     synchronized (buffer) {
-      submitScheduled = false;
-      if (failure != null) {
+      if (failure != null || blocks.getResult().isDone()) {
         return;
       }
       demand.sendLength = sendLength;
@@ -203,7 +290,9 @@ public final class FileWriter {
       demand.bulk = classifier.isBulk();
       demand.flushed = classifier.wasFlushed();
       demand.closing = closing;
+      setWaiting(closing || durableLength < sendLength);
     }
+    setLoad(demand.flushed && !demand.bulk ? 1 : BULK_LOAD);
     blocks.advance();
   }
 
@@ -212,13 +301,18 @@ public final class FileWriter {
     synchronized (buffer) {
       durableLength = newLength;
       buffer.discardBefore(newLength);
+      setWaiting(closing || durableLength < sendLength);
       signal = writableSignal;
       writableSignal = null;
     }
     // Futures run application callbacks, so they complete outside the monitor.
     for (PendingFlush flush; (flush = pollFlush(newLength)) != null; ) {
       meter.recordFlush(loop.nanoTime() - flush.startNanos);
-      flush.complete(newLength);
+      if (flush.waiter == null) {
+        flush.complete(newLength);
+      } else {
+        wakeups.wakeWaiter(flush.waiter);
+      }
     }
     if (signal != null) {
       signal.complete(null);
@@ -226,6 +320,8 @@ public final class FileWriter {
   }
 
   private void onFinished(@Nullable Throwable error) {
+    setWaiting(false);
+    setLoad(0);
     CompletableFuture<Void> signal;
     synchronized (buffer) {
       failure = error == null ? null : ChainFsException.from(error);
@@ -240,7 +336,7 @@ public final class FileWriter {
       return;
     }
     for (PendingFlush flush; (flush = pollFlush(Long.MAX_VALUE)) != null; ) {
-      flush.completeExceptionally(error);
+      failFlush(flush, error);
     }
     closeResult.completeExceptionally(error);
   }

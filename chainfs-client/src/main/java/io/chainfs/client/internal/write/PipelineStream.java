@@ -61,7 +61,7 @@ final class PipelineStream implements StreamLinks.Listener {
             .setPipeline(pipeline)
             .setStartLength(startLength)
             .setBulk(bulk)
-            .setClientId(context.getClientId())
+            .setClientId(context.clientId())
             .setFanOut(context.options().fanOut() && !bulk)
             .build();
     monitor =

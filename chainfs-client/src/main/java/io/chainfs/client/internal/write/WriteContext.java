@@ -5,9 +5,12 @@ import io.chainfs.transport.chain.ChainLinkPool;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.UUID;
 
-/** What the writers of one client share on one event loop. */
+/**
+ * What the writers of one client share on one event loop.
+ *
+ * @param clientId the identity by which storage nodes divide their credit
+ */
 record WriteContext(
     EventLoop loop,
     ByteBufAllocator allocator,
@@ -19,14 +22,10 @@ record WriteContext(
     AckTimeout bulkAckTimeout,
     WriteBudget budget,
     WriteStatistics statistics,
-    WriteSettings.Options options) {
+    WriteSettings.Options options,
+    long clientId) {
 
   AckTimeout getAckTimeout(boolean bulk) {
     return bulk ? bulkAckTimeout : logAckTimeout;
-  }
-
-  /** Returns the identity by which storage nodes divide their credit. */
-  long getClientId() {
-    return UUID.fromString(metadata.getClientId()).getLeastSignificantBits();
   }
 }

@@ -1,177 +1,118 @@
 package io.chainfs.client.internal.write;
 
-import static java.util.Objects.requireNonNull;
-
 import io.chainfs.client.ClientMetrics;
 import io.chainfs.client.PipelineRecovery;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.Limits;
-import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenWriterResponse;
-import io.chainfs.protocol.message.RenewLeasesRequest;
-import io.chainfs.protocol.message.WriterHandle;
-import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
-import io.chainfs.transport.chain.ChainLinkPool;
 import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.PinnedNetwork;
 import io.chainfs.transport.rpc.RpcClient;
-import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** The open files of one client: it renews their leases and drives their periodic checks. */
+/**
+ * The writers of one client. A few logs share the client's own event loop and connections. Further
+ * streams go to other loops, each with its own connections. Confined to the client's loop, unless a
+ * method says otherwise.
+ */
 public final class WriteSession {
-  static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
-  private static final int RENEWALS_PER_LEASE_TIMEOUT = 4;
-
-  /**
-   * Disks serve bulk writes after logs, and replacing a member of a bulk chain costs a large copy.
-   */
-  private static final int BULK_TIMEOUT_FACTOR = 10;
-
-  private final WriteContext context;
-  private final Map<WriterHandle, FileWriter> openFiles = new LinkedHashMap<>();
-  private volatile String hostName = "";
-  private Duration renewalInterval = TICK_INTERVAL;
-  private boolean tickScheduled;
-  private boolean renewalScheduled;
+  private final PinnedNetwork network;
+  private final RpcClient rpc;
+  private final MetadataChannel metadata;
+  private final Settings settings;
+  private final WriteResources resources;
+  private final WriteStatistics statistics = new WriteStatistics();
+  private final List<LoopWriters> groups = new ArrayList<>();
+  private final List<Runnable> closeActions = new ArrayList<>();
   private boolean closed;
 
-  /** May be called from any thread. All other methods but the listener's setter run on the loop. */
+  /** May be called from any thread. */
   public WriteSession(
-      Network network,
+      PinnedNetwork network,
       RpcClient rpc,
       MetadataChannel metadata,
       Settings settings,
-      WriteBudget budget) {
-    EventLoop loop = network.getEventLoop();
-    context =
-        new WriteContext(
-            loop,
-            network.getAllocator(),
-            rpc,
-            metadata,
-            new ChainLinkPool(network),
-            new SuspectList(loop),
-            new AckTimeout(settings.get(WriteSettings.ACK_TIMEOUT)),
-            new AckTimeout(
-                settings.get(WriteSettings.ACK_TIMEOUT).multipliedBy(BULK_TIMEOUT_FACTOR)),
-            budget,
-            new WriteStatistics(),
-            new WriteSettings.Options(settings));
+      WriteResources resources) {
+    this.network = network;
+    this.rpc = rpc;
+    this.metadata = metadata;
+    this.settings = settings;
+    this.resources = resources;
   }
 
-  /** Sets a listener that runs on the event loop after each pipeline recovery. */
+  /** Sets a listener that runs on a stream's event loop after each recovery. Thread-safe. */
   public void setRecoveryListener(Consumer<PipelineRecovery> listener) {
-    context.statistics().setRecoveryListener(listener);
-  }
-
-  /** Sets the name under which operators see this client's open files. Thread-safe. */
-  public void setHostName(String hostName) {
-    this.hostName = hostName;
+    statistics.setRecoveryListener(listener);
   }
 
   /** Thread-safe. */
   public ClientMetrics getMetrics() {
-    return context.statistics().getMetrics();
+    return statistics.getMetrics();
   }
 
-  public FileWriter openWriter(OpenWriterResponse file) {
-    FileWriter writer = new FileWriter(context, file);
-    openFiles.put(file.getHandle(), writer);
-    writer.getBlocks().getResult().whenComplete((length, error) -> removeFile(file.getHandle()));
-    renewalInterval =
-        Duration.ofMillis(Math.max(10, file.getLeaseTimeoutMillis() / RENEWALS_PER_LEASE_TIMEOUT));
-    keepMetadataConnection(file.getKeepConnection());
+  /** Completes on the event loop of the new writer. */
+  public CompletableFuture<FileWriter> openWriter(OpenWriterResponse file) {
     if (closed) {
-      close();
+      return CompletableFuture.failedFuture(
+          new ChainFsException(ErrorCode.UNAVAILABLE, "the client is closed"));
     }
-    scheduleTimers();
-    return writer;
+    LoopWriters group = chooseGroup();
+    group.reserveStream();
+    return group.getEventLoop().inEventLoop()
+        ? CompletableFuture.completedFuture(group.openWriter(file))
+        : CompletableFuture.supplyAsync(() -> group.openWriter(file), group.getEventLoop());
   }
 
   /** Aborts the open writers. */
   public void close() {
     closed = true;
-    ChainFsException cause = new ChainFsException(ErrorCode.LEASE_LOST, "the client is closed");
-    List.copyOf(openFiles.values()).forEach(file -> file.getBlocks().fail(cause));
-    // The packets that seal the last blocks may still be queued.
-    context.loop().schedule(Duration.ofMillis(10), context.links()::close);
+    closeActions.forEach(Runnable::run);
   }
 
-  private void removeFile(WriterHandle handle) {
-    openFiles.remove(handle);
-    if (openFiles.isEmpty()) {
-      keepMetadataConnection(false);
+  private LoopWriters chooseGroup() {
+    if (groups.isEmpty()) {
+      closeActions.add(addGroup(network, rpc, metadata)::close);
     }
+    LoopWriters leastLoaded =
+        Collections.min(groups, Comparator.comparingInt(LoopWriters::getLoad));
+    if (leastLoaded.getLoad() < FileWriter.BULK_LOAD || groups.size() == resources.loopCount()) {
+      return leastLoaded;
+    }
+    PinnedNetwork groupNetwork =
+        network.createSibling(
+            resources.networkFactory().apply(settings), metadata.listMemberAddresses());
+    RpcClient groupRpc = new RpcClient(groupNetwork);
+    MetadataChannel groupMetadata = new MetadataChannel(groupNetwork, groupRpc);
+    LoopWriters group = addGroup(groupNetwork, groupRpc, groupMetadata);
+    group.getEventLoop().execute(groupMetadata::refreshMembers);
+    closeActions.add(
+        () ->
+            group
+                .getEventLoop()
+                .execute(
+                    () -> {
+                      group.close();
+                      groupMetadata.close();
+                      groupRpc.close();
+                    }));
+    return group;
   }
 
-  /** An open connection shortens a recovery, above all when many writers recover at once. */
-  private void keepMetadataConnection(boolean permitted) {
-    context
-        .metadata()
-        .setIdleExtension(permitted && !openFiles.isEmpty() ? renewalInterval : Duration.ZERO);
-  }
-
-  private void scheduleTimers() {
-    if (openFiles.isEmpty()) {
-      return;
-    }
-    if (!tickScheduled) {
-      tickScheduled = true;
-      context.loop().schedule(TICK_INTERVAL, this::checkFiles);
-    }
-    if (!renewalScheduled) {
-      renewalScheduled = true;
-      context.loop().schedule(renewalInterval, this::renewLeases);
-    }
-  }
-
-  private void checkFiles() {
-    tickScheduled = false;
-    List.copyOf(openFiles.values()).forEach(file -> file.getBlocks().checkProgress());
-    scheduleTimers();
-  }
-
-  private void renewLeases() {
-    renewalScheduled = false;
-    List<WriterHandle> handles = List.copyOf(openFiles.keySet());
-    for (int start = 0; start < handles.size(); start += Limits.MAX_PAGE_ENTRIES) {
-      List<WriterHandle> page =
-          handles.subList(start, Math.min(handles.size(), start + Limits.MAX_PAGE_ENTRIES));
-      // A failed renewal needs no handling: the next one starts when this one times out.
-      context
-          .metadata()
-          .call(
-              NamespaceMethods.RENEW_LEASES,
-              RenewLeasesRequest.newBuilder()
-                  .addAllHandles(page)
-                  .addAllStatistics(
-                      page.stream()
-                          .map(
-                              handle ->
-                                  requireNonNull(openFiles.get(handle)).collectFlushStatistics())
-                          .toList())
-                  .setHost(hostName)
-                  .build(),
-              renewalInterval)
-          .thenAccept(
-              response -> {
-                keepMetadataConnection(response.getKeepConnection());
-                response.getLostHandlesList().forEach(this::handleLostLease);
-              });
-    }
-    scheduleTimers();
-  }
-
-  private void handleLostLease(WriterHandle handle) {
-    FileWriter file = openFiles.get(handle);
-    if (file != null) {
-      file.getBlocks().onLeaseLost();
-    }
+  private LoopWriters addGroup(
+      Network groupNetwork, RpcClient groupRpc, MetadataChannel groupMetadata) {
+    long clientId = UUID.fromString(metadata.getClientId()).getLeastSignificantBits();
+    LoopWriters group =
+        new LoopWriters(
+            groupNetwork, groupRpc, groupMetadata, settings, resources, statistics, clientId);
+    groups.add(group);
+    return group;
   }
 }

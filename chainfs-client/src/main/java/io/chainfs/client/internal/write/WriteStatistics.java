@@ -55,12 +55,15 @@ public final class WriteStatistics {
     wastedCopyBytes.addAndGet(copiedBytes);
   }
 
-  void recordRecovery(String path, PipelineRecovery recovery) {
-    recoveryCount.incrementAndGet();
+  static void logRecovery(String path, PipelineRecovery recovery) {
     logger.info(
         "path={} {}",
         URLEncoder.encode(path, StandardCharsets.UTF_8).replace("%2F", "/"),
         recovery);
+  }
+
+  void recordRecovery(PipelineRecovery recovery) {
+    recoveryCount.incrementAndGet();
     try {
       recoveryListener.accept(recovery);
     } catch (RuntimeException e) {

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.client.internal.async.AsyncClient;
-import io.chainfs.client.internal.write.WriteBudget;
+import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
@@ -115,7 +115,7 @@ final class FakeCluster {
         new AsyncClient(
             new PinnedNetwork(process, ClusterLocator.of(List.of("metadata:1"))),
             Settings.empty(),
-            new WriteBudget(0),
+            WriteResources.createForOneLoop(process, 0),
             new ReadResources(budget, process.getEventLoop()));
   }
 

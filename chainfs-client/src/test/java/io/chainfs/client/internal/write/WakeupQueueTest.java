@@ -1,15 +1,12 @@
-package io.chainfs.client;
+package io.chainfs.client.internal.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.config.Settings;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.netty.NettyTransport;
-import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -24,7 +21,7 @@ class WakeupQueueTest {
   private final EventLoop loop = transport.createNetwork(Settings.empty()).getEventLoop();
   private final WakeupQueue wakeups = new WakeupQueue(loop);
 
-  private record Caller(CompletableFuture<Void> flush, Thread thread, FutureTask<Void> outcome) {}
+  private record Caller(WakeupQueue.Waiter waiter, Thread thread, FutureTask<Void> outcome) {}
 
   @AfterEach
   void closeTransport() {
@@ -32,43 +29,40 @@ class WakeupQueueTest {
   }
 
   @Test
-  void eachCallerGetsOnlyItsOwnOutcome() {
+  void wakesOnlyTheCompletedCallers() {
     Caller pending = startCaller();
-    Caller failed = startCaller();
+
     List<Caller> callers = Stream.generate(this::startCaller).limit(50).toList();
     loop.execute(
         () -> {
-          failed.flush.completeExceptionally(new IOException("no space"));
-          callers.forEach(caller -> caller.flush.complete(null));
+          callers.forEach(caller -> wakeups.wakeWaiter(caller.waiter));
         });
     callers.forEach(caller -> assertThat(caller.outcome).succeedsWithin(TIMEOUT));
-    assertThat(failed.outcome)
-        .failsWithin(TIMEOUT)
-        .withThrowableThat()
-        .withMessageContaining("no space");
+
     assertThat(pending.outcome).isNotDone();
 
     pending.thread.interrupt();
     assertThat(pending.outcome)
         .failsWithin(TIMEOUT)
         .withThrowableThat()
-        .withCauseInstanceOf(InterruptedIOException.class);
+        .withCauseInstanceOf(InterruptedException.class);
   }
 
   @RepeatedTest(20)
   void interruptedCallersDoNotBlockTheOthers() {
     List<Caller> callers = Stream.generate(this::startCaller).limit(16).toList();
-    loop.execute(() -> callers.forEach(caller -> caller.flush.complete(null)));
+    loop.execute(() -> callers.forEach(caller -> wakeups.wakeWaiter(caller.waiter)));
     callers.subList(0, 8).forEach(caller -> caller.thread.interrupt());
     callers.subList(8, 16).forEach(caller -> assertThat(caller.outcome).succeedsWithin(TIMEOUT));
   }
 
   private Caller startCaller() {
-    CompletableFuture<Void> flush = new CompletableFuture<>();
+    WakeupQueue.Waiter waiter = new WakeupQueue.Waiter();
     FutureTask<Void> outcome =
         new FutureTask<>(
             () -> {
-              wakeups.await(flush);
+              waiter.prepareWait();
+              wakeups.await(waiter);
               return null;
             });
     Thread thread = new Thread(outcome);
@@ -76,6 +70,6 @@ class WakeupQueueTest {
     while (thread.getState() != Thread.State.WAITING && !outcome.isDone()) {
       Thread.onSpinWait();
     }
-    return new Caller(flush, thread, outcome);
+    return new Caller(waiter, thread, outcome);
   }
 }
