@@ -25,6 +25,11 @@
   <dependencies>
     <dependency>
       <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-bench</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.chainfs</groupId>
       <artifactId>chainfs-client</artifactId>
       <classifier>unshaded</classifier>
       <scope>test</scope>

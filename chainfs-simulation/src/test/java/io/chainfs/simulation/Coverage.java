@@ -11,7 +11,7 @@ public final class Coverage {
     add(event, 1);
   }
 
-  void add(String event, long count) {
+  public void add(String event, long count) {
     counts.merge(event, count, Long::sum);
   }
 

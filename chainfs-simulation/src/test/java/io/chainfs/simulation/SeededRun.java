@@ -35,6 +35,9 @@ public final class SeededRun {
   /** Multiples of this seed keep their clients running between bursts, concurrently with repair. */
   private static final int CONTINUOUS_LOAD_SEED_INTERVAL = 8;
 
+  /** One seed of this many adds clients that edit, delete and restore closed files. */
+  private static final int CONTENT_SEED_INTERVAL = 5;
+
   private final Simulation simulation;
   private final PlantedBug bug;
   private final Sampler sampler;
@@ -57,6 +60,10 @@ public final class SeededRun {
           cause -> history.publish(listener -> listener.onNodeExited(host, cause)));
     }
     Workload workload = new Workload(cluster, sampler, history);
+    boolean contentClients = simulation.getSeed() % CONTENT_SEED_INTERVAL == 0;
+    if (contentClients) {
+      workload.startContentClients(coverage);
+    }
     FaultInjector faults =
         new FaultInjector(cluster, workload.getNamespaceClients(), sampler, history, coverage);
 
@@ -76,6 +83,9 @@ public final class SeededRun {
     liveness.awaitIdleClients(workload);
     if (leaseTimeout.toMinutes() == 0 && sampler.chooseBoolean(0.5)) {
       liveness.awaitLeaseExpiry();
+    }
+    if (contentClients) {
+      workload.verifyAndDeleteContent();
     }
     liveness.verifyFiles();
     new CleanShutdown(cluster).verifyShutdown();

@@ -1,12 +1,21 @@
 package io.chainfs.simulation.workload;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.bench.chaos.history.Event.NamespaceCall;
+import io.chainfs.bench.chaos.history.NamespaceOperation;
+import io.chainfs.bench.chaos.workload.NamespaceCalls;
+import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
+import io.chainfs.protocol.message.TrashSelection;
+import io.chainfs.simulation.Coverage;
 import io.chainfs.simulation.Sampler;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.history.History;
+import io.chainfs.simulation.invariant.LinearizableContent;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
@@ -25,6 +34,7 @@ public final class Workload {
   private final List<Actor> actors = new ArrayList<>();
   private final List<ClientHost> namespaceClients;
   private final PeerIdentity identity;
+  private final LinearizableContent contentInvariant = new LinearizableContent();
   private int fileCount;
   private long suspensionEndNanos;
   private boolean stopping;
@@ -54,7 +64,47 @@ public final class Workload {
         "writer", sampler.chooseInt(1, 3), sampler.choose(List.of(1, 1, 2)), WriterActor::new);
     startClients("reader", sampler.chooseInt(1, 2), 1, ReaderActor::new);
     namespaceClients =
-        startClients("namespace", sampler.choose(List.of(0, 2, 3)), 1, NamespaceActor::new);
+        new ArrayList<>(
+            startClients("namespace", sampler.choose(List.of(0, 2, 3)), 1, NamespaceActor::new));
+  }
+
+  public void startContentClients(Coverage coverage) {
+    simulation.await(new ContentCalls(cluster.getDefaultClient()).createDirectories());
+    namespaceClients.addAll(
+        startClients(
+            "content",
+            2,
+            1,
+            (workload, host) -> new ContentActor(workload, host, contentInvariant, coverage)));
+  }
+
+  /** Reads the files of the content clients, and deletes them so that no replica may remain. */
+  public void verifyAndDeleteContent() {
+    ContentCalls calls = new ContentCalls(cluster.getDefaultClient());
+    for (String path : NamespaceCalls.getPaths()) {
+      NamespaceCall read =
+          new NamespaceCall(
+              contentInvariant.issueCallId(),
+              ContentCalls.TREE,
+              NamespaceOperation.READ_FILE,
+              path,
+              "",
+              0,
+              0);
+      assertThat(
+              simulation
+                  .await(contentInvariant.checkCall(read, () -> calls.sendCall(read)))
+                  .filter(LinearizableContent::isOutcomeUnknown))
+          .as("the error of the final read of " + path)
+          .isEmpty();
+    }
+    AsyncClient client = cluster.getDefaultClient().getClient();
+    simulation.await(client.delete(ContentCalls.ROOT, /* recursive= */ true));
+    TrashSelection.Builder selection = TrashSelection.newBuilder().setPath(ContentCalls.ROOT);
+    do {
+      selection.setPageToken(
+          simulation.await(client.purgeTrash(selection.build())).getNextPageToken());
+    } while (!selection.getPageToken().isEmpty());
   }
 
   /** Returns the clients that must not crash, because each lost result doubles the P7 search. */

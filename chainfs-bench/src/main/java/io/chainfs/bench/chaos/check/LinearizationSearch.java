@@ -1,6 +1,9 @@
 package io.chainfs.bench.chaos.check;
 
 import io.chainfs.bench.chaos.history.Event.NamespaceCall;
+import io.chainfs.bench.chaos.history.NamespaceEntry;
+import io.chainfs.bench.chaos.history.NamespaceOperation;
+import io.chainfs.protocol.message.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,13 +11,14 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides incrementally whether the calls on one directory tree are linearizable. It keeps every
  * configuration that some valid order can reach, and orders a call only when a return forces it.
  * Memory is exponential in the number of pending calls and independent of the history's length.
  */
-final class LinearizationSearch {
+public final class LinearizationSearch {
   /** A state, and the results of the pending calls that have already taken effect in it. */
   private record Configuration(
       NamespaceModel state, Map<Long, NamespaceModel.Result> resultsByCallId) {
@@ -33,15 +37,23 @@ final class LinearizationSearch {
   }
 
   private final Map<Long, NamespaceCall> pendingCalls = new LinkedHashMap<>();
+  private final Set<Long> interruptibleReadIds = new HashSet<>();
   private Set<Configuration> configurations =
       Set.of(new Configuration(NamespaceModel.EMPTY, Map.of()));
 
-  void startCall(NamespaceCall call) {
+  public void startCall(NamespaceCall call) {
     pendingCalls.put(call.callId(), call);
+    if (pendingCalls.values().stream().anyMatch(pending -> pending.operation().removesContent())) {
+      pendingCalls.values().stream()
+          .filter(pending -> pending.operation() == NamespaceOperation.READ_FILE)
+          .forEach(read -> interruptibleReadIds.add(read.callId()));
+    }
   }
 
-  /** Returns false, and changes nothing, if no order of the calls gives {@code actual}. */
-  boolean completeCall(long callId, NamespaceModel.Result actual) {
+  /** Returns false, and changes nothing, if no order of the calls gives this result. */
+  public boolean completeCall(
+      long callId, Map<String, NamespaceEntry> entries, @Nullable ErrorCode error) {
+    NamespaceModel.Result actual = new NamespaceModel.Result(entries, error);
     Set<Configuration> consistent = new HashSet<>();
     Set<Configuration> visited = new HashSet<>(configurations);
     Queue<Configuration> frontier = new ArrayDeque<>(configurations);
@@ -54,7 +66,7 @@ final class LinearizationSearch {
             .map(configuration::applyCall)
             .filter(visited::add)
             .forEach(frontier::add);
-      } else if (expected.equals(actual)) {
+      } else if (expected.equals(actual) || isInterruptedRead(callId, expected, error)) {
         consistent.add(configuration.removeCall(callId));
       }
     }
@@ -63,7 +75,16 @@ final class LinearizationSearch {
     }
     configurations = consistent;
     pendingCalls.remove(callId);
+    interruptibleReadIds.remove(callId);
     return true;
+  }
+
+  /** A read of an existing file may fail if another client then truncates or deletes the file. */
+  private boolean isInterruptedRead(
+      long callId, NamespaceModel.Result expected, @Nullable ErrorCode error) {
+    return error == ErrorCode.FILE_TRUNCATED
+        && expected.error() == null
+        && interruptibleReadIds.contains(callId);
   }
 
   @Override

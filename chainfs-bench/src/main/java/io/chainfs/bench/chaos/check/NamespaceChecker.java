@@ -31,8 +31,7 @@ final class NamespaceChecker implements PromiseChecker {
         return;
       }
       LinearizationSearch search = getSearch(result.directory());
-      if (!search.completeCall(
-          result.callId(), new NamespaceModel.Result(result.entries(), error))) {
+      if (!search.completeCall(result.callId(), result.entries(), error)) {
         failedDirectories.add(result.directory());
         violations.accept("no linearization gives %s; %s".formatted(result, search));
       }

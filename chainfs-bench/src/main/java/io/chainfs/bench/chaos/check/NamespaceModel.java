@@ -4,15 +4,40 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.bench.chaos.history.Event.NamespaceCall;
 import io.chainfs.bench.chaos.history.NamespaceEntry;
+import io.chainfs.client.Quota;
 import io.chainfs.protocol.message.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The sequential specification of one directory tree. Immutable. The root's path is empty. */
-record NamespaceModel(Map<String, NamespaceEntry> entriesByPath) {
-  static final NamespaceModel EMPTY = new NamespaceModel(Map.of("", new NamespaceEntry(true, 0)));
+/**
+ * The sequential specification of one directory tree. Immutable. The root's path is empty.
+ *
+ * @param trash the deleted subtrees, newest first. The first key of each is its root.
+ */
+record NamespaceModel(Map<String, Inode> inodes, List<NavigableMap<String, Inode>> trash) {
+  static final NamespaceModel EMPTY =
+      new NamespaceModel(Map.of("", Inode.createDirectory(0)), List.of());
+
+  /** A file or directory. */
+  record Inode(boolean directory, int mode, String content, Quota quota) {
+    static Inode createDirectory(int mode) {
+      return new Inode(true, mode, "", Quota.UNLIMITED);
+    }
+
+    Inode withContent(String newContent) {
+      return new Inode(directory, mode, newContent, quota);
+    }
+
+    NamespaceEntry getAttributes() {
+      return new NamespaceEntry(directory, mode);
+    }
+  }
 
   /** What a call returns. */
   record Result(Map<String, NamespaceEntry> entries, @Nullable ErrorCode error) {}
@@ -22,52 +47,124 @@ record NamespaceModel(Map<String, NamespaceEntry> entriesByPath) {
 
   Transition applyCall(NamespaceCall call) {
     String path = call.path();
-    NamespaceEntry entry = entriesByPath.get(path);
-    if (entry == null) {
+    Inode inode = inodes.get(path);
+    if (inode == null) {
       return switch (call.operation()) {
-        case CREATE_FILE -> createFile(path, call.mode());
-        case CREATE_DIRECTORIES -> createDirectories(path, call.mode());
+        case CREATE_FILE -> createFile(path, call.mode(), "");
+        case PUT_FILE -> createFile(path, call.mode(), call.generateContent());
+        case CREATE_DIRECTORIES ->
+            addSubtree(path, Map.of(path, Inode.createDirectory(call.mode())), call.mode(), trash);
+        case RESTORE_FROM_TRASH -> restoreSubtree(path, call.mode());
+        case PURGE_TRASH -> purgeTrash(path);
+        case CONCAT -> concatFiles(call.destination(), path);
         default -> refuseCall(ErrorCode.FILE_NOT_FOUND);
       };
     }
     return switch (call.operation()) {
-      case CREATE_FILE -> refuseCall(ErrorCode.FILE_ALREADY_EXISTS);
+      case CREATE_FILE, PUT_FILE -> refuseCall(ErrorCode.FILE_ALREADY_EXISTS);
       case CREATE_DIRECTORIES ->
-          entry.directory() ? returnEntries(Map.of()) : refuseCall(ErrorCode.FILE_ALREADY_EXISTS);
+          inode.directory() ? returnEntries(Map.of()) : refuseCall(ErrorCode.FILE_ALREADY_EXISTS);
       case RENAME -> renameSubtree(path, call.destination());
       case DELETE ->
           listChildren(path).isEmpty()
-              ? deleteSubtree(path)
+              ? deleteSubtree(path, trash)
               : refuseCall(ErrorCode.DIRECTORY_NOT_EMPTY);
-      case DELETE_RECURSIVELY -> deleteSubtree(path);
+      case DELETE_RECURSIVELY -> deleteSubtree(path, trash);
       case SET_MODE ->
-          updateEntries(
-              entries -> entries.put(path, new NamespaceEntry(entry.directory(), call.mode())));
-      case GET_STATUS -> returnEntries(Map.of(path, entry));
+          putInode(path, new Inode(inode.directory(), call.mode(), inode.content(), inode.quota()));
+      case SET_QUOTA ->
+          inode.directory()
+              ? putInode(path, new Inode(true, inode.mode(), "", call.generateQuota()))
+              : refuseCall(ErrorCode.NOT_A_DIRECTORY);
+      case GET_STATUS -> returnEntries(Map.of(path, inode.getAttributes()));
+      case GET_USAGE ->
+          returnEntries(
+              Map.of(path, NamespaceEntry.ofUsage(sumLengths(path), getSubtree(path).size())));
       case LIST_DIRECTORY ->
-          entry.directory()
+          inode.directory()
               ? returnEntries(listChildren(path))
               : refuseCall(ErrorCode.NOT_A_DIRECTORY);
+      case READ_FILE ->
+          inode.directory()
+              ? refuseCall(ErrorCode.IS_A_DIRECTORY)
+              : returnEntries(Map.of(path, NamespaceEntry.ofContent(inode.content())));
+      case TRUNCATE -> truncateFile(path, inode, call.size());
+      case CONCAT -> concatFiles(call.destination(), path);
+      case MOVE_TO_TRASH ->
+          deleteSubtree(path, Stream.concat(Stream.of(getSubtree(path)), trash.stream()).toList());
+      case RESTORE_FROM_TRASH -> restoreSubtree(path, call.mode());
+      case PURGE_TRASH -> purgeTrash(path);
     };
   }
 
-  private Transition createFile(String path, int mode) {
+  private Transition createFile(String path, int mode, String content) {
     ErrorCode error = findParentError(path);
     return error != null
         ? refuseCall(error)
-        : updateEntries(entries -> entries.put(path, new NamespaceEntry(false, mode)));
+        : putInode(path, new Inode(false, mode, content, Quota.UNLIMITED));
   }
 
-  private Transition createDirectories(String path, int mode) {
-    if (findParentError(path) == ErrorCode.NOT_A_DIRECTORY) {
+  private Transition truncateFile(String path, Inode file, int length) {
+    if (file.directory()) {
+      return refuseCall(ErrorCode.IS_A_DIRECTORY);
+    }
+    return length > file.content().length()
+        ? refuseCall(ErrorCode.INVALID_ARGUMENT)
+        : putInode(path, file.withContent(file.content().substring(0, length)));
+  }
+
+  private Transition concatFiles(String target, String source) {
+    for (String path : List.of(target, source)) {
+      if (!inodes.containsKey(path)) {
+        return refuseCall(ErrorCode.FILE_NOT_FOUND);
+      }
+      if (getInode(path).directory()) {
+        return refuseCall(ErrorCode.IS_A_DIRECTORY);
+      }
+    }
+    if (target.equals(source)) {
+      return refuseCall(ErrorCode.INVALID_ARGUMENT);
+    }
+    Inode file = getInode(target);
+    return updateInodes(
+        trash,
+        updated -> {
+          updated.remove(source);
+          updated.put(target, file.withContent(file.content() + getInode(source).content()));
+        });
+  }
+
+  private Transition addSubtree(
+      String root,
+      Map<String, Inode> subtree,
+      int parentMode,
+      List<NavigableMap<String, Inode>> newTrash) {
+    if (findParentError(root) == ErrorCode.NOT_A_DIRECTORY) {
       return refuseCall(ErrorCode.NOT_A_DIRECTORY);
     }
-    return updateEntries(
-        entries -> {
-          for (String missing = path; !entries.containsKey(missing); missing = getParent(missing)) {
-            entries.put(missing, new NamespaceEntry(true, mode));
+    return updateInodes(
+        newTrash,
+        updated -> {
+          updated.putAll(subtree);
+          for (String path = getParent(root); !updated.containsKey(path); path = getParent(path)) {
+            updated.put(path, Inode.createDirectory(parentMode));
           }
         });
+  }
+
+  private Transition restoreSubtree(String root, int parentMode) {
+    int index = trash.stream().map(NavigableMap::firstKey).toList().indexOf(root);
+    if (index < 0 || inodes.containsKey(root)) {
+      return refuseCall(index < 0 ? ErrorCode.FILE_NOT_FOUND : ErrorCode.FILE_ALREADY_EXISTS);
+    }
+    List<NavigableMap<String, Inode>> newTrash = new ArrayList<>(trash);
+    return addSubtree(root, newTrash.remove(index), parentMode, newTrash);
+  }
+
+  private Transition purgeTrash(String root) {
+    return updateInodes(
+        trash.stream().filter(subtree -> !isInSubtree(subtree.firstKey(), root)).toList(),
+        updated -> {});
   }
 
   private Transition renameSubtree(String source, String destination) {
@@ -75,54 +172,86 @@ record NamespaceModel(Map<String, NamespaceEntry> entriesByPath) {
       return destination.equals(source)
           ? returnEntries(Map.of())
           : refuseCall(
-              isDirectory(source) ? ErrorCode.INVALID_ARGUMENT : ErrorCode.NOT_A_DIRECTORY);
+              getInode(source).directory()
+                  ? ErrorCode.INVALID_ARGUMENT
+                  : ErrorCode.NOT_A_DIRECTORY);
     }
     ErrorCode error =
-        entriesByPath.containsKey(destination)
+        inodes.containsKey(destination)
             ? ErrorCode.FILE_ALREADY_EXISTS
             : findParentError(destination);
     if (error != null) {
       return refuseCall(error);
     }
-    return updateEntries(
-        entries ->
-            entriesByPath.keySet().stream()
-                .filter(path -> isInSubtree(path, source))
+    return updateInodes(
+        trash,
+        updated ->
+            getSubtree(source)
+                .keySet()
                 .forEach(
                     path ->
-                        entries.put(
-                            destination + path.substring(source.length()), entries.remove(path))));
+                        updated.put(
+                            destination + path.substring(source.length()), updated.remove(path))));
   }
 
-  private Transition deleteSubtree(String root) {
-    return updateEntries(entries -> entries.keySet().removeIf(path -> isInSubtree(path, root)));
+  private Transition deleteSubtree(String root, List<NavigableMap<String, Inode>> newTrash) {
+    return updateInodes(
+        newTrash, updated -> updated.keySet().removeIf(path -> isInSubtree(path, root)));
   }
 
   private Map<String, NamespaceEntry> listChildren(String directory) {
-    Map<String, NamespaceEntry> children = new TreeMap<>(entriesByPath);
+    Map<String, NamespaceEntry> children = new TreeMap<>();
+    inodes.forEach((path, inode) -> children.put(path, inode.getAttributes()));
     children.keySet().removeIf(path -> path.isEmpty() || !getParent(path).equals(directory));
     return children;
   }
 
+  private NavigableMap<String, Inode> getSubtree(String root) {
+    NavigableMap<String, Inode> subtree = new TreeMap<>(inodes);
+    subtree.keySet().removeIf(path -> !isInSubtree(path, root));
+    return subtree;
+  }
+
+  private long sumLengths(String root) {
+    return getSubtree(root).values().stream().mapToLong(inode -> inode.content().length()).sum();
+  }
+
   private @Nullable ErrorCode findParentError(String path) {
     String ancestor = getParent(path);
-    while (!entriesByPath.containsKey(ancestor)) {
+    while (!inodes.containsKey(ancestor)) {
       ancestor = getParent(ancestor);
     }
-    if (!isDirectory(ancestor)) {
+    if (!getInode(ancestor).directory()) {
       return ErrorCode.NOT_A_DIRECTORY;
     }
     return ancestor.equals(getParent(path)) ? null : ErrorCode.FILE_NOT_FOUND;
   }
 
-  private boolean isDirectory(String existingPath) {
-    return requireNonNull(entriesByPath.get(existingPath)).directory();
+  private Inode getInode(String existingPath) {
+    return requireNonNull(inodes.get(existingPath));
   }
 
-  private Transition updateEntries(Consumer<Map<String, NamespaceEntry>> update) {
-    Map<String, NamespaceEntry> entries = new TreeMap<>(entriesByPath);
-    update.accept(entries);
-    return new NamespaceModel(entries).returnEntries(Map.of());
+  private Transition putInode(String path, Inode inode) {
+    return updateInodes(trash, updated -> updated.put(path, inode));
+  }
+
+  /** Refuses an update that makes an existing directory grow beyond its quota. */
+  private Transition updateInodes(
+      List<NavigableMap<String, Inode>> newTrash, Consumer<Map<String, Inode>> update) {
+    Map<String, Inode> updated = new TreeMap<>(inodes);
+    update.accept(updated);
+    NamespaceModel next = new NamespaceModel(updated, newTrash);
+    for (String path : inodes.keySet()) {
+      Quota quota = getInode(path).quota();
+      if ((quota.maxBytes() != null
+              && next.sumLengths(path) > Math.max(sumLengths(path), quota.maxBytes()))
+          || (quota.maxEntries() != null
+              && next.getSubtree(path).size()
+                  > Math.max(getSubtree(path).size(), quota.maxEntries() + 1))) {
+        return refuseCall(ErrorCode.QUOTA_EXCEEDED);
+      }
+    }
+    return next.returnEntries(Map.of());
   }
 
   private Transition returnEntries(Map<String, NamespaceEntry> entries) {

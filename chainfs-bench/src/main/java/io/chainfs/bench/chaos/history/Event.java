@@ -3,10 +3,13 @@ package io.chainfs.bench.chaos.history;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.chainfs.bench.ClusterControl.NodeRole;
+import io.chainfs.client.Quota;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,8 +104,9 @@ public sealed interface Event {
   /**
    * Starts a namespace operation. Paths are relative to {@code directory}, which starts empty.
    *
-   * @param destination used by a rename
+   * @param destination used by a rename; the target of a concat
    * @param mode used by the operations that create an entry or set its mode
+   * @param size the length of a new or truncated file, or the scale of a quota
    */
   record NamespaceCall(
       long callId,
@@ -110,8 +114,21 @@ public sealed interface Event {
       NamespaceOperation operation,
       String path,
       String destination,
-      int mode)
-      implements Event {}
+      int mode,
+      int size)
+      implements Event {
+    /** Returns the content of a new file, which differs from call to call at every offset. */
+    public String generateContent() {
+      return new SplittableRandom(callId)
+          .ints(size, 'a', 'z' + 1)
+          .mapToObj(Character::toString)
+          .collect(Collectors.joining());
+    }
+
+    public Quota generateQuota() {
+      return new Quota(4L * size, 1L + size % 7);
+    }
+  }
 
   /** Ends a namespace operation. {@code entries} is the result of a status or listing call. */
   record NamespaceReturn(

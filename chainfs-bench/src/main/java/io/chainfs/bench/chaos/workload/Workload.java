@@ -66,7 +66,8 @@ public final class Workload implements AutoCloseable {
       startFollower(files::selectOpenPath);
     }
     for (int index = 0; index < options.namespaceGroupCount; index++) {
-      startNamespaceGroup();
+      startNamespaceGroup(/* contentOperations= */ false);
+      startNamespaceGroup(/* contentOperations= */ true);
     }
     context.establishConnections();
   }
@@ -135,8 +136,8 @@ public final class Workload implements AutoCloseable {
                 .ifPresent(path -> client.readTail(path, MAX_TAIL_BYTES, FOLLOW_DURATION)));
   }
 
-  private void startNamespaceGroup() throws IOException {
-    NamespaceGroup group = new NamespaceGroup(context);
+  private void startNamespaceGroup(boolean contentOperations) throws IOException {
+    NamespaceGroup group = new NamespaceGroup(context, contentOperations);
     for (int index = 0; index < NamespaceGroup.CLIENT_COUNT; index++) {
       ChainFsClient client = context.connectClient();
       context.startLoop(

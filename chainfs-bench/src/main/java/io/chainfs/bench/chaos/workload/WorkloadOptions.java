@@ -60,7 +60,7 @@ public final class WorkloadOptions {
   @Option(
       names = "--namespace-groups",
       paramLabel = "COUNT",
-      description = "Directories with four clients of namespace operations.")
+      description = "Pairs of directories, each with four clients of namespace operations.")
   int namespaceGroupCount = 2;
 
   /** Throws {@link IllegalArgumentException} if a value is out of range. */

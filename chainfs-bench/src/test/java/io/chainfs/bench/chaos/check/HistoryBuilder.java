@@ -97,7 +97,7 @@ final class HistoryBuilder {
   }
 
   long startNamespaceCall(NamespaceOperation operation, String path, String destination) {
-    addEvent(new NamespaceCall(++lastCallId, DIRECTORY, operation, path, destination, 0700));
+    addEvent(new NamespaceCall(++lastCallId, DIRECTORY, operation, path, destination, 0700, 10));
     return lastCallId;
   }
 
@@ -107,6 +107,23 @@ final class HistoryBuilder {
         Stream.of(paths)
             .collect(Collectors.toMap(path -> path, path -> new NamespaceEntry(false, 0700)));
     addEvent(new NamespaceReturn(callId, DIRECTORY, files, null));
+  }
+
+  void completeRead(long callId, String path, String content) {
+    addEvent(
+        new NamespaceReturn(
+            callId, DIRECTORY, Map.of(path, NamespaceEntry.ofContent(content)), null));
+  }
+
+  String getContent(long callId) {
+    return entries.stream()
+        .flatMap(
+            entry ->
+                entry.event() instanceof NamespaceCall call && call.callId() == callId
+                    ? Stream.of(call.generateContent())
+                    : Stream.empty())
+        .findFirst()
+        .orElseThrow();
   }
 
   void failNamespaceCall(long callId, ErrorCode code) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.bench.chaos.history.NamespaceOperation;
 import io.chainfs.protocol.message.ErrorCode;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +67,50 @@ class NamespaceCheckerTest {
     assertThat(history.findFailedCheckers()).isEmpty();
     history.completeNamespaceCall(startListing(), "/a");
     assertViolation();
+  }
+
+  @Test
+  void rejectsConcatInTheWrongOrder() {
+    String target = putFile("/b");
+    String source = putFile("/c");
+    history.completeNamespaceCall(
+        history.startNamespaceCall(NamespaceOperation.CONCAT, "/c", "/b"));
+    history.completeRead(startCall(NamespaceOperation.READ_FILE, "/b"), "/b", target + source);
+    assertThat(history.findFailedCheckers()).isEmpty();
+
+    history.completeRead(startCall(NamespaceOperation.READ_FILE, "/b"), "/b", source + target);
+
+    assertViolation();
+  }
+
+  @Test
+  void rejectsLostTrashEntry() {
+    history.completeNamespaceCall(startCall(NamespaceOperation.MOVE_TO_TRASH, "/a"));
+    history.failNamespaceCall(
+        startCall(NamespaceOperation.RESTORE_FROM_TRASH, "/a"), ErrorCode.FILE_NOT_FOUND);
+
+    assertViolation();
+  }
+
+  @Test
+  void rejectsGrowthBeyondAQuota() {
+    history.completeNamespaceCall(startCall(NamespaceOperation.SET_QUOTA, ""));
+    List.of("/b", "/c", "/d").forEach(this::putFile);
+    assertThat(history.findFailedCheckers()).isEmpty();
+
+    putFile("/e");
+
+    assertViolation();
+  }
+
+  private String putFile(String path) {
+    long callId = startCall(NamespaceOperation.PUT_FILE, path);
+    history.completeNamespaceCall(callId);
+    return history.getContent(callId);
+  }
+
+  private long startCall(NamespaceOperation operation, String path) {
+    return history.startNamespaceCall(operation, path, "");
   }
 
   private long startRename(String source, String destination) {
