@@ -40,6 +40,10 @@
       <artifactId>rocksdbjni</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.chainfs</groupId>
       <artifactId>chainfs-transport</artifactId>
       <type>test-jar</type>

@@ -35,9 +35,11 @@ import io.chainfs.cli.lifecycle.TrashCommand;
 import io.chainfs.cli.server.MetadataCommand;
 import io.chainfs.cli.server.StorageCommand;
 import io.chainfs.cli.support.ErrorReporter;
+import io.chainfs.config.Setting;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -49,6 +51,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 
 /** The entry point of the {@code chainfs} command. */
 @Command(
@@ -107,6 +110,7 @@ public final class Main {
     configureHelp(commandLine);
     ErrorReporter errorReporter = new ErrorReporter();
     return commandLine
+        .registerConverter(Path.class, Main::convertPath)
         .setParameterExceptionHandler(errorReporter)
         .setExecutionExceptionHandler(errorReporter)
         .setCaseInsensitiveEnumValuesAllowed(true)
@@ -159,6 +163,14 @@ public final class Main {
     factories.put("bench", () -> new BenchCommand(new LocalClusterLauncher()));
     factories.put("chaos", () -> new ChaosCommand(new LocalClusterLauncher()));
     return factories;
+  }
+
+  private static Path convertPath(String text) {
+    try {
+      return Path.of(Setting.parsePath(text));
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException("'" + text + "': " + e.getMessage());
+    }
   }
 
   private static void configureHelp(CommandLine commandLine) {

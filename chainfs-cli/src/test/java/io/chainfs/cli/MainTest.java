@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class MainTest {
@@ -42,6 +43,17 @@ class MainTest {
     assertThat(output.toString()).contains("Usage: chainfs " + name);
     assertThat(Files.readString(Path.of("../docs/cli.md")))
         .contains("`" + name.replaceFirst("^(bench|chaos) .*", "$1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cluster status --directory=~/data",
+        "metadata --print-config --set=metadata.directory=~/data"
+      })
+  void unexpandedTildeIsRefused(String command) {
+    assertThat(runCommand(command)).isEqualTo(2);
+    assertThat(errorOutput.toString()).contains("~ is not expanded").hasLineCount(1);
   }
 
   @Test

@@ -130,6 +130,8 @@ class NamespaceCommandsIT {
     Path tooLarge = Files.write(directory.resolve("large"), new byte[150_001]);
 
     try (OutputStream log = client.create("/unlimited")) {
+      assertThat(runner.expectError(1, "put", tooLarge, "/batch"))
+          .contains("quota exceeded for /batch/large", "150000 bytes");
 
       byte[] content = writeFile("/batch/exact", 150_000);
       log.write(content);
@@ -217,6 +219,16 @@ class NamespaceCommandsIT {
 
     assertThat(runner.expectSuccess("ls", "/escaped"))
         .containsSubsequence("/a\\x0a\n", "/a\\\\x0a\n", "/a\\" + "u202e\n");
+  }
+
+  @Test
+  void httpPortIsRecognized() throws IOException {
+    String address = CLUSTER.getCluster().getNode("metadata-0").getHttpAddress();
+
+    assertThat(
+            runner.expectError(
+                1, "ls", "--set=client.metadata.timeout=3s", "chainfs://" + address + "/"))
+        .contains("HTTP");
   }
 
   @Test

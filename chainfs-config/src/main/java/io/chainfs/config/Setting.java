@@ -81,6 +81,31 @@ public final class Setting<T> {
     return new Setting<>(key, defaultText, description, "list", Setting::parseList, null);
   }
 
+  /** Declares a local path. */
+  public static Setting<String> ofPath(String key, String defaultText, String description) {
+    return new Setting<>(key, defaultText, description, "path", Setting::parsePath, null);
+  }
+
+  /** Declares a comma-separated list of local paths. */
+  public static Setting<List<String>> ofPathList(
+      String key, String defaultText, String description) {
+    return new Setting<>(
+        key,
+        defaultText,
+        description,
+        "list of paths",
+        text -> parseList(text).stream().map(Setting::parsePath).toList(),
+        null);
+  }
+
+  /** Refuses a leading tilde, which would name a directory below the working directory. */
+  public static String parsePath(String text) {
+    if (text.equals("~") || text.matches("~[\\w.-]*/.*")) {
+      throw new IllegalArgumentException("~ is not expanded; expected an absolute path, or ./~");
+    }
+    return text;
+  }
+
   /** Declares one of the lowercase {@code choices}. Values are case-insensitive. */
   public static Setting<String> ofChoice(
       String key, String defaultText, String description, List<String> choices) {

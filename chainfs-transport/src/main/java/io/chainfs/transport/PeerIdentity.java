@@ -10,10 +10,20 @@ import java.util.List;
  *
  * @param authenticated whether a certificate proves this identity. Without TLS the name is the
  *     peer's own claim, the role is {@link Role#NODE}, and no permission or token is checked.
+ * @param address the remote socket address of an accepted connection, or empty
  */
-public record PeerIdentity(String name, List<String> groups, Role role, boolean authenticated) {
+public record PeerIdentity(
+    String name, List<String> groups, Role role, boolean authenticated, String address) {
+  public PeerIdentity(String name, List<String> groups, Role role, boolean authenticated) {
+    this(name, groups, role, authenticated, "");
+  }
+
   public static PeerIdentity createUnauthenticated(String name) {
     return new PeerIdentity(name, List.of(), Role.NODE, false);
+  }
+
+  public PeerIdentity withAddress(String address) {
+    return new PeerIdentity(name, groups, role, authenticated, address);
   }
 
   /** Returns {@code delegated} if this peer has all of its privileges. */

@@ -24,7 +24,7 @@ public final class TransportSettings {
       Setting.ofBoolean(
           "security.insecure", "false", "Allows a listener on a non-loopback address without TLS.");
   public static final Setting<String> TLS_DIRECTORY =
-      Setting.ofString(
+      Setting.ofPath(
           "tls.directory",
           "",
           "The directory with ca.pem, certificate.pem and key.pem. Empty disables TLS.");

@@ -73,6 +73,9 @@ abstract class ServerCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     Logging.configureServer(logDirectory == null ? null : role.getLogFile(logDirectory));
+    if (role == ServerRole.METADATA) {
+      Logging.configureAuditLog(logDirectory == null ? null : logDirectory.resolve("audit.log"));
+    }
     if (exitOnEof) {
       Thread thread = new Thread(ServerCommand::haltAtEof, "launcher-monitor");
       thread.setDaemon(true);

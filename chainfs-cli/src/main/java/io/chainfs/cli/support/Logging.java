@@ -16,6 +16,7 @@ import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.util.Duration;
 import ch.qos.logback.core.util.FileSize;
+import io.chainfs.metadata.audit.AuditLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +62,32 @@ public final class Logging extends ContextAwareBase implements Configurator {
     }
   }
 
+  /** Enables the audit log. It goes to compressed daily files unless {@code auditFile} is null. */
+  public static void configureAuditLog(@Nullable Path auditFile) throws IOException {
+    if (hasConfigurationFile()) {
+      return;
+    }
+    LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    Logger logger = context.getLogger(AuditLog.LOGGER_NAME);
+    logger.setLevel(Level.INFO);
+    if (auditFile != null) {
+      Files.write(auditFile, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+      AuditAppender appender = AuditAppender.startAppender(context, auditFile);
+      logger.addAppender(appender);
+      logger.setAdditive(false);
+      Runtime.getRuntime().addShutdownHook(new Thread(appender::stop, "audit-log-flush"));
+    }
+  }
+
+  static PatternLayoutEncoder createEncoder(LoggerContext context, String pattern) {
+    PatternLayoutEncoder encoder = new PatternLayoutEncoder();
+    encoder.setContext(context);
+    encoder.setPattern(pattern);
+    encoder.setCharset(UTF_8);
+    encoder.start();
+    return encoder;
+  }
+
   private static boolean hasConfigurationFile() {
     return System.getProperty("logback.configurationFile") != null;
   }
@@ -96,14 +123,9 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
   private static void replaceAppender(
       LoggerContext context, OutputStreamAppender<ILoggingEvent> appender) {
-    PatternLayoutEncoder encoder = new PatternLayoutEncoder();
-    encoder.setContext(context);
-    encoder.setPattern(PATTERN);
-    encoder.setCharset(UTF_8);
-    encoder.start();
     appender.setContext(context);
     appender.setName("main");
-    appender.setEncoder(encoder);
+    appender.setEncoder(createEncoder(context, PATTERN));
     appender.start();
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.detachAndStopAllAppenders();

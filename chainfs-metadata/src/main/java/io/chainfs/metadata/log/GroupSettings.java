@@ -16,8 +16,7 @@ public final class GroupSettings {
           "",
           "Unique name of the cluster, recorded by format. Must be equal on all members.");
   public static final Setting<String> DIRECTORY =
-      Setting.ofString(
-          "metadata.directory", "", "Directory of the Raft log and the metadata state.");
+      Setting.ofPath("metadata.directory", "", "Directory of the Raft log and the metadata state.");
   public static final Setting<Long> CACHE_SIZE =
       Setting.ofSize(
               "metadata.cache.size", "1GiB", "Limit of the RocksDB block cache, outside the heap.")

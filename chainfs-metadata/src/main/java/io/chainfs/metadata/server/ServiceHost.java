@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.config.Settings;
 import io.chainfs.http.HttpEndpoint;
+import io.chainfs.metadata.audit.AuditLog;
 import io.chainfs.metadata.log.GroupMember;
 import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.metadata.log.Tasks;
@@ -47,6 +48,7 @@ final class ServiceHost implements GroupMember.Service {
   @Override
   public void start(GroupMember member, String clusterId) throws IOException {
     RpcServer rpcServer = new RpcServer(loop);
+    rpcServer.setCallObserver(AuditLog.createCallObserver(loop));
 
     rpcServer.register(
         GroupMethods.REPLACE_MEMBER, (peer, request) -> member.replaceMember(request));

@@ -62,7 +62,9 @@ final class CommandDispatcher {
   private CommandResult runOperation(Command command, long timeMillis) {
     long writeCount = tables.records.getWriteCount();
     try {
-      return dispatchOperation(command, timeMillis);
+      CommandResult result = dispatchOperation(command, timeMillis);
+      tables.audit.recordCommand(command);
+      return result;
     } catch (ChainFsException e) {
       if (tables.records.getWriteCount() != writeCount) {
         throw new IllegalStateException(

@@ -85,6 +85,7 @@ public final class MetadataState implements StateView {
     checkFormatVersion("a log entry", entry.getFormatVersion());
     prefetcher.prefetchEntry(entry);
     tables.counters.beginEntry(entry);
+    tables.audit.beginEntry(index, entry.getTimeMillis());
     // A member that replays an entry of version 1 must store the same rows as the earlier release.
     if (entry.getFormatVersion() > 1) {
       tables.usage.startScan();

@@ -21,7 +21,7 @@ public final class Permissions {
   private Permissions() {}
 
   public static Caller createCaller(PeerIdentity peer) {
-    Caller.Builder caller = Caller.newBuilder().setUser(peer.name());
+    Caller.Builder caller = Caller.newBuilder().setUser(peer.name()).setAddress(peer.address());
     if (peer.authenticated() && !peer.role().includes(Role.ADMIN)) {
       caller.setRestricted(true).addAllGroups(peer.groups());
     }

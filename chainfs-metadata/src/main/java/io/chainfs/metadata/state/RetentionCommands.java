@@ -45,6 +45,8 @@ final class RetentionCommands {
       if (rule == null || !RetentionTable.isExpired(file, rule, timeMillis)) {
         continue;
       }
+      tables.audit.recordMutation(
+          Caller.getDefaultInstance(), "ExpireFile", resolved.path().toString());
       if (command.getUseTrash() && !rule.getSkipTrash()) {
         trash.moveToTrash(resolved, file.getOwner(), /* expired= */ true, timeMillis);
       } else {

@@ -2,12 +2,14 @@ package io.chainfs.metadata.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.metadata.audit.AuditLog;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.message.OpenFile;
 
 /** The components of one loaded state, shared by the command and query classes. */
 final class Tables {
   final Notifications notifications = new Notifications();
+  final AuditLog audit = new AuditLog();
   final RecordStore records;
   final Counters counters;
   final UsageTable usage;

@@ -52,7 +52,7 @@ final class TrashCommands {
 
   PurgeTrashResponse purgeEntries(Caller caller, TrashSelection selection) throws ChainFsException {
     TrashTable.Page page = tables.trash.listEntries(caller, selection);
-    page.entries().forEach(this::purgeEntry);
+    page.entries().forEach(entry -> purgeEntry(caller, "PurgeTrash", entry));
     return PurgeTrashResponse.newBuilder()
         .setEntryCount(page.entries().size())
         .setNextPageToken(page.nextPageToken())
@@ -64,10 +64,11 @@ final class TrashCommands {
     tables
         .trash
         .dequeueEntries(tables.counters.getElapsedMillis() - command.getRetentionMillis())
-        .forEach(this::purgeEntry);
+        .forEach(entry -> purgeEntry(Caller.getDefaultInstance(), "ExpireTrash", entry));
   }
 
-  private void purgeEntry(TrashRecord record) {
+  private void purgeEntry(Caller caller, String operation, TrashRecord record) {
+    tables.audit.recordMutation(caller, operation, record.getInfo().getPath());
     DirectoryEntry entry = requireNonNull(namespace.findEntry(record.getFileId()));
     tables.trash.removeEntry(record);
     namespace.removeEntry(entry);

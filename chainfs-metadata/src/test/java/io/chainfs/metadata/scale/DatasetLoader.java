@@ -12,6 +12,7 @@ import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.Int64Record;
+import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.message.UsageRecord;
 import io.chainfs.metadata.server.MetadataServer;
@@ -164,7 +165,7 @@ public final class DatasetLoader {
     if (key[0] == 'R') {
       return ByteBuffer.wrap(key, 0, 2 + key[1]);
     }
-    return key[0] == 'U' || sharedRows.containsKey(ByteBuffer.wrap(key))
+    return key[0] == 'U' || key[0] == 'A' || sharedRows.containsKey(ByteBuffer.wrap(key))
         ? SHARED_RANGE
         : ByteBuffer.wrap(key, 0, 1);
   }
@@ -187,6 +188,8 @@ public final class DatasetLoader {
             .setChildCount(Inode.parseFrom(previous).getChildCount() + directory.getChildCount())
             .build();
       }
+      // Shard.generateRows reserves identifiers through a restore, which also marks the nodes.
+      case 'N' -> NodeRecord.parseFrom(previous);
       case 'A' -> {
         UsageRecord total = UsageRecord.parseFrom(previous);
         UsageRecord usage = UsageRecord.parseFrom(row.value());

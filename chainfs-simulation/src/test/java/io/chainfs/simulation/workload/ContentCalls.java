@@ -57,14 +57,12 @@ record ContentCalls(ClientHost host) {
     return !expire
         ? closed
         : closed
+            .thenCompose(length -> setModificationTime(path, Long.MIN_VALUE))
+            .thenCompose(aged -> restoreAfterExpiry(path, getStagedPath(call)))
             .thenCompose(
-                length ->
-                    client.setAttributes(
-                        SetAttributesRequest.newBuilder()
-                            .setPath(path)
-                            .setModificationTimeMillis(Long.MIN_VALUE)
-                            .build()))
-            .thenCompose(aged -> restoreAfterExpiry(path, getStagedPath(call)));
+                restored ->
+                    setModificationTime(
+                        getStagedPath(call), host.getProcess().getEventLoop().currentTimeMillis()));
   }
 
   CompletableFuture<Map<String, NamespaceEntry>> sendCall(NamespaceCall call) {
@@ -116,6 +114,15 @@ record ContentCalls(ClientHost host) {
       case SET_QUOTA -> client.setQuota(path, call.generateQuota());
       default -> throw new IllegalArgumentException("unexpected operation=" + call.operation());
     };
+  }
+
+  private CompletableFuture<Empty> setModificationTime(String path, long timeMillis) {
+    return host.getClient()
+        .setAttributes(
+            SetAttributesRequest.newBuilder()
+                .setPath(path)
+                .setModificationTimeMillis(timeMillis)
+                .build());
   }
 
   private CompletableFuture<Empty> restoreAfterExpiry(String path, String destination) {

@@ -9,7 +9,7 @@ import java.util.List;
 /** Configuration keys of the replica store. */
 public final class StoreSettings {
   public static final Setting<List<String>> DATA_DIRECTORIES =
-      Setting.ofList(
+      Setting.ofPathList(
           "storage.data.directories", "", "Directories for replica files, one per disk.");
 
   public static final Setting<List<String>> REMOVED_VOLUMES =
@@ -19,7 +19,7 @@ public final class StoreSettings {
           "Volume IDs of data directories that are permanently gone. A refused start prints them.");
 
   public static final Setting<String> JOURNAL_DIRECTORY =
-      Setting.ofString(
+      Setting.ofPath(
           "storage.journal.directory",
           "",
           "Directory for the journal, preferably on an SSD. Empty selects the first data directory.");

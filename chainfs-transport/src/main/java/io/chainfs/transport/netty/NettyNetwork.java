@@ -130,7 +130,8 @@ final class NettyNetwork implements Network {
       try {
         hello = Hello.decode(frame);
         connection.setWireVersion(hello.negotiateVersion(connection, wireVersions));
-        connection.setPeer(identifyPeer(hello.userName()));
+        connection.setPeer(
+            identifyPeer(hello.userName()).withAddress(connection.getSocket().getRemoteAddress()));
       } catch (ChainFsException e) {
         Hello.sendRefusal(connection, e);
         throw e;

@@ -15,12 +15,19 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Dispatches requests to registered handlers. Confined to one event loop. */
 public final class RpcServer {
   /** Serves one method. The returned future must complete on the event loop. */
   public interface Handler<Q, R> {
     CompletableFuture<R> handle(PeerIdentity peer, Q request) throws ChainFsException;
+  }
+
+  /** Learns the outcome of each call, also of one that is refused for its role. */
+  public interface CallObserver {
+    void onCallCompleted(
+        PeerIdentity peer, RpcMethod<?, ?> method, MessageLite request, @Nullable Throwable error);
   }
 
   /** Runs the handler of a request that is parsed and authorized. */
@@ -36,24 +43,53 @@ public final class RpcServer {
   }
 
   record Registration<Q extends MessageLite, R extends MessageLite>(
-      RpcMethod<Q, R> method, Handler<Q, RpcReply<R>> handler, ToIntFunction<Q> attachmentSizer) {
-
+      RpcMethod<Q, R> method,
+      Handler<Q, RpcReply<R>> handler,
+      ToIntFunction<Q> attachmentSizer,
+      @Nullable CallObserver observer) {
     Call bindRequest(PeerIdentity peer, RpcFrame frame) throws ChainFsException {
-      if (!peer.role().includes(method.requiredRole())) {
-        throw new ChainFsException(
-            ErrorCode.PERMISSION_DENIED,
-            "%s requires role=%s, but user=%s has role=%s"
-                .formatted(method.name(), method.requiredRole(), peer.name(), peer.role()));
-      }
+
       try {
         Q request = frame.parseMessage(method.requestParser());
+        checkRole(peer, request);
         return new Call(
             frame.callId(),
             attachmentSizer.applyAsInt(request),
-            () -> handler.handle(peer, request));
+            () -> invokeHandler(peer, request));
       } catch (InvalidProtocolBufferException e) {
         throw new ChainFsException(
             ErrorCode.INVALID_ARGUMENT, "malformed " + method.name() + " request", e);
+      }
+    }
+
+    private void checkRole(PeerIdentity peer, Q request) throws ChainFsException {
+      if (!peer.role().includes(method.requiredRole())) {
+        ChainFsException denial =
+            new ChainFsException(
+                ErrorCode.PERMISSION_DENIED,
+                "%s requires role=%s, but user=%s has role=%s"
+                    .formatted(method.name(), method.requiredRole(), peer.name(), peer.role()));
+        if (observer != null) {
+          observer.onCallCompleted(peer, method, request, denial);
+        }
+        throw denial;
+      }
+    }
+
+    private CompletableFuture<RpcReply<R>> invokeHandler(PeerIdentity peer, Q request)
+        throws ChainFsException {
+      CallObserver callObserver = observer;
+      if (callObserver == null) {
+        return handler.handle(peer, request);
+      }
+      try {
+        return handler
+            .handle(peer, request)
+            .whenComplete(
+                (reply, error) -> callObserver.onCallCompleted(peer, method, request, error));
+      } catch (ChainFsException e) {
+        callObserver.onCallCompleted(peer, method, request, e);
+        throw e;
       }
     }
   }
@@ -61,6 +97,7 @@ public final class RpcServer {
   private final EventLoop eventLoop;
   private final AttachmentBudget attachmentBudget;
   private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
+  private @Nullable CallObserver observer;
   private Supplier<String> clusterUuid = () -> "";
 
   public RpcServer(EventLoop eventLoop) {
@@ -80,7 +117,7 @@ public final class RpcServer {
             handler
                 .handle(peer, request)
                 .thenApply(response -> new RpcReply<>(response, Unpooled.EMPTY_BUFFER));
-    addRegistration(new Registration<>(method, adapter, request -> 0));
+    addRegistration(new Registration<>(method, adapter, request -> 0, observer));
   }
 
   /**
@@ -92,7 +129,15 @@ public final class RpcServer {
       RpcMethod<Q, R> method, ToIntFunction<Q> attachmentSizer, Handler<Q, RpcReply<R>> handler) {
     addRegistration(
         new Registration<>(
-            method, handler, request -> Math.max(1, attachmentSizer.applyAsInt(request))));
+            method,
+            handler,
+            request -> Math.max(1, attachmentSizer.applyAsInt(request)),
+            observer));
+  }
+
+  /** Applies to the methods that are registered afterward. */
+  public void setCallObserver(CallObserver observer) {
+    this.observer = observer;
   }
 
   /** Sets the source of the cluster's UUID, which is empty while the server does not know it. */

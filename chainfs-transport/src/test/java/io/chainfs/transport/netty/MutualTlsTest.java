@@ -58,6 +58,8 @@ class MutualTlsTest {
 
     assertThat(Arrays.mismatch(peer.takeFrame(), frame)).isEqualTo(-1);
     assertThat(acceptedPeer.get())
+        .usingRecursiveComparison()
+        .ignoringFields("address")
         .isEqualTo(new PeerIdentity("ingest", List.of("staff", "logs"), Role.ADMIN, true));
   }
 

@@ -223,7 +223,8 @@ class NettyNetworkTest {
             address.replace("127.0.0.1", "localhost"),
             TrafficClass.BULK)
         .verifyEcho();
-    assertThat(identity.get()).isEqualTo(PeerIdentity.createUnauthenticated("zoë"));
+    assertThat(identity.get().address()).startsWith("127.0.0.1:");
+    assertThat(identity.get().withAddress("")).isEqualTo(PeerIdentity.createUnauthenticated("zoë"));
   }
 
   @ParameterizedTest
