@@ -145,6 +145,7 @@ final class CallRelay {
                 .addAllGroups(caller.groups())
                 .setRole(caller.role().name())
                 .setAuthenticated(caller.authenticated())
+                .setAddress(caller.address())
                 .build());
     updateLeader();
     calls.add(call);
@@ -172,7 +173,8 @@ final class CallRelay {
             call.getUser(),
             call.getGroupsList(),
             Role.valueOf(call.getRole()),
-            call.getAuthenticated());
+            call.getAuthenticated(),
+            call.getAddress());
     return registration.handleCall(caller, call.getRequest());
   }
 
