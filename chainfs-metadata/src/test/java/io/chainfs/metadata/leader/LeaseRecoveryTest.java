@@ -20,6 +20,26 @@ class LeaseRecoveryTest {
 
   private final LeaderFixture cluster = new LeaderFixture(6);
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void membersThatReturnBeforeTheCommitOverruleARestartedOne(int nodeCount) {
+    // With three nodes the recovery waits for targets, and with five for its copies.
+    LeaderFixture fixture = new LeaderFixture(nodeCount);
+    List<FakeStorageNode> chain =
+        fixture.getMembers(fixture.writeOpenFile("/file", 100, 500, 500).getPipeline());
+    fixture.nodes.forEach(node -> node.copyDuration = Duration.ofSeconds(15));
+    chain.forEach(node -> node.process.crash());
+    chain.get(0).start();
+    assertThat(fixture.recoverLease("/file", 0).getClosed()).isFalse();
+    fixture.runForSeconds(20);
+
+    chain.subList(1, 3).forEach(FakeStorageNode::start);
+    fixture.addNodes(2, node -> {});
+    fixture.runForSeconds(40);
+
+    fixture.assertReplicated("/file", 500);
+  }
+
   @Test
   void extendsAllMembersToLongestLengthAndSealsThem() {
     List<FakeStorageNode> members = writeFile(700, 900, 500);

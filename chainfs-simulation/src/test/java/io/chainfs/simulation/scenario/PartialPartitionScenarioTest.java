@@ -14,7 +14,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +37,16 @@ class PartialPartitionScenarioTest {
   private SimulatedCluster cluster;
   private final List<LogWriter> writers = new ArrayList<>();
   private boolean stopping;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void storageNodesAreSplitInHalves(long seed) {
+    startWriters(seed);
+    List<StorageHost> nodes = new ArrayList<>(cluster.getStorageHosts());
+    Collections.shuffle(nodes, new Random(seed));
+
+    verifyProgressDuringPartition(nodes.subList(0, 4), nodes.subList(4, 8));
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

@@ -37,6 +37,7 @@ final class BlockFence {
     @Nullable FencedReplica answer;
     @Nullable ChainFsException error;
     boolean calling;
+    boolean serving = true;
     long nextCallMillis;
 
     /** When the answer arrived or, without one, when the wait for it began. */
@@ -88,11 +89,15 @@ final class BlockFence {
       }
     }
     for (Member member : members) {
+      if (member.answer == null && !member.serving && member.node.isServing()) {
+        // A member that returns gets the full wait, however long the recovery has been pending.
+        member.sinceMillis = nowMillis;
+      }
+      member.serving = member.node.isServing();
       if (member.answer != null && !member.node.isReachable()) {
         member.answer = null;
         member.sinceMillis = nowMillis;
       } else if (member.answer == null && !member.node.isServing()) {
-        // A member that returns gets the full wait, however long the recovery has been pending.
         member.sinceMillis = nowMillis - member.node.getUnreachableMillis();
       } else if (member.answer == null && !member.calling && nowMillis >= member.nextCallMillis) {
         fenceMember(member);
@@ -119,6 +124,20 @@ final class BlockFence {
             .anyMatch(
                 member -> member.answer != null && nowMillis - member.sinceMillis >= GRACE_MILLIS)
         || awaited.noneMatch(member -> member.error == null && member.node.isResponsive());
+  }
+
+  /**
+   * Returns whether a member that took no part in a decision by restarted members alone has
+   * returned. It may hold bytes that they have silently lost.
+   */
+  boolean hasReturnedMember(List<FencedReplica> decidingAnswers) {
+    return decidingAnswers.stream().allMatch(FencedReplica::restarted)
+        && members.stream()
+            .filter(
+                member ->
+                    decidingAnswers.stream().noneMatch(answer -> answer.node().equals(member.node)))
+            .anyMatch(
+                member -> member.answer != null || (!member.serving && member.node.isReachable()));
   }
 
   /** Returns the answers in chain order. */

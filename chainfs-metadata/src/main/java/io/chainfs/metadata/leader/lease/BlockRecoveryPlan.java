@@ -14,6 +14,7 @@ import io.chainfs.metadata.service.RequestClass;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.CopyReplicaRequest;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockRecoveryPlan {
   private final RecoveryContext context;
   private final LeaderRuntime runtime;
+  private final BlockFence fence;
   private final BlockRecord block;
   private final long recoveryStamp;
   private final List<BlockFence.FencedReplica> answers;
@@ -44,6 +46,7 @@ final class BlockRecoveryPlan {
     this.context = context;
     this.recoveryStamp = recoveryStamp;
     runtime = context.runtime();
+    this.fence = fence;
     block = fence.getBlock();
     answers = fence.listAnswers();
     // A member is sealed only if a history that a restore discarded has decided the length already.
@@ -129,7 +132,15 @@ final class BlockRecoveryPlan {
       }
     }
     return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
-        .thenApply(copied -> recovered.build());
+        .thenCompose(
+            copied ->
+                fence.hasReturnedMember(answers)
+                    ? CompletableFuture.failedFuture(
+                        new ChainFsException(
+                            ErrorCode.STALE_REPLICA,
+                            "another member of blockId=%d has returned"
+                                .formatted(block.getBlockId())))
+                    : CompletableFuture.completedFuture(recovered.build()));
   }
 
   private CompletableFuture<Empty> copyReplica(
