@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
-import io.chainfs.metadata.state.SubtreeCheck;
+import io.chainfs.metadata.state.namespace.SubtreeCheck;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.util.LinkedHashMap;

@@ -7,28 +7,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.chainfs.protocol.ChainFsException;
 
 /** Validation of command arguments. */
-final class Arguments {
+public final class Arguments {
   /** The limit for user, group, client, host and rack names and for addresses. */
-  static final int MAX_LABEL_BYTES = 512;
+  public static final int MAX_LABEL_BYTES = 512;
 
   private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
 
   private Arguments() {}
 
-  static void checkLimit(String name, long value, long limit) throws ChainFsException {
+  public static void checkLimit(String name, long value, long limit) throws ChainFsException {
     if (value > limit) {
       throw new ChainFsException(
           LIMIT_EXCEEDED, "%s is %d, above the limit of %d".formatted(name, value, limit));
     }
   }
 
-  static void checkTextLength(String name, String text, int maxBytes) throws ChainFsException {
+  public static void checkTextLength(String name, String text, int maxBytes)
+      throws ChainFsException {
     if (text.length() > maxBytes / MAX_UTF8_BYTES_PER_CHAR) {
       checkLimit(name + " length in bytes", text.getBytes(UTF_8).length, maxBytes);
     }
   }
 
-  static String checkLabel(String name, String text) throws ChainFsException {
+  public static String checkLabel(String name, String text) throws ChainFsException {
     if (text.isEmpty()) {
       throw new ChainFsException(INVALID_ARGUMENT, name + " is empty");
     }
@@ -36,7 +37,7 @@ final class Arguments {
     return text;
   }
 
-  static void checkRange(String name, long value, long minimum, long maximum)
+  public static void checkRange(String name, long value, long minimum, long maximum)
       throws ChainFsException {
     if (value < minimum || value > maximum) {
       throw new ChainFsException(

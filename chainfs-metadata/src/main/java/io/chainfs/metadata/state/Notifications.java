@@ -7,15 +7,15 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** Collects the notifications of one log entry until it is completely applied. */
-final class Notifications {
+public final class Notifications {
   private final List<Consumer<StateListener>> events = new ArrayList<>();
   private final Set<Long> deletionStorageIds = new LinkedHashSet<>();
 
-  void add(Consumer<StateListener> event) {
+  public void add(Consumer<StateListener> event) {
     events.add(event);
   }
 
-  void addDeletionQueued(long storageId) {
+  public void addDeletionQueued(long storageId) {
     if (deletionStorageIds.add(storageId)) {
       events.add(listener -> listener.onDeletionQueued(storageId));
     }

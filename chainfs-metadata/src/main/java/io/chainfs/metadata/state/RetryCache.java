@@ -6,6 +6,11 @@ import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.ClientExpiryCheck;
 import io.chainfs.metadata.message.ClientRecord;
 import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.state.store.Counters;
+import io.chainfs.metadata.state.store.DurableQueue;
+import io.chainfs.metadata.state.store.Key;
+import io.chainfs.metadata.state.store.RecordStore;
+import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.CallId;
 import java.time.Duration;
@@ -13,9 +18,9 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** The replicated results of clients' mutations, errors included. */
-final class RetryCache {
+public final class RetryCache {
   /** How long the results of an inactive client are kept, on the state's monotonic clock. */
-  static final Duration RETENTION = Duration.ofHours(1);
+  public static final Duration RETENTION = Duration.ofHours(1);
 
   private static final int MAX_PRUNED_RESULTS = 256;
 

@@ -5,26 +5,42 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.audit.AuditLog;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.state.block.BlockTable;
+import io.chainfs.metadata.state.block.FileBlockIndex;
+import io.chainfs.metadata.state.deletion.RetentionTable;
+import io.chainfs.metadata.state.deletion.RevokedBlocks;
+import io.chainfs.metadata.state.deletion.TrashTable;
+import io.chainfs.metadata.state.lease.LeaseTable;
+import io.chainfs.metadata.state.namespace.DirectoryEntry;
+import io.chainfs.metadata.state.namespace.Namespace;
+import io.chainfs.metadata.state.namespace.Quotas;
+import io.chainfs.metadata.state.namespace.UsageTable;
+import io.chainfs.metadata.state.node.NodeTable;
+import io.chainfs.metadata.state.replica.Quarantine;
+import io.chainfs.metadata.state.replica.RepairIndex;
+import io.chainfs.metadata.state.replica.ReplicaIndex;
+import io.chainfs.metadata.state.store.Counters;
+import io.chainfs.metadata.state.store.RecordStore;
 
 /** The components of one loaded state, shared by the command and query classes. */
-final class Tables {
-  final Notifications notifications = new Notifications();
-  final AuditLog audit = new AuditLog();
-  final RecordStore records;
-  final Counters counters;
-  final UsageTable usage;
-  final Namespace namespace;
-  final Quotas quotas;
-  final RetentionTable retention;
-  final TrashTable trash;
-  final LeaseTable leases;
-  final NodeTable nodes;
-  final ReplicaIndex replicas;
+public final class Tables {
+  public final Notifications notifications = new Notifications();
+  public final AuditLog audit = new AuditLog();
+  public final RecordStore records;
+  public final Counters counters;
+  public final UsageTable usage;
+  public final Namespace namespace;
+  public final Quotas quotas;
+  public final RetentionTable retention;
+  public final TrashTable trash;
+  public final LeaseTable leases;
+  public final NodeTable nodes;
+  public final ReplicaIndex replicas;
   final RepairIndex repairs;
-  final Quarantine quarantine;
-  final BlockTable blocks;
-  final FileBlockIndex fileBlocks;
-  final RevokedBlocks revokedBlocks;
+  public final Quarantine quarantine;
+  public final BlockTable blocks;
+  public final FileBlockIndex fileBlocks;
+  public final RevokedBlocks revokedBlocks;
 
   Tables(KeyValueStore store, int cacheCapacity) {
     records = new RecordStore(store, cacheCapacity);
@@ -46,7 +62,7 @@ final class Tables {
   }
 
   /** Returns the entry of an open file that is not deleted. */
-  DirectoryEntry getEntry(OpenFile file) {
+  public DirectoryEntry getEntry(OpenFile file) {
     return requireNonNull(namespace.findEntry(file.getFileId()));
   }
 }

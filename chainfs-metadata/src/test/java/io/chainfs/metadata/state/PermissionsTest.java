@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.CallId;

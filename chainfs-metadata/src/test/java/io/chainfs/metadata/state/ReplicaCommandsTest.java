@@ -11,6 +11,8 @@ import io.chainfs.metadata.message.RecordInventoryCommand;
 import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.SetDecommissioningCommand;
+import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;

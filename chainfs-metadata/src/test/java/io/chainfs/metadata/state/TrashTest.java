@@ -9,6 +9,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.ExpireFilesCommand;
 import io.chainfs.metadata.message.ExpireTrashCommand;
 import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.state.deletion.TrashTable;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ListTrashResponse;
 import io.chainfs.protocol.message.OpenWriterResponse;

@@ -13,7 +13,7 @@ import io.chainfs.metadata.message.SetDecommissioningCommand;
 import io.chainfs.metadata.message.SetMaintenanceCommand;
 import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.metadata.service.RequestClass;
-import io.chainfs.metadata.state.Permissions;
+import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;

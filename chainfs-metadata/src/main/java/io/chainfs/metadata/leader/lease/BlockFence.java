@@ -6,7 +6,7 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.state.Blocks;
+import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FenceReplicaRequest;

@@ -1,0 +1,184 @@
+package io.chainfs.metadata.state.block;
+
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_COPY_TARGET;
+
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.metadata.state.Notifications;
+import io.chainfs.metadata.state.lease.LeaseTable;
+import io.chainfs.metadata.state.replica.Quarantine;
+import io.chainfs.metadata.state.replica.RepairIndex;
+import io.chainfs.metadata.state.replica.ReplicaIndex;
+import io.chainfs.metadata.state.store.Counters;
+import io.chainfs.metadata.state.store.RecordStore;
+import io.chainfs.metadata.state.store.Table;
+import io.chainfs.protocol.message.ReplicaReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The block records. Every change passes through here and updates all derived indexes. */
+public final class BlockTable {
+  private static final int NO_PRIORITY = -1;
+
+  private final RecordStore records;
+  private final Counters counters;
+  private final ReplicaIndex replicas;
+  private final Quarantine quarantine;
+  private final RepairIndex repairs;
+  private final Notifications notifications;
+
+  /** The IDs of the replicas of open blocks, by storage ID. */
+  private final Map<Long, Set<Long>> openReplicaIds = new HashMap<>();
+
+  public BlockTable(
+      RecordStore records,
+      Counters counters,
+      ReplicaIndex replicas,
+      Quarantine quarantine,
+      RepairIndex repairs,
+      LeaseTable leases,
+      Notifications notifications) {
+    this.records = records;
+    this.counters = counters;
+    this.replicas = replicas;
+    this.quarantine = quarantine;
+    this.repairs = repairs;
+    this.notifications = notifications;
+    for (OpenFile file : leases.getFiles().values()) {
+      getOpenBlocks(file)
+          .forEach(block -> updateOpenReplicas(BlockRecord.getDefaultInstance(), block));
+    }
+  }
+
+  public @Nullable BlockRecord findBlock(long blockId) {
+    return records.get(Table.BLOCKS, Table.BLOCKS.createKey(blockId));
+  }
+
+  public @Nullable BlockRecord findBlockOfReplica(long storageId, long replicaId) {
+    long blockId = replicas.findBlockId(storageId, replicaId);
+    return blockId == 0 ? null : getBlock(blockId);
+  }
+
+  public BlockRecord getBlock(long blockId) {
+    return records.getExisting(Table.BLOCKS, Table.BLOCKS.createKey(blockId));
+  }
+
+  public List<BlockRecord> getOpenBlocks(OpenFile file) {
+    return file.getBlockIdsList().stream().map(this::getBlock).toList();
+  }
+
+  public List<Long> listOpenReplicaIds(long storageId) {
+    return List.copyOf(getOpenReplicaIds(storageId));
+  }
+
+  public ReplicaRecord createReplica(long storageId, ReplicaState state) {
+    return ReplicaRecord.newBuilder()
+        .setReplicaId(counters.issueReplicaId())
+        .setStorageId(storageId)
+        .setState(state)
+        .build();
+  }
+
+  /** Adds a copy target on each node that has no usable replica. */
+  public void addCopyTargets(BlockRecord.Builder block, List<Long> storageIds) {
+    for (long storageId : storageIds) {
+      if (Blocks.findUsableReplica(block.getReplicasList(), storageId) == null) {
+        block.addReplicas(createReplica(storageId, REPLICA_COPY_TARGET));
+      }
+    }
+  }
+
+  public void addBlock(BlockRecord block) {
+    counters.addBlockCount(1);
+    storeBlock(BlockRecord.getDefaultInstance(), block);
+  }
+
+  /** Replicas that the new record lacks are queued for deletion. */
+  public void updateBlock(BlockRecord block) {
+    BlockRecord previous = getBlock(block.getBlockId());
+    if (!previous.equals(block)) {
+      storeBlock(previous, block);
+    }
+  }
+
+  public void removeBlock(long blockId) {
+    updateIndexes(getBlock(blockId), BlockRecord.getDefaultInstance());
+    records.delete(Table.BLOCKS.createKey(blockId));
+    counters.addBlockCount(-1);
+  }
+
+  private void storeBlock(BlockRecord previous, BlockRecord block) {
+    records.put(Table.BLOCKS, Table.BLOCKS.createKey(block.getBlockId()), block);
+    updateIndexes(previous, block);
+  }
+
+  private void updateIndexes(BlockRecord previous, BlockRecord block) {
+    for (ReplicaRecord replica : previous.getReplicasList()) {
+      if (Blocks.findReplica(block.getReplicasList(), replica.getReplicaId()) == null) {
+        releaseReplica(previous, replica);
+      }
+    }
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      if (Blocks.findReplica(previous.getReplicasList(), replica.getReplicaId()) == null) {
+        replicas.addReplica(replica, block.getBlockId());
+      }
+    }
+    updateOpenReplicas(previous, block);
+    if (getPriority(previous) != getPriority(block)) {
+      if (previous.hasRepairPriority()) {
+        repairs.removeBlock(previous.getRepairPriority(), previous.getBlockId());
+      }
+      if (block.hasRepairPriority()) {
+        repairs.addBlock(block.getRepairPriority(), block.getBlockId());
+        notifications.add(
+            listener -> listener.onRepairQueued(block.getBlockId(), block.getRepairPriority()));
+      }
+    }
+  }
+
+  /**
+   * A block that was open in restored metadata may have received data in the discarded history,
+   * even if its pipeline is only pending here. Its replicas are quarantined, so the restore can be
+   * undone.
+   */
+  private void releaseReplica(BlockRecord block, ReplicaRecord replica) {
+    replicas.removeReplica(replica);
+    if (block.getSealed() || replica.getReplicaId() > counters.getRestoreFloor()) {
+      replicas.queueDeletion(replica.getStorageId(), replica.getReplicaId());
+    } else {
+      quarantine.addReplica(
+          replica.getStorageId(),
+          ReplicaReport.newBuilder()
+              .setReplicaId(replica.getReplicaId())
+              .setBlockId(block.getBlockId())
+              .build());
+    }
+  }
+
+  private void updateOpenReplicas(BlockRecord previous, BlockRecord block) {
+    if (!previous.getSealed()) {
+      for (ReplicaRecord replica : previous.getReplicasList()) {
+        getOpenReplicaIds(replica.getStorageId()).remove(replica.getReplicaId());
+      }
+    }
+    if (!block.getSealed()) {
+      for (ReplicaRecord replica : block.getReplicasList()) {
+        getOpenReplicaIds(replica.getStorageId()).add(replica.getReplicaId());
+      }
+    }
+  }
+
+  private Set<Long> getOpenReplicaIds(long storageId) {
+    return openReplicaIds.computeIfAbsent(storageId, unused -> new TreeSet<>());
+  }
+
+  private static int getPriority(BlockRecord block) {
+    return block.hasRepairPriority() ? block.getRepairPriority() : NO_PRIORITY;
+  }
+}

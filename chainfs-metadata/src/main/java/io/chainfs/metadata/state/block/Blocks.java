@@ -1,0 +1,116 @@
+package io.chainfs.metadata.state.block;
+
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_INVALID;
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static io.chainfs.protocol.message.ErrorCode.STALE_REPLICA;
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.state.Arguments;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ReplicaReport;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Pure functions on block records. */
+public final class Blocks {
+  private Blocks() {}
+
+  /** Returns whether the reported replica is undamaged and covers the block's commit. */
+  public static boolean isIntact(BlockRecord block, ReplicaReport report) {
+    return !report.getDamaged()
+        && report.getBlockId() == block.getBlockId()
+        && report.getLength() >= block.getLength()
+        && (report.getSealed()
+            ? !block.getSealed() || report.getLength() == block.getLength()
+            : report.getStamp() >= block.getStamp());
+  }
+
+  public static @Nullable ReplicaRecord findReplica(List<ReplicaRecord> replicas, long replicaId) {
+    for (ReplicaRecord replica : replicas) {
+      if (replica.getReplicaId() == replicaId) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a replica that the block references. */
+  public static ReplicaRecord getReplica(BlockRecord block, long replicaId) {
+    return requireNonNull(findReplica(block.getReplicasList(), replicaId));
+  }
+
+  /** Returns the block with a new record for one of its replicas. */
+  public static BlockRecord.Builder replaceReplica(
+      BlockRecord block, ReplicaRecord.Builder replica) {
+    return block.toBuilder()
+        .setReplicas(
+            block.getReplicasList().indexOf(getReplica(block, replica.getReplicaId())), replica);
+  }
+
+  /** Returns the node's replica that is not invalid. A node has at most one. */
+  public static @Nullable ReplicaRecord findUsableReplica(
+      List<ReplicaRecord> replicas, long storageId) {
+    for (ReplicaRecord replica : replicas) {
+      if (replica.getStorageId() == storageId && replica.getState() != REPLICA_INVALID) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  public static List<ReplicaRecord> getValidReplicas(BlockRecord block) {
+    return block.getReplicasList().stream()
+        .filter(replica -> replica.getState() == REPLICA_VALID)
+        .toList();
+  }
+
+  /** Returns an open block without its pending pipeline and copy targets. */
+  public static BlockRecord dropUncommittedReplicas(BlockRecord block) {
+    int committedCount = block.getStamp() == 0 ? 0 : Limits.REPLICA_COUNT;
+    return replaceReplicas(block, block.getReplicasList().subList(0, committedCount)).build();
+  }
+
+  /** Returns an open block whose committed pipeline consists of the named replicas. */
+  public static BlockRecord commitReplicas(BlockRecord block, List<Long> replicaIds, long stamp)
+      throws ChainFsException {
+    List<ReplicaRecord> members = new ArrayList<>(Limits.REPLICA_COUNT);
+    for (long replicaId : replicaIds) {
+      ReplicaRecord replica = findReplica(block.getReplicasList(), replicaId);
+      if (replica == null || replica.getState() == REPLICA_INVALID) {
+        throw new ChainFsException(
+            STALE_REPLICA,
+            "replicaId=%d of blockId=%d was invalidated".formatted(replicaId, block.getBlockId()));
+      }
+      if (findUsableReplica(members, replica.getStorageId()) == null) {
+        members.add(replica.toBuilder().setState(REPLICA_VALID).build());
+      }
+    }
+    if (members.size() != Limits.REPLICA_COUNT) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT,
+          "blockId=%d needs replicas on %d nodes, but replicaIds=%s"
+              .formatted(block.getBlockId(), Limits.REPLICA_COUNT, replicaIds));
+    }
+    return replaceReplicas(block, members).setStamp(stamp).build();
+  }
+
+  /** Returns an open block with a new committed length, which never decreases. */
+  public static BlockRecord commitLength(BlockRecord block, long length) throws ChainFsException {
+    Arguments.checkRange("blockLength", length, block.getLength(), block.getCapacity());
+    return block.toBuilder().setLength(length).build();
+  }
+
+  private static BlockRecord.Builder replaceReplicas(
+      BlockRecord block, List<ReplicaRecord> replicas) {
+    return block.toBuilder()
+        .clearPendingStamp()
+        .clearPendingReplicaIds()
+        .clearReplicas()
+        .addAllReplicas(replicas);
+  }
+}

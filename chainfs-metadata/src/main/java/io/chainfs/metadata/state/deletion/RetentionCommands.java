@@ -1,0 +1,61 @@
+package io.chainfs.metadata.state.deletion;
+
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.ExpireFilesCommand;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.state.Arguments;
+import io.chainfs.metadata.state.Tables;
+import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.RetentionRule;
+import io.chainfs.protocol.message.SetRetentionRequest;
+
+/** Sets retention rules and deletes the files that they expire. */
+public final class RetentionCommands {
+  private static final long MIN_AGE_MILLIS = 1000;
+
+  private final Tables tables;
+  private final TrashCommands trash;
+  private final Reclaimer reclaimer;
+
+  public RetentionCommands(Tables tables, TrashCommands trash, Reclaimer reclaimer) {
+    this.tables = tables;
+    this.trash = trash;
+    this.reclaimer = reclaimer;
+  }
+
+  public void setRetention(Caller caller, SetRetentionRequest request) throws ChainFsException {
+    long directoryId =
+        tables.namespace.resolvePath(caller, request.getPath()).requireDirectory().getFileId();
+    if (request.hasRetention()) {
+      Arguments.checkRange(
+          "maxAgeMillis", request.getRetention().getMaxAgeMillis(), MIN_AGE_MILLIS, Long.MAX_VALUE);
+      tables.retention.storeRule(directoryId, request.getRetention());
+    } else {
+      tables.retention.removeRule(directoryId);
+    }
+  }
+
+  /** Checks each file again, because it or its rule may have changed since the leader's scan. */
+  public void expireFiles(ExpireFilesCommand command, long timeMillis) throws ChainFsException {
+    for (long fileId : command.getFileIdsList()) {
+      ResolvedPath resolved = tables.namespace.findPath(fileId);
+      if (resolved == null || resolved.isInTrash() || tables.leases.isOpen(fileId)) {
+        continue;
+      }
+      Inode file = resolved.getLastEntry().inode();
+      RetentionRule rule = tables.retention.findEffectiveRule(resolved);
+      if (rule == null || !RetentionTable.isExpired(file, rule, timeMillis)) {
+        continue;
+      }
+      tables.audit.recordMutation(
+          Caller.getDefaultInstance(), "ExpireFile", resolved.path().toString());
+      if (command.getUseTrash() && !rule.getSkipTrash()) {
+        trash.moveToTrash(resolved, file.getOwner(), /* expired= */ true, timeMillis);
+      } else {
+        tables.namespace.unlinkChild(resolved.requireParent(), resolved.getLastEntry(), timeMillis);
+        reclaimer.releaseInode(file);
+      }
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.chainfs.metadata.state.lease;
+
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static io.chainfs.protocol.message.ErrorCode.STALE_STAMP;
+
+import io.chainfs.metadata.message.AddRecoveryTargetsCommand;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.FinishRecoveryCommand;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.RecoveredBlock;
+import io.chainfs.metadata.message.StartRecoveryCommand;
+import io.chainfs.metadata.state.Tables;
+import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.namespace.Permissions;
+import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.protocol.ChainFsException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The durable steps of lease recovery. Each validates completely before its first write. */
+public final class RecoveryCommands {
+  private final Tables tables;
+  private final WriterCommands writers;
+
+  public RecoveryCommands(Tables tables, WriterCommands writers) {
+    this.tables = tables;
+    this.writers = writers;
+  }
+
+  public CommandResult startRecovery(Caller caller, StartRecoveryCommand command, long timeMillis)
+      throws ChainFsException {
+    OpenFile file = findFile(caller, command);
+    if (file != null
+        && (file.getRecoveryStamp() == 0
+            || file.getRecoveryStamp() == command.getSupersededStamp())) {
+      file = startAttempt(file, timeMillis);
+    }
+    return file == null
+        ? CommandResult.getDefaultInstance()
+        : CommandResult.newBuilder().setOpenFile(file).build();
+  }
+
+  public BlockRecord addTargets(AddRecoveryTargetsCommand command) throws ChainFsException {
+    OpenFile file = requireAttempt(command.getFileId(), command.getRecoveryStamp());
+    if (!file.getBlockIdsList().contains(command.getBlockId())) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT,
+          "blockId=%d is not an open block of fileId=%d"
+              .formatted(command.getBlockId(), file.getFileId()));
+    }
+    for (long storageId : command.getStorageIdsList()) {
+      tables.nodes.requireNode(storageId);
+    }
+    BlockRecord.Builder builder = tables.blocks.getBlock(command.getBlockId()).toBuilder();
+    tables.blocks.addCopyTargets(builder, command.getStorageIdsList());
+    BlockRecord block = builder.build();
+    tables.blocks.updateBlock(block);
+    return block;
+  }
+
+  public void finishRecovery(FinishRecoveryCommand command, long timeMillis)
+      throws ChainFsException {
+    OpenFile file = requireAttempt(command.getFileId(), command.getRecoveryStamp());
+    List<BlockRecord> sealedBlocks = new ArrayList<>();
+    for (BlockRecord block : tables.blocks.getOpenBlocks(file)) {
+      int index = sealedBlocks.size();
+      if (index == command.getBlocksCount()
+          || command.getBlocks(index).getBlockId() != block.getBlockId()) {
+        throw new ChainFsException(
+            INVALID_ARGUMENT,
+            "recovery of fileId=%d has no length for blockId=%d"
+                .formatted(file.getFileId(), block.getBlockId()));
+      }
+      RecoveredBlock recovered = command.getBlocks(index);
+      BlockRecord extended = Blocks.commitLength(block, recovered.getLength());
+      if (recovered.getLength() > 0) {
+        sealedBlocks.add(
+            Blocks.commitReplicas(
+                extended, recovered.getReplicaIdsList(), file.getRecoveryStamp()));
+      }
+      if (recovered.getLength() < block.getCapacity()) {
+        break;
+      }
+    }
+    sealedBlocks.forEach(block -> writers.sealBlock(file, block));
+    writers.closeFile(
+        file,
+        file.getBlockIdsList().subList(sealedBlocks.size(), file.getBlockIdsCount()),
+        timeMillis);
+  }
+
+  private @Nullable OpenFile findFile(Caller caller, StartRecoveryCommand command)
+      throws ChainFsException {
+    if (command.hasHandle()) {
+      return tables.leases.requireEpoch(command.getHandle());
+    }
+    ResolvedPath resolved = tables.namespace.resolvePath(caller, command.getPath());
+    Inode inode = resolved.requireFile().inode();
+    OpenFile file = tables.leases.getFiles().get(inode.getFileId());
+    if (file == null || !Permissions.mayUseLease(caller, file)) {
+      Permissions.checkAccess(caller, inode, Permissions.WRITE, resolved.path());
+    }
+    return file;
+  }
+
+  /** Returns null if the file has no committed open block and is therefore closed at once. */
+  private @Nullable OpenFile startAttempt(OpenFile file, long timeMillis) {
+    List<BlockRecord> committedBlocks =
+        tables.blocks.getOpenBlocks(file).stream()
+            .takeWhile(block -> block.getStamp() != 0)
+            .toList();
+    List<Long> droppedBlockIds =
+        file.getBlockIdsList().subList(committedBlocks.size(), file.getBlockIdsCount());
+    if (committedBlocks.isEmpty()) {
+      writers.closeFile(file, droppedBlockIds, timeMillis);
+      return null;
+    }
+    droppedBlockIds.forEach(tables.blocks::removeBlock);
+    long stamp = tables.counters.issueStamp();
+    OpenFile.Builder builder = file.toBuilder().setRecoveryStamp(stamp).clearBlockIds();
+    if (file.getRecoveryStamp() == 0) {
+      builder.setLeaseEpoch(stamp);
+    }
+    for (BlockRecord block : committedBlocks) {
+      tables.blocks.updateBlock(Blocks.dropUncommittedReplicas(block));
+      builder.addBlockIds(block.getBlockId());
+    }
+    OpenFile recovering = builder.build();
+    tables.leases.updateFile(recovering);
+    tables.notifications.add(listener -> listener.onRecoveryStarted(recovering));
+    return recovering;
+  }
+
+  private OpenFile requireAttempt(long fileId, long recoveryStamp) throws ChainFsException {
+    OpenFile file = tables.leases.requireOpenFile(fileId);
+    if (recoveryStamp == 0 || recoveryStamp != file.getRecoveryStamp()) {
+      throw new ChainFsException(
+          STALE_STAMP,
+          "recoveryStamp=%d is not the current attempt of fileId=%d"
+              .formatted(recoveryStamp, fileId));
+    }
+    return file;
+  }
+}

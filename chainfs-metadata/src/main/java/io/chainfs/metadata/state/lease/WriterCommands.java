@@ -1,0 +1,341 @@
+package io.chainfs.metadata.state.lease;
+
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_PENDING;
+import static io.chainfs.protocol.message.ErrorCode.BLOCK_UNAVAILABLE;
+import static io.chainfs.protocol.message.ErrorCode.INSUFFICIENT_NODES;
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static io.chainfs.protocol.message.ErrorCode.STALE_STAMP;
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.message.AllocatePipelineCommand;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.state.Arguments;
+import io.chainfs.metadata.state.Tables;
+import io.chainfs.metadata.state.block.BlockTable;
+import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.namespace.DirectoryEntry;
+import io.chainfs.metadata.state.namespace.FilePath;
+import io.chainfs.metadata.state.namespace.Namespace;
+import io.chainfs.metadata.state.replica.ReplicaCommands;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.BlockCommit;
+import io.chainfs.protocol.message.CommitRequest;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.SuspectLink;
+import io.chainfs.protocol.message.WriterHandle;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The commands of a lease holder. Each validates completely before its first write. */
+public final class WriterCommands {
+  private final Tables tables;
+  private final BlockTable blocks;
+  private final ReplicaCommands replicaCommands;
+
+  public WriterCommands(Tables tables, ReplicaCommands replicaCommands) {
+    this.tables = tables;
+    this.blocks = tables.blocks;
+    this.replicaCommands = replicaCommands;
+  }
+
+  /**
+   * Opens a closed file, with a first pipeline if {@code storageIds} is a valid chain and no quota
+   * is exhausted.
+   */
+  public OpenWriterResponse grantLease(
+      Command command, FilePath path, Inode inode, List<Long> storageIds, long requestedCapacity) {
+    OpenFile file =
+        OpenFile.newBuilder()
+            .setFileId(inode.getFileId())
+            .setLeaseEpoch(tables.counters.issueStamp())
+            .setClientId(command.getCall().getClientId())
+            .setUser(command.getCaller().getUser())
+            .build();
+    tables.leases.addFile(file);
+    OpenWriterResponse.Builder response =
+        OpenWriterResponse.newBuilder()
+            .setHandle(
+                WriterHandle.newBuilder()
+                    .setFileId(file.getFileId())
+                    .setLeaseEpoch(file.getLeaseEpoch()))
+            .setFile(Namespace.createFileInfo(path.toString(), inode, true))
+            .setNextBlockIndex(inode.getSealedBlockCount());
+    if (tables.nodes.isValidChain(storageIds)) {
+      try {
+        response.setPipeline(
+            addBlock(file, inode, chooseCapacity(file, inode, requestedCapacity, 0), storageIds));
+      } catch (ChainFsException e) {
+        // An empty file needs no block. A writer gets the error from AllocatePipeline.
+      }
+    }
+    return response.build();
+  }
+
+  public Pipeline allocatePipeline(Caller caller, AllocatePipelineCommand command)
+      throws ChainFsException {
+    AllocatePipelineRequest request = command.getRequest();
+    OpenFile file = tables.leases.requireLease(caller, request.getHandle());
+    Inode inode = tables.getEntry(file).inode();
+    if (request.getBlockIndex() == inode.getSealedBlockCount() + file.getBlockIdsCount()) {
+      Arguments.checkRange("ackedLength", request.getAckedLength(), 0, 0);
+      Arguments.checkLimit(
+          "open block count", file.getBlockIdsCount() + 1L, Limits.MAX_OPEN_BLOCKS_PER_FILE);
+      return addNextBlock(file, inode, command);
+    }
+    BlockRecord block = requireOpenBlock(file, inode, request.getBlockIndex());
+    Arguments.checkRange(
+        "ackedLength",
+        request.getAckedLength(),
+        0,
+        block.getStamp() == 0 ? 0 : block.getCapacity());
+    long ackedLength = Math.max(request.getAckedLength(), block.getLength());
+    if (ackedLength > 0 && Blocks.getValidReplicas(block).isEmpty()) {
+      throw new ChainFsException(
+          BLOCK_UNAVAILABLE,
+          "no valid replica holds ackedLength=%d of blockId=%d"
+              .formatted(ackedLength, block.getBlockId()));
+    }
+    BlockRecord updated =
+        addPendingPipeline(Blocks.dropUncommittedReplicas(block), requireChain(command));
+    blocks.updateBlock(updated);
+    // The upstream end of a failed link may be the one that is cut off, so it is no first choice.
+    return describePendingPipeline(
+        updated,
+        Stream.concat(
+                request.getSuspectLinksList().stream().map(SuspectLink::getUpstreamStorageId),
+                request.getSuspectStorageIdsList().stream())
+            .toList());
+  }
+
+  public void commitWrite(Caller caller, CommitRequest request, long timeMillis)
+      throws ChainFsException {
+    OpenFile file = tables.leases.requireLease(caller, request.getHandle());
+    Inode inode = tables.getEntry(file).inode();
+    BlockCommit commit = request.getBlock();
+    BlockRecord block = request.hasBlock() ? prepareCommit(file, inode, commit) : null;
+    // Closing drops an empty block, so no sealed block is ever empty.
+    boolean seal = commit.getSeal() && commit.getLength() > 0;
+    List<Long> remainingBlockIds =
+        file.getBlockIdsList().subList(seal ? 1 : 0, file.getBlockIdsCount());
+    if (request.getCloseFile()) {
+      checkClose(
+          request, inode.getSealedLength() + (seal ? commit.getLength() : 0), remainingBlockIds);
+    } else if (commit.getSeal() && !seal) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT,
+          "cannot seal blockIndex=%d at length=0".formatted(commit.getBlockIndex()));
+    }
+
+    if (block != null && seal) {
+      sealBlock(file, block);
+    } else if (block != null) {
+      blocks.updateBlock(block);
+      tables.notifications.add(listener -> listener.onPipelineCommitted(block));
+    }
+    if (request.getCloseFile()) {
+      closeFile(file, remainingBlockIds, timeMillis);
+    } else if (seal) {
+      tables.leases.updateFile(
+          file.toBuilder().clearBlockIds().addAllBlockIds(remainingBlockIds).build());
+    }
+  }
+
+  /** Seals the file's first open block with the replicas, stamp and length of {@code block}. */
+  void sealBlock(OpenFile file, BlockRecord block) {
+    BlockRecord sealed =
+        replicaCommands.escalateRepair(
+            block.toBuilder()
+                .setSealed(true)
+                .clearCapacity()
+                .clearVisibleLength()
+                .clearRestartSettledStamp());
+    blocks.updateBlock(sealed);
+    DirectoryEntry entry = tables.getEntry(file);
+    tables.namespace.updateInode(
+        entry, tables.fileBlocks.appendExtent(entry.inode(), sealed, sealed.getLength()));
+    tables.notifications.add(listener -> listener.onBlockSealed(sealed));
+  }
+
+  void closeFile(OpenFile file, List<Long> droppedBlockIds, long timeMillis) {
+    droppedBlockIds.forEach(blocks::removeBlock);
+    DirectoryEntry entry = tables.getEntry(file);
+    tables.namespace.updateInode(
+        entry, entry.inode().toBuilder().setModificationTimeMillis(timeMillis).build());
+    tables.leases.removeFile(file.getFileId());
+  }
+
+  /** Returns the block as the commit leaves it, without storing it. */
+  private BlockRecord prepareCommit(OpenFile file, Inode inode, BlockCommit commit)
+      throws ChainFsException {
+    BlockRecord block = requireOpenBlock(file, inode, commit.getBlockIndex());
+    if (commit.getSeal() && block.getBlockIndex() != inode.getSealedBlockCount()) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT,
+          "cannot seal blockIndex=%d before blockIndex=%d"
+              .formatted(block.getBlockIndex(), inode.getSealedBlockCount()));
+    }
+    Arguments.checkRange("stamp", commit.getStamp(), 1, Long.MAX_VALUE);
+    if (commit.getStamp() == block.getPendingStamp()) {
+      return Blocks.commitLength(
+          Blocks.commitReplicas(block, block.getPendingReplicaIdsList(), commit.getStamp()),
+          commit.getLength());
+    }
+    if (commit.getStamp() == block.getStamp()
+        && (commit.getSeal() || block.getPendingStamp() == 0)) {
+      return Blocks.commitLength(Blocks.dropUncommittedReplicas(block), commit.getLength());
+    }
+    throw new ChainFsException(
+        STALE_STAMP,
+        "stamp=%d of blockId=%d is superseded: committedStamp=%d pendingStamp=%d"
+            .formatted(
+                commit.getStamp(), block.getBlockId(), block.getStamp(), block.getPendingStamp()));
+  }
+
+  private void checkClose(CommitRequest request, long sealedLength, List<Long> droppedBlockIds)
+      throws ChainFsException {
+    long fileId = request.getHandle().getFileId();
+    if (request.getFileLength() != sealedLength) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT,
+          "fileLength=%d differs from sealedLength=%d of fileId=%d"
+              .formatted(request.getFileLength(), sealedLength, fileId));
+    }
+    if ((!request.getBlock().getSeal() && request.getBlock().getLength() > 0)
+        || droppedBlockIds.stream().anyMatch(blockId -> blocks.getBlock(blockId).getLength() > 0)) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT,
+          "cannot close fileId=%d: an open block holds committed bytes".formatted(fileId));
+    }
+  }
+
+  private BlockRecord requireOpenBlock(OpenFile file, Inode inode, int blockIndex)
+      throws ChainFsException {
+    long openIndex = (long) blockIndex - inode.getSealedBlockCount();
+    if (openIndex < 0 || openIndex >= file.getBlockIdsCount()) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT,
+          "blockIndex=%d of fileId=%d is not open: sealedBlockCount=%d openBlockCount=%d"
+              .formatted(
+                  blockIndex,
+                  file.getFileId(),
+                  inode.getSealedBlockCount(),
+                  file.getBlockIdsCount()));
+    }
+    return blocks.getBlock(file.getBlockIds((int) openIndex));
+  }
+
+  private List<Long> requireChain(AllocatePipelineCommand command) throws ChainFsException {
+    if (command.hasPlacementError()) {
+      throw new ChainFsException(command.getPlacementError());
+    }
+    if (!tables.nodes.isValidChain(command.getStorageIdsList())) {
+      throw new ChainFsException(
+          INSUFFICIENT_NODES,
+          "storageIds=%s are not %d registered nodes on distinct hosts"
+              .formatted(command.getStorageIdsList(), Limits.REPLICA_COUNT));
+    }
+    return command.getStorageIdsList();
+  }
+
+  private long chooseCapacity(
+      OpenFile file, Inode inode, long requestedCapacity, long releasedBytes)
+      throws ChainFsException {
+    long openBytes =
+        blocks.getOpenBlocks(file).stream().mapToLong(BlockRecord::getCapacity).sum()
+            - releasedBytes;
+    return tables.quotas.limitCapacity(
+        file.getFileId(),
+        openBytes,
+        Limits.resolveCapacity(requestedCapacity, inode.getBlockSize()));
+  }
+
+  /** Also shortens the previous block, which determines the new block's file offset. */
+  private Pipeline addNextBlock(OpenFile file, Inode inode, AllocatePipelineCommand command)
+      throws ChainFsException {
+    AllocatePipelineRequest request = command.getRequest();
+    BlockRecord shortened = null;
+    long releasedBytes = 0;
+    if (request.getPreviousCapacity() != 0 && file.getBlockIdsCount() > 0) {
+      BlockRecord previous = requireOpenBlock(file, inode, request.getBlockIndex() - 1);
+      Arguments.checkRange(
+          "previousCapacity",
+          request.getPreviousCapacity(),
+          Math.max(previous.getLength(), previous.getVisibleLength()),
+          previous.getCapacity());
+      releasedBytes = previous.getCapacity() - request.getPreviousCapacity();
+      shortened =
+          releasedBytes == 0
+              ? null
+              : previous.toBuilder().setCapacity(request.getPreviousCapacity()).build();
+    }
+    Pipeline pipeline =
+        addBlock(
+            file,
+            inode,
+            chooseCapacity(file, inode, request.getCapacity(), releasedBytes),
+            requireChain(command));
+    if (shortened != null) {
+      blocks.updateBlock(shortened);
+    }
+    return pipeline;
+  }
+
+  private Pipeline addBlock(OpenFile file, Inode inode, long capacity, List<Long> storageIds) {
+    BlockRecord empty =
+        BlockRecord.newBuilder()
+            .setBlockId(tables.counters.issueBlockId())
+            .setFileId(file.getFileId())
+            .setBlockIndex(inode.getSealedBlockCount() + file.getBlockIdsCount())
+            .setCapacity(capacity)
+            .build();
+    BlockRecord block = addPendingPipeline(empty, storageIds);
+    blocks.addBlock(block);
+    tables.leases.updateFile(file.toBuilder().addBlockIds(block.getBlockId()).build());
+    return describePendingPipeline(block, List.of());
+  }
+
+  private BlockRecord addPendingPipeline(BlockRecord committed, List<Long> storageIds) {
+    BlockRecord.Builder block = committed.toBuilder().setPendingStamp(tables.counters.issueStamp());
+    for (long storageId : storageIds) {
+      ReplicaRecord member = Blocks.findUsableReplica(committed.getReplicasList(), storageId);
+      if (member == null) {
+        member = blocks.createReplica(storageId, REPLICA_PENDING);
+        block.addReplicas(member);
+      }
+      block.addPendingReplicaIds(member.getReplicaId());
+    }
+    return block.build();
+  }
+
+  private Pipeline describePendingPipeline(BlockRecord block, List<Long> suspectStorageIds) {
+    Pipeline.Builder pipeline =
+        Pipeline.newBuilder()
+            .setBlockId(block.getBlockId())
+            .setStamp(block.getPendingStamp())
+            .setCapacity(block.getCapacity())
+            .setCommittedStamp(block.getStamp());
+    for (long replicaId : block.getPendingReplicaIdsList()) {
+      pipeline.addMembers(
+          tables.nodes.getLocation(
+              requireNonNull(Blocks.findReplica(block.getReplicasList(), replicaId))));
+    }
+    Blocks.getValidReplicas(block).stream()
+        .sorted(
+            // A survivor is known to reach the new members.
+            Comparator.comparing(
+                    (ReplicaRecord replica) ->
+                        !block.getPendingReplicaIdsList().contains(replica.getReplicaId()))
+                .thenComparingInt(replica -> suspectStorageIds.lastIndexOf(replica.getStorageId())))
+        .forEach(replica -> pipeline.addSources(tables.nodes.getLocation(replica)));
+    return pipeline.build();
+  }
+}

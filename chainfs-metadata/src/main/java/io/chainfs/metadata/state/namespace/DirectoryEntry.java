@@ -1,0 +1,24 @@
+package io.chainfs.metadata.state.namespace;
+
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.state.store.Key;
+import io.chainfs.metadata.state.store.Table;
+
+/** An inode with the parent and name under which it is stored. */
+public record DirectoryEntry(long parentId, String name, Inode inode) {
+  public static Key createKey(long parentId, String name) {
+    return Table.DIRECTORY_ENTRIES.createKey(parentId).append(name);
+  }
+
+  Key getKey() {
+    return createKey(parentId, name);
+  }
+
+  public long getFileId() {
+    return inode.getFileId();
+  }
+
+  public boolean isDirectory() {
+    return inode.getDirectory();
+  }
+}

@@ -1,0 +1,68 @@
+package io.chainfs.metadata.state.namespace;
+
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.chainfs.metadata.state.Arguments;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A validated absolute path. Repeated and trailing slashes are ignored. */
+public record FilePath(List<String> names) {
+  public static FilePath parse(String text) throws ChainFsException {
+    Arguments.checkTextLength("path", text, Limits.MAX_PATH_BYTES);
+    if (text.indexOf('\0') >= 0) {
+      throw new ChainFsException(INVALID_ARGUMENT, "path contains a NUL character");
+    }
+    if (!text.startsWith("/")) {
+      throw new ChainFsException(INVALID_ARGUMENT, "path is not absolute: " + text);
+    }
+    List<String> names = new ArrayList<>();
+    for (String name : text.split("/", -1)) {
+      if (name.equals(".") || name.equals("..")) {
+        throw new ChainFsException(
+            INVALID_ARGUMENT, "path contains the component '%s': %s".formatted(name, text));
+      }
+      if (!name.isEmpty()) {
+        Arguments.checkTextLength("path component", name, Limits.MAX_NAME_BYTES);
+        names.add(name);
+      }
+    }
+    Arguments.checkLimit("path depth", names.size(), Limits.MAX_PATH_DEPTH);
+    return new FilePath(names);
+  }
+
+  public int getDepth() {
+    return names.size();
+  }
+
+  /** Includes the separator. */
+  static int getComponentBytes(String name) {
+    return 1 + name.getBytes(UTF_8).length;
+  }
+
+  int getByteCount() {
+    return names.stream().mapToInt(FilePath::getComponentBytes).sum();
+  }
+
+  String getLastName() {
+    return names.get(names.size() - 1);
+  }
+
+  boolean startsWith(FilePath prefix) {
+    return getDepth() >= prefix.getDepth()
+        && names.subList(0, prefix.getDepth()).equals(prefix.names);
+  }
+
+  /**
+   * Abbreviates a path that renames in format version 1 have made too long, so that it fits into a
+   * response.
+   */
+  @Override
+  public String toString() {
+    String text = "/" + String.join("/", names);
+    return text.length() <= Limits.MAX_PATH_BYTES ? text : ".../" + getLastName();
+  }
+}

@@ -1,0 +1,209 @@
+package io.chainfs.metadata.state.namespace;
+
+import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
+import static java.util.Objects.requireNonNullElse;
+
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.InodeLink;
+import io.chainfs.metadata.state.store.Key;
+import io.chainfs.metadata.state.store.RecordStore;
+import io.chainfs.metadata.state.store.Table;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.FileInfo;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The directory tree. An inode is stored in its directory entry, so a listing is one scan. */
+public final class Namespace {
+  public static final long ROOT_ID = 1;
+  static final int DEFAULT_DIRECTORY_MODE = 0755;
+
+  /** The parent ID of the root and of the inodes in the trash. */
+  public static final long NO_PARENT_ID = 0;
+
+  private static final Key ROOT_KEY = DirectoryEntry.createKey(NO_PARENT_ID, "");
+  private static final Inode INITIAL_ROOT =
+      Inode.newBuilder()
+          .setFileId(ROOT_ID)
+          .setDirectory(true)
+          .setMode(DEFAULT_DIRECTORY_MODE)
+          .setOwner("chainfs")
+          .setGroup("chainfs")
+          .build();
+
+  private final RecordStore records;
+  private final UsageTable usage;
+
+  public Namespace(RecordStore records, UsageTable usage) {
+    this.usage = usage;
+    this.records = records;
+  }
+
+  public static FileInfo createFileInfo(String path, Inode inode, boolean open) {
+    return FileInfo.newBuilder()
+        .setPath(path)
+        .setFileId(inode.getFileId())
+        .setDirectory(inode.getDirectory())
+        .setSealedLength(inode.getSealedLength())
+        .setOpen(open)
+        .setTruncationCount(inode.getTruncationCount())
+        .setBlockSize(inode.getBlockSize())
+        .setModificationTimeMillis(inode.getModificationTimeMillis())
+        .setAccessTimeMillis(inode.getAccessTimeMillis())
+        .setOwner(inode.getOwner())
+        .setGroup(inode.getGroup())
+        .setMode(inode.getMode())
+        .build();
+  }
+
+  /** Looks up as much of the path as exists, with execute access to each searched directory. */
+  public ResolvedPath resolvePath(Caller caller, String text) throws ChainFsException {
+    FilePath path = FilePath.parse(text);
+    List<DirectoryEntry> entries = new ArrayList<>(path.getDepth() + 1);
+    DirectoryEntry entry = getRoot();
+    entries.add(entry);
+    for (String name : path.names()) {
+      if (!entry.isDirectory()) {
+        break;
+      }
+      Permissions.checkAccess(caller, entry.inode(), Permissions.EXECUTE, path);
+      Inode child =
+          records.get(Table.DIRECTORY_ENTRIES, DirectoryEntry.createKey(entry.getFileId(), name));
+      if (child == null) {
+        break;
+      }
+      entry = new DirectoryEntry(entry.getFileId(), name, child);
+      entries.add(entry);
+    }
+    return new ResolvedPath(path, entries);
+  }
+
+  /** Applies the same checks as a lookup by path, because file IDs are guessable. */
+  ResolvedPath resolveFileId(Caller caller, long fileId) throws ChainFsException {
+    ResolvedPath resolved = findPath(fileId);
+    String subject = "fileId=" + fileId;
+    if (resolved == null || resolved.isInTrash()) {
+      throw new ChainFsException(FILE_NOT_FOUND, "no such file: " + subject);
+    }
+    for (DirectoryEntry ancestor : resolved.entries().subList(0, resolved.getExistingDepth())) {
+      Permissions.checkAccess(caller, ancestor.inode(), Permissions.EXECUTE, subject);
+    }
+    return resolved;
+  }
+
+  /**
+   * Returns null if the inode or one of its ancestors is unlinked. An entry of the trash appears as
+   * a child of the root.
+   */
+  public @Nullable ResolvedPath findPath(long fileId) {
+    List<DirectoryEntry> entries = new ArrayList<>();
+    for (long id = fileId; id != ROOT_ID && id != NO_PARENT_ID; ) {
+      DirectoryEntry entry = findEntry(id);
+      if (entry == null) {
+        return null;
+      }
+      entries.add(entry);
+      id = entry.parentId();
+    }
+    entries.add(getRoot());
+    Collections.reverse(entries);
+    return new ResolvedPath(
+        new FilePath(entries.stream().skip(1).map(DirectoryEntry::name).toList()), entries);
+  }
+
+  /** Returns null for the root and for an unlinked inode. */
+  public @Nullable DirectoryEntry findEntry(long fileId) {
+    InodeLink link = findLink(fileId);
+    if (link == null) {
+      return null;
+    }
+    Key key = DirectoryEntry.createKey(link.getParentId(), link.getName());
+    return new DirectoryEntry(
+        link.getParentId(), link.getName(), records.getExisting(Table.DIRECTORY_ENTRIES, key));
+  }
+
+  public @Nullable InodeLink findLink(long fileId) {
+    return records.get(Table.INODE_LINKS, Table.INODE_LINKS.createKey(fileId));
+  }
+
+  long getParentId(long fileId) {
+    InodeLink link = fileId == ROOT_ID ? null : findLink(fileId);
+    return link == null ? NO_PARENT_ID : link.getParentId();
+  }
+
+  public List<DirectoryEntry> listChildren(Inode directory, String startAfter, int limit) {
+    Key prefix = Table.DIRECTORY_ENTRIES.createKey(directory.getFileId());
+    // The child count ends the scan before any tombstones that follow the last child.
+    int rowLimit = (int) Math.min(limit, directory.getChildCount());
+    return records
+        .scan(
+            Table.DIRECTORY_ENTRIES,
+            prefix.append(startAfter).getSuccessor(),
+            prefix.getPrefixEnd(),
+            rowLimit)
+        .stream()
+        .map(
+            row ->
+                new DirectoryEntry(
+                    directory.getFileId(), row.key().getTextAfter(prefix), row.value()))
+        .toList();
+  }
+
+  DirectoryEntry linkChild(DirectoryEntry parent, String name, Inode inode, long timeMillis) {
+    DirectoryEntry child = new DirectoryEntry(parent.getFileId(), name, inode);
+    addEntry(child);
+    usage.addEntry(child);
+    addChildCount(parent, 1, timeMillis);
+    return child;
+  }
+
+  public void unlinkChild(DirectoryEntry parent, DirectoryEntry child, long timeMillis) {
+    removeEntry(child);
+    usage.subtractEntry(child);
+    addChildCount(parent, -1, timeMillis);
+  }
+
+  /** Stores an entry without updating its parent. */
+  public void addEntry(DirectoryEntry entry) {
+    updateInode(entry, entry.inode());
+    records.put(
+        Table.INODE_LINKS,
+        Table.INODE_LINKS.createKey(entry.getFileId()),
+        InodeLink.newBuilder().setParentId(entry.parentId()).setName(entry.name()).build());
+  }
+
+  /** Removes an entry without updating its parent. */
+  public void removeEntry(DirectoryEntry entry) {
+    records.delete(entry.getKey());
+    records.delete(Table.INODE_LINKS.createKey(entry.getFileId()));
+  }
+
+  /** {@code entry} must have the stored length of its file. */
+  public void updateInode(DirectoryEntry entry, Inode inode) {
+    usage.addLength(entry, inode.getSealedLength() - entry.inode().getSealedLength());
+    records.put(Table.DIRECTORY_ENTRIES, entry.getKey(), inode);
+  }
+
+  private void addChildCount(DirectoryEntry directory, int delta, long timeMillis) {
+    // The running command may have changed the directory since it resolved the path.
+    Inode current =
+        requireNonNullElse(
+            records.get(Table.DIRECTORY_ENTRIES, directory.getKey()), directory.inode());
+    updateInode(
+        directory,
+        current.toBuilder()
+            .setChildCount(current.getChildCount() + delta)
+            .setModificationTimeMillis(timeMillis)
+            .build());
+  }
+
+  private DirectoryEntry getRoot() {
+    return new DirectoryEntry(
+        NO_PARENT_ID,
+        "",
+        requireNonNullElse(records.get(Table.DIRECTORY_ENTRIES, ROOT_KEY), INITIAL_ROOT));
+  }
+}

@@ -1,0 +1,271 @@
+package io.chainfs.metadata.state.namespace;
+
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.TrashRecord;
+import io.chainfs.metadata.state.Arguments;
+import io.chainfs.metadata.state.Tables;
+import io.chainfs.metadata.state.deletion.Reclaimer;
+import io.chainfs.metadata.state.deletion.TrashCommands;
+import io.chainfs.metadata.state.lease.WriterCommands;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.CreateDirectoriesRequest;
+import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.RenameRequest;
+import io.chainfs.protocol.message.RestoreTrashRequest;
+import io.chainfs.protocol.message.SetAttributesRequest;
+import java.util.List;
+
+/** Commands that change the directory tree. Each validates completely before its first write. */
+public final class NamespaceCommands {
+  private static final int DEFAULT_FILE_MODE = 0644;
+  private static final int MAX_MODE = 07777;
+
+  /** The owner can always create entries in an implicitly created ancestor. */
+  private static final int ANCESTOR_MODE_BITS = 0300;
+
+  private final Tables tables;
+  private final Namespace namespace;
+  private final WriterCommands writers;
+  private final TrashCommands trash;
+  private final Reclaimer reclaimer;
+
+  public NamespaceCommands(
+      Tables tables, WriterCommands writers, TrashCommands trash, Reclaimer reclaimer) {
+    this.tables = tables;
+    this.namespace = tables.namespace;
+    this.writers = writers;
+    this.trash = trash;
+    this.reclaimer = reclaimer;
+  }
+
+  public OpenWriterResponse createFile(Command command, long timeMillis) throws ChainFsException {
+    Caller caller = command.getCaller();
+    CreateRequest request = command.getCreate().getRequest();
+    int mode = request.hasMode() ? checkMode(request.getMode()) : DEFAULT_FILE_MODE;
+    Arguments.checkRange(
+        "blockSize", request.getBlockSize(), Limits.MIN_BLOCK_BYTES, Limits.MAX_BLOCK_BYTES);
+    ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
+    if (!request.getOverwrite()) {
+      resolved.checkAbsent();
+    } else if (resolved.exists()) {
+      tables.leases.requireClosedFile(caller, resolved, Permissions.WRITE);
+      resolved.checkUnlink(caller);
+    }
+    DirectoryEntry ancestor =
+        request.getCreateParents() ? resolved.requireAncestor() : resolved.requireParent();
+    Permissions.checkAccess(caller, ancestor.inode(), Permissions.WRITE, resolved.path());
+    tables.leases.checkCapacity();
+    tables.quotas.checkGrowth(resolved, List.of(), 0, countMissingEntries(resolved));
+
+    if (resolved.exists()) {
+      deleteEntry(ancestor, resolved.getLastEntry(), timeMillis);
+    }
+    int parentMode =
+        command.getCreate().getInheritParentMode()
+            ? Permissions.deriveParentMode(ancestor.inode().getMode(), mode)
+            : Namespace.DEFAULT_DIRECTORY_MODE;
+    DirectoryEntry parent = createAncestors(caller, resolved, ancestor, parentMode, timeMillis);
+    Inode file =
+        createInode(caller, parent, mode, timeMillis).setBlockSize(request.getBlockSize()).build();
+    tables.counters.addInodeCount(file, 1);
+    namespace.linkChild(parent, resolved.path().getLastName(), file, timeMillis);
+    return writers.grantLease(
+        command,
+        resolved.path(),
+        file,
+        command.getCreate().getStorageIdsList(),
+        request.getFirstBlockCapacity());
+  }
+
+  public OpenWriterResponse appendFile(Command command) throws ChainFsException {
+    ResolvedPath resolved =
+        namespace.resolvePath(command.getCaller(), command.getAppend().getPath());
+    tables.leases.requireClosedFile(command.getCaller(), resolved, Permissions.WRITE);
+    tables.leases.checkCapacity();
+    return writers.grantLease(
+        command,
+        resolved.path(),
+        resolved.getLastEntry().inode(),
+        command.getAppend().getStorageIdsList(),
+        command.getAppend().getFirstBlockCapacity());
+  }
+
+  public void createDirectories(Caller caller, CreateDirectoriesRequest request, long timeMillis)
+      throws ChainFsException {
+    int mode = request.hasMode() ? checkMode(request.getMode()) : Namespace.DEFAULT_DIRECTORY_MODE;
+    ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
+    if (resolved.exists() && resolved.getLastEntry().isDirectory()) {
+      return;
+    }
+    resolved.checkAbsent();
+    DirectoryEntry ancestor = resolved.requireAncestor();
+    Permissions.checkAccess(caller, ancestor.inode(), Permissions.WRITE, resolved.path());
+    tables.quotas.checkGrowth(resolved, List.of(), 0, countMissingEntries(resolved));
+
+    DirectoryEntry parent =
+        createAncestors(caller, resolved, ancestor, mode | ANCESTOR_MODE_BITS, timeMillis);
+    createDirectory(caller, parent, resolved.path().getLastName(), mode, timeMillis);
+  }
+
+  public void renamePath(Caller caller, RenameRequest request, long timeMillis)
+      throws ChainFsException {
+    ResolvedPath source = namespace.resolvePath(caller, request.getSource());
+    ResolvedPath destination = namespace.resolvePath(caller, request.getDestination());
+    DirectoryEntry entry = source.requireEntry();
+    DirectoryEntry sourceParent = source.checkUnlink(caller);
+    if (destination.path().equals(source.path())) {
+      return;
+    }
+    if (entry.isDirectory() && destination.path().startsWith(source.path())) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT,
+          "cannot move %s into its own subtree: %s".formatted(source.path(), destination.path()));
+    }
+    if (!request.getOverwrite()) {
+      destination.checkAbsent();
+    }
+    DirectoryEntry destinationParent = destination.requireParent();
+    Permissions.checkAccess(
+        caller, destinationParent.inode(), Permissions.WRITE, destination.path());
+    if (destination.exists()) {
+      destination.checkUnlink(caller);
+      if (entry.isDirectory()) {
+        destination.requireDirectory();
+        destination.checkNoChildren();
+      } else {
+        tables.leases.checkClosed(destination);
+      }
+      long replacedLength = destination.getLastEntry().inode().getSealedLength();
+      tables.quotas.checkGrowth(destination, List.of(source), -replacedLength, -1);
+    } else {
+      tables.quotas.checkGrowth(destination, List.of(source), 0, 0);
+    }
+    new PathLimitCheck(namespace, tables.usage, destination.path())
+        .checkMove(entry.inode(), source.path());
+
+    if (destination.exists()) {
+      deleteEntry(destinationParent, destination.getLastEntry(), timeMillis);
+    }
+    namespace.unlinkChild(sourceParent, entry, timeMillis);
+    namespace.linkChild(
+        destinationParent, destination.path().getLastName(), entry.inode(), timeMillis);
+    tables.leases.getTree().updateParent(entry.getFileId());
+  }
+
+  public CommandResult deletePath(Caller caller, DeleteRequest request, long timeMillis)
+      throws ChainFsException {
+    ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
+    DirectoryEntry entry = resolved.requireEntry();
+    DirectoryEntry parent = resolved.checkUnlink(caller);
+    if (!request.getRecursive()) {
+      resolved.checkNoChildren();
+    }
+    if (request.getUseTrash()) {
+      trash.moveToTrash(resolved, caller.getUser(), /* expired= */ false, timeMillis);
+      return CommandResult.getDefaultInstance();
+    }
+    deleteEntry(parent, entry, timeMillis);
+    if (!tables.leases.getTree().updateParent(entry.getFileId())) {
+      return CommandResult.getDefaultInstance();
+    }
+    reclaimer.revokeLeases(entry.getFileId());
+    return CommandResult.newBuilder().setDeletedFileId(entry.getFileId()).build();
+  }
+
+  public void restoreEntry(Caller caller, RestoreTrashRequest request, long timeMillis)
+      throws ChainFsException {
+    FilePath originalPath = FilePath.parse(request.getPath());
+    TrashRecord record = tables.trash.requireEntry(caller, originalPath, request.getTrashId());
+    ResolvedPath source = requireNonNull(namespace.findPath(record.getFileId()));
+    Inode inode = source.getLastEntry().inode();
+    ResolvedPath destination = namespace.resolvePath(caller, request.getDestination());
+    destination.checkAbsent();
+    DirectoryEntry ancestor = destination.requireAncestor();
+    Permissions.checkAccess(caller, ancestor.inode(), Permissions.WRITE, destination.path());
+    tables.quotas.checkGrowth(
+        destination, List.of(source), 0, countMissingEntries(destination) - 1);
+    new PathLimitCheck(namespace, tables.usage, destination.path()).checkMove(inode, originalPath);
+
+    tables.trash.removeEntry(record);
+    namespace.removeEntry(source.getLastEntry());
+    int parentMode = Permissions.deriveParentMode(ancestor.inode().getMode(), inode.getMode());
+    DirectoryEntry parent = createAncestors(caller, destination, ancestor, parentMode, timeMillis);
+    namespace.linkChild(parent, destination.path().getLastName(), inode, timeMillis);
+    tables.leases.getTree().updateParent(inode.getFileId());
+  }
+
+  public void setAttributes(Caller caller, SetAttributesRequest request) throws ChainFsException {
+    ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
+    DirectoryEntry entry = resolved.requireEntry();
+    Inode.Builder inode = entry.inode().toBuilder();
+    if (request.hasMode()) {
+      inode.setMode(checkMode(request.getMode()));
+    }
+    if (request.hasOwner()) {
+      inode.setOwner(Arguments.checkLabel("owner", request.getOwner()));
+    }
+    if (request.hasGroup()) {
+      inode.setGroup(Arguments.checkLabel("group", request.getGroup()));
+    }
+    if (request.hasModificationTimeMillis()) {
+      inode.setModificationTimeMillis(request.getModificationTimeMillis());
+    }
+    if (request.hasAccessTimeMillis()) {
+      inode.setAccessTimeMillis(request.getAccessTimeMillis());
+    }
+    Permissions.checkSetAttributes(caller, entry.inode(), request, resolved.path());
+    namespace.updateInode(entry, inode.build());
+  }
+
+  private static int countMissingEntries(ResolvedPath resolved) {
+    return resolved.path().getDepth() - resolved.getExistingDepth();
+  }
+
+  private static int checkMode(int mode) throws ChainFsException {
+    Arguments.checkRange("mode", mode, 0, MAX_MODE);
+    return mode;
+  }
+
+  private void deleteEntry(DirectoryEntry parent, DirectoryEntry entry, long timeMillis) {
+    namespace.unlinkChild(parent, entry, timeMillis);
+    reclaimer.releaseInode(entry.inode());
+  }
+
+  /** Creates the missing directories below {@code ancestor} and returns the path's parent. */
+  private DirectoryEntry createAncestors(
+      Caller caller, ResolvedPath resolved, DirectoryEntry ancestor, int mode, long timeMillis) {
+    DirectoryEntry parent = ancestor;
+    List<String> names = resolved.path().names();
+    for (int index = resolved.getExistingDepth(); index < names.size() - 1; index++) {
+      parent = createDirectory(caller, parent, names.get(index), mode, timeMillis);
+    }
+    return parent;
+  }
+
+  private DirectoryEntry createDirectory(
+      Caller caller, DirectoryEntry parent, String name, int mode, long timeMillis) {
+    Inode directory = createInode(caller, parent, mode, timeMillis).setDirectory(true).build();
+    tables.counters.addInodeCount(directory, 1);
+    return namespace.linkChild(parent, name, directory, timeMillis);
+  }
+
+  private Inode.Builder createInode(
+      Caller caller, DirectoryEntry parent, int mode, long timeMillis) {
+    return Inode.newBuilder()
+        .setFileId(tables.counters.issueFileId())
+        .setMode(mode)
+        .setOwner(caller.getUser())
+        .setGroup(parent.inode().getGroup())
+        .setModificationTimeMillis(timeMillis)
+        .setAccessTimeMillis(timeMillis);
+  }
+}

@@ -1,0 +1,239 @@
+package io.chainfs.metadata.state.namespace;
+
+import static io.chainfs.protocol.message.ErrorCode.FILE_TRUNCATED;
+
+import com.google.protobuf.ByteString;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.TrashRecord;
+import io.chainfs.metadata.message.UsageRecord;
+import io.chainfs.metadata.state.Arguments;
+import io.chainfs.metadata.state.Tables;
+import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.block.FileBlockIndex;
+import io.chainfs.metadata.state.deletion.RetentionScan;
+import io.chainfs.metadata.state.deletion.TrashTable;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.ListDirectoryRequest;
+import io.chainfs.protocol.message.ListDirectoryResponse;
+import io.chainfs.protocol.message.ListTrashResponse;
+import io.chainfs.protocol.message.LocateBlocksRequest;
+import io.chainfs.protocol.message.LocateBlocksResponse;
+import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.TrashSelection;
+import io.chainfs.protocol.message.UsageInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+
+/** Answers namespace queries from the applied state, with permission checks. */
+public final class NamespaceReader {
+  /** A page of a file's blocks. It is valid until the next log entry is applied. */
+  public interface BlockPage {
+    /**
+     * Adds the locations and tokens.
+     *
+     * @param isDegraded tests a storage ID
+     * @param tokenFactory creates the read token for a block ID
+     */
+    LocateBlocksResponse createResponse(
+        LongPredicate isDegraded, LongFunction<ByteString> tokenFactory);
+  }
+
+  private final Tables tables;
+
+  public NamespaceReader(Tables tables) {
+    this.tables = tables;
+  }
+
+  public FileInfo getStatus(Caller caller, String path) throws ChainFsException {
+    ResolvedPath resolved = tables.namespace.resolvePath(caller, path);
+    return createFileInfo(resolved.path().toString(), resolved.requireEntry().inode());
+  }
+
+  public ListDirectoryResponse listDirectory(Caller caller, ListDirectoryRequest request)
+      throws ChainFsException {
+    int pageSize = getPageSize(request.getLimit());
+    Arguments.checkTextLength("startAfter", request.getStartAfter(), Limits.MAX_NAME_BYTES);
+    ResolvedPath resolved = tables.namespace.resolvePath(caller, request.getPath());
+    Inode directory = resolved.requireDirectory().inode();
+    Permissions.checkAccess(
+        caller, directory, Permissions.READ | Permissions.EXECUTE, resolved.path());
+    List<DirectoryEntry> children =
+        tables.namespace.listChildren(directory, request.getStartAfter(), pageSize + 1);
+    ListDirectoryResponse.Builder response =
+        ListDirectoryResponse.newBuilder().setHasMore(children.size() > pageSize);
+    children.stream()
+        .limit(pageSize)
+        .forEach(child -> response.addEntries(createFileInfo(child.name(), child.inode())));
+    return response.build();
+  }
+
+  public BlockPage findBlocks(Caller caller, LocateBlocksRequest request) throws ChainFsException {
+    int pageSize = getPageSize(request.getLimit());
+    Arguments.checkRange("offset", request.getOffset(), 0, Long.MAX_VALUE);
+    ResolvedPath resolved =
+        request.getFileId() == 0
+            ? tables.namespace.resolvePath(caller, request.getPath())
+            : tables.namespace.resolveFileId(caller, request.getFileId());
+    Inode file = requireReadableFile(caller, resolved);
+    if (request.hasTruncationCount() && request.getTruncationCount() != file.getTruncationCount()) {
+      throw new ChainFsException(
+          FILE_TRUNCATED, "file was truncated after it was opened: " + resolved.path());
+    }
+    List<FileBlockIndex.Extent> extents =
+        new ArrayList<>(tables.fileBlocks.listExtents(file, request.getOffset(), pageSize + 1));
+    long fileOffset = file.getSealedLength();
+    // No offset selects an open block other than the first, so a page holds all of them or none.
+    boolean hasMore = extents.size() > pageSize;
+    if (hasMore) {
+      extents.remove(pageSize);
+    } else {
+      List<BlockRecord> openBlocks =
+          getOpenBlocks(file).stream().takeWhile(block -> block.getStamp() != 0).toList();
+      hasMore = !extents.isEmpty() && extents.size() + openBlocks.size() > pageSize;
+      for (BlockRecord block : hasMore ? List.<BlockRecord>of() : openBlocks) {
+        extents.add(new FileBlockIndex.Extent(fileOffset, block.getLength(), block));
+        fileOffset += block.getCapacity();
+      }
+    }
+    LocateBlocksResponse.Builder response =
+        LocateBlocksResponse.newBuilder()
+            .setFile(createFileInfo(resolved.path().toString(), file))
+            .setHasMore(hasMore);
+    return (isDegraded, tokenFactory) -> {
+      response.clearBlocks();
+      for (FileBlockIndex.Extent extent : extents) {
+        response.addBlocks(
+            locateBlock(extent, isDegraded)
+                .setToken(tokenFactory.apply(extent.block().getBlockId())));
+      }
+      return response.build();
+    };
+  }
+
+  public UsageInfo getUsage(Caller caller, String path) throws ChainFsException {
+    tables.usage.checkComplete();
+    ResolvedPath resolved = tables.namespace.resolvePath(caller, path);
+    Inode inode = resolved.requireEntry().inode();
+    if (inode.getDirectory()) {
+      Permissions.checkAccess(
+          caller, inode, Permissions.READ | Permissions.EXECUTE, resolved.path());
+    }
+    UsageRecord usage = tables.usage.getUsage(inode);
+    UsageInfo.Builder info =
+        UsageInfo.newBuilder()
+            .setSealedLength(usage.getSealedLength())
+            .setFileCount(usage.getFileCount())
+            .setDirectoryCount(usage.getDirectoryCount())
+            .setQuota(usage.getQuota());
+    Optional.ofNullable(tables.retention.findRule(inode.getFileId())).ifPresent(info::setRetention);
+    return info.build();
+  }
+
+  public ListTrashResponse listTrash(Caller caller, TrashSelection selection)
+      throws ChainFsException {
+    TrashTable.Page page = tables.trash.listEntries(caller, selection);
+    return ListTrashResponse.newBuilder()
+        .addAllEntries(page.entries().stream().map(TrashRecord::getInfo).toList())
+        .setNextPageToken(page.nextPageToken())
+        .build();
+  }
+
+  public boolean hasTrash() {
+    return tables.trash.hasQueuedEntries();
+  }
+
+  public boolean hasExpiredTrash(Duration retention) {
+    return tables.trash.hasEntriesDeletedBy(
+        tables.counters.getElapsedMillis() - retention.toMillis());
+  }
+
+  /** Returns whether entries of format version 1 remain to be counted. */
+  public boolean hasUncountedEntries() {
+    return !tables.usage.isComplete() && tables.counters.getSummary().getLastFileId() > 0;
+  }
+
+  public RetentionScan createRetentionScan() {
+    return new RetentionScan(tables);
+  }
+
+  public SubtreeCheck createSubtreeCheck(Caller caller, String path) {
+    return new SubtreeCheck(tables.namespace, caller, path);
+  }
+
+  public List<BlockRecord> listFileBlocks(
+      Caller caller, String path, int startBlockIndex, int limit) throws ChainFsException {
+    Arguments.checkRange("startBlockIndex", startBlockIndex, 0, Integer.MAX_VALUE);
+    Inode file = requireReadableFile(caller, tables.namespace.resolvePath(caller, path));
+    long offset = tables.fileBlocks.getFileOffset(file, startBlockIndex);
+    return Stream.concat(
+            tables.fileBlocks.listExtents(file, offset, limit).stream()
+                .map(FileBlockIndex.Extent::block),
+            getOpenBlocks(file).stream().filter(block -> block.getBlockIndex() >= startBlockIndex))
+        .limit(limit)
+        .toList();
+  }
+
+  private LocatedBlock.Builder locateBlock(FileBlockIndex.Extent extent, LongPredicate isDegraded) {
+    BlockRecord block = extent.block();
+    LocatedBlock.Builder located =
+        LocatedBlock.newBuilder()
+            .setBlockId(block.getBlockId())
+            .setBlockIndex(block.getBlockIndex())
+            .setFileOffset(extent.fileOffset())
+            .setLength(extent.length())
+            .setCapacity(block.getCapacity())
+            .setSealed(block.getSealed())
+            .setVisibleLength(block.getVisibleLength())
+            .setRestartSettled(block.getRestartSettledStamp() == block.getStamp())
+            .setStamp(block.getStamp());
+    List<ReplicaLocation> trailingReplicas = new ArrayList<>();
+    for (ReplicaRecord replica : Blocks.getValidReplicas(block)) {
+      if (block.getSealed() && tables.nodes.isReplaced(replica.getStorageId())) {
+        continue;
+      }
+      boolean degraded = isDegraded.test(replica.getStorageId());
+      if (degraded) {
+        located.addDegradedReplicaIds(replica.getReplicaId());
+      }
+      if (block.getSealed() && (degraded || !tables.nodes.isCounted(replica))) {
+        trailingReplicas.add(tables.nodes.getLocation(replica));
+      } else {
+        located.addReplicas(tables.nodes.getLocation(replica));
+      }
+    }
+    return located.addAllReplicas(trailingReplicas);
+  }
+
+  private List<BlockRecord> getOpenBlocks(Inode inode) {
+    OpenFile file = tables.leases.getFiles().get(inode.getFileId());
+    return file == null ? List.of() : tables.blocks.getOpenBlocks(file);
+  }
+
+  private FileInfo createFileInfo(String path, Inode inode) {
+    return Namespace.createFileInfo(path, inode, tables.leases.isOpen(inode.getFileId()));
+  }
+
+  private static Inode requireReadableFile(Caller caller, ResolvedPath resolved)
+      throws ChainFsException {
+    Inode file = resolved.requireFile().inode();
+    Permissions.checkAccess(caller, file, Permissions.READ, resolved.path());
+    return file;
+  }
+
+  private static int getPageSize(int limit) throws ChainFsException {
+    Arguments.checkRange("limit", limit, 0, Integer.MAX_VALUE);
+    return limit == 0 ? Limits.MAX_PAGE_ENTRIES : Math.min(limit, Limits.MAX_PAGE_ENTRIES);
+  }
+}

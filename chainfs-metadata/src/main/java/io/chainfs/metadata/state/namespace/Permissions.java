@@ -1,0 +1,114 @@
+package io.chainfs.metadata.state.namespace;
+
+import static io.chainfs.protocol.message.ErrorCode.PERMISSION_DENIED;
+
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Role;
+import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.transport.PeerIdentity;
+
+/** POSIX owner, group and mode checks. They apply only to authenticated peers of role USER. */
+public final class Permissions {
+  public static final int READ = 4;
+  public static final int WRITE = 2;
+  static final int EXECUTE = 1;
+
+  private static final int STICKY_BIT = 01000;
+
+  private Permissions() {}
+
+  public static Caller createCaller(PeerIdentity peer) {
+    Caller.Builder caller = Caller.newBuilder().setUser(peer.name()).setAddress(peer.address());
+    if (peer.authenticated() && !peer.role().includes(Role.ADMIN)) {
+      caller.setRestricted(true).addAllGroups(peer.groups());
+    }
+    return caller.build();
+  }
+
+  /** Handles are guessable, so only the user who opened a file may use its lease. */
+  public static boolean mayUseLease(Caller caller, OpenFile file) {
+    return !caller.getRestricted() || caller.getUser().equals(file.getUser());
+  }
+
+  /**
+   * Returns the mode of a new file's missing parents: that of the deepest existing ancestor,
+   * without the classes that {@code fileMode} excludes. A shared ancestor such as /tmp does not
+   * pass on its write access.
+   */
+  static int deriveParentMode(int ancestorMode, int fileMode) {
+    int classMask = ((fileMode & 0070) == 0 ? 0 : 0070) | ((fileMode & 0007) == 0 ? 0 : 0007);
+    boolean shared = (ancestorMode & (STICKY_BIT | WRITE)) != 0;
+    int deniedWriteBits = shared ? 0022 & ~fileMode : 0;
+    return 0700 | (ancestorMode & classMask & ~deniedWriteBits);
+  }
+
+  /** Checks access to {@code inode}, which is {@code path} or one of its ancestors. */
+  public static void checkAccess(Caller caller, Inode inode, int access, Object path)
+      throws ChainFsException {
+    if (!caller.getRestricted()) {
+      return;
+    }
+    int shift =
+        actsAsOwner(caller, inode) ? 6 : caller.getGroupsList().contains(inode.getGroup()) ? 3 : 0;
+    int missing = access & ~(inode.getMode() >> shift);
+    if (missing != 0) {
+      String name = missing >= READ ? "read" : missing >= WRITE ? "write" : "execute";
+      throw createDenial(
+          caller,
+          path,
+          "needs %s access to a %s with owner=%s group=%s mode=%04o"
+              .formatted(
+                  name,
+                  inode.getDirectory() ? "directory" : "file",
+                  inode.getOwner(),
+                  inode.getGroup(),
+                  inode.getMode()));
+    }
+  }
+
+  static void checkUnlink(Caller caller, Inode parent, Inode child, FilePath path)
+      throws ChainFsException {
+    checkAccess(caller, parent, WRITE, path);
+    if ((parent.getMode() & STICKY_BIT) != 0
+        && !actsAsOwner(caller, parent)
+        && !actsAsOwner(caller, child)) {
+      throw createDenial(
+          caller, path, "cannot remove other users' entries from a sticky directory");
+    }
+  }
+
+  static void checkSetAttributes(
+      Caller caller, Inode inode, SetAttributesRequest request, FilePath path)
+      throws ChainFsException {
+    if (!caller.getRestricted()) {
+      return;
+    }
+    if (!actsAsOwner(caller, inode)) {
+      if (request.hasMode() || request.hasOwner() || request.hasGroup()) {
+        throw createDenial(caller, path, "is not the owner");
+      }
+      checkAccess(caller, inode, WRITE, path);
+    }
+    if (request.hasOwner() && !request.getOwner().equals(inode.getOwner())) {
+      throw createDenial(caller, path, "needs role=ADMIN to change the owner");
+    }
+    if (request.hasGroup()
+        && !request.getGroup().equals(inode.getGroup())
+        && !caller.getGroupsList().contains(request.getGroup())) {
+      throw createDenial(caller, path, "is not a member of group=" + request.getGroup());
+    }
+  }
+
+  public static ChainFsException createDenial(Caller caller, Object path, String reason) {
+    return new ChainFsException(
+        PERMISSION_DENIED,
+        "permission denied for %s: user=%s %s".formatted(path, caller.getUser(), reason));
+  }
+
+  private static boolean actsAsOwner(Caller caller, Inode inode) {
+    return !caller.getRestricted() || caller.getUser().equals(inode.getOwner());
+  }
+}

@@ -1,0 +1,154 @@
+package io.chainfs.metadata.state.namespace;
+
+import static io.chainfs.protocol.message.ErrorCode.OVERLOADED;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.InodeLink;
+import io.chainfs.metadata.message.UsageRecord;
+import io.chainfs.metadata.message.UsageScan;
+import io.chainfs.metadata.state.store.Key;
+import io.chainfs.metadata.state.store.RecordStore;
+import io.chainfs.metadata.state.store.Table;
+import io.chainfs.protocol.ChainFsException;
+import java.util.List;
+
+/**
+ * The totals below each directory. Every change of an entry is added to all of its ancestors, so
+ * that a quota check, a rename and a delete never visit a subtree.
+ *
+ * <p>Format version 1 has no totals. A scan counts its entries in key order while commands
+ * continue, and a change propagates only through entries that the scan has passed.
+ */
+public final class UsageTable {
+  public static final int SCAN_STEP_SIZE = 1024;
+
+  private final RecordStore records;
+  private UsageScan scan;
+
+  public UsageTable(RecordStore records) {
+    this.records = records;
+    scan =
+        requireNonNullElse(
+            records.get(Table.USAGE_SCAN, Table.USAGE_SCAN.prefix()),
+            UsageScan.getDefaultInstance());
+  }
+
+  boolean isComplete() {
+    return scan.getComplete();
+  }
+
+  void checkComplete() throws ChainFsException {
+    if (!isComplete()) {
+      throw new ChainFsException(
+          OVERLOADED,
+          "directory usage is still being counted after the upgrade from formatVersion=1");
+    }
+  }
+
+  /** Runs the scan's first step, which completes it in a new or small namespace. */
+  public void startScan() {
+    if (!isComplete() && scan.getLastKey().isEmpty()) {
+      runScanStep();
+    }
+  }
+
+  public void runScanStep() {
+    if (isComplete()) {
+      return;
+    }
+    Key prefix = Table.DIRECTORY_ENTRIES.prefix();
+    Key start = scan.getLastKey().isEmpty() ? prefix : getLastKey().getSuccessor();
+    List<RecordStore.Row<Inode>> rows =
+        records.scan(Table.DIRECTORY_ENTRIES, start, prefix.getPrefixEnd(), SCAN_STEP_SIZE);
+    for (RecordStore.Row<Inode> row : rows) {
+      scan = UsageScan.newBuilder().setLastKey(ByteString.copyFrom(row.key().getBytes())).build();
+      long parentId = row.key().getLongAfter(prefix);
+      addEntry(
+          new DirectoryEntry(
+              parentId, row.key().getTextAfter(prefix.append(parentId)), row.value()));
+    }
+    if (rows.size() < SCAN_STEP_SIZE) {
+      scan = UsageScan.newBuilder().setComplete(true).build();
+    }
+    records.put(Table.USAGE_SCAN, Table.USAGE_SCAN.prefix(), scan);
+  }
+
+  UsageRecord getUsageBelow(long directoryId) {
+    return requireNonNullElse(
+        records.get(Table.USAGE, Table.USAGE.createKey(directoryId)),
+        UsageRecord.getDefaultInstance());
+  }
+
+  /** Returns the usage of a file, or of a directory with itself included in the count. */
+  public UsageRecord getUsage(Inode inode) {
+    if (!inode.getDirectory()) {
+      return UsageRecord.newBuilder()
+          .setFileCount(1)
+          .setSealedLength(inode.getSealedLength())
+          .build();
+    }
+    UsageRecord below = getUsageBelow(inode.getFileId());
+    return below.toBuilder().setDirectoryCount(below.getDirectoryCount() + 1).build();
+  }
+
+  void addEntry(DirectoryEntry entry) {
+    updateAncestors(entry, getUsage(entry.inode()), 1);
+  }
+
+  void subtractEntry(DirectoryEntry entry) {
+    updateAncestors(entry, getUsage(entry.inode()), -1);
+  }
+
+  void addLength(DirectoryEntry file, long byteCount) {
+    if (byteCount != 0) {
+      updateAncestors(file, UsageRecord.newBuilder().setSealedLength(byteCount).build(), 1);
+    }
+  }
+
+  void storeUsage(long directoryId, UsageRecord usage) {
+    records.put(Table.USAGE, Table.USAGE.createKey(directoryId), usage);
+  }
+
+  public void removeDirectory(long directoryId) {
+    records.delete(Table.USAGE.createKey(directoryId));
+  }
+
+  private void updateAncestors(DirectoryEntry entry, UsageRecord change, int sign) {
+    int depth = change.getMaxDepth();
+    int pathBytes = change.getMaxPathBytes();
+    String name = entry.name();
+    for (long id = entry.parentId(); id != Namespace.NO_PARENT_ID && isCounted(id, name); ) {
+      InodeLink link =
+          id == Namespace.ROOT_ID
+              ? InodeLink.getDefaultInstance()
+              : records.get(Table.INODE_LINKS, Table.INODE_LINKS.createKey(id));
+      if (link == null) {
+        return; // The directory is deleted.
+      }
+      depth++;
+      pathBytes += FilePath.getComponentBytes(name);
+      UsageRecord usage = getUsageBelow(id);
+      storeUsage(
+          id,
+          usage.toBuilder()
+              .setSealedLength(usage.getSealedLength() + sign * change.getSealedLength())
+              .setFileCount(usage.getFileCount() + sign * change.getFileCount())
+              .setDirectoryCount(usage.getDirectoryCount() + sign * change.getDirectoryCount())
+              .setMaxDepth(Math.max(usage.getMaxDepth(), depth))
+              .setMaxPathBytes(Math.max(usage.getMaxPathBytes(), pathBytes))
+              .build());
+      id = link.getParentId();
+      name = link.getName();
+    }
+  }
+
+  private boolean isCounted(long parentId, String name) {
+    return isComplete() || DirectoryEntry.createKey(parentId, name).compareTo(getLastKey()) <= 0;
+  }
+
+  private Key getLastKey() {
+    return new Key(scan.getLastKey().toByteArray());
+  }
+}

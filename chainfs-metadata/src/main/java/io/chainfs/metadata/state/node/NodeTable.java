@@ -1,0 +1,152 @@
+package io.chainfs.metadata.state.node;
+
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
+import static io.chainfs.protocol.message.ErrorCode.NOT_REGISTERED;
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.message.NodeSequence;
+import io.chainfs.metadata.message.RecordLivenessCommand;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.SetMaintenanceCommand;
+import io.chainfs.metadata.state.Notifications;
+import io.chainfs.metadata.state.store.RecordStore;
+import io.chainfs.metadata.state.store.Table;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ReplicaLocation;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The storage node records, mirrored in memory. */
+public final class NodeTable {
+  private final RecordStore records;
+  private final Notifications notifications;
+  private final NavigableMap<Long, NodeRecord> nodes = new TreeMap<>();
+
+  public NodeTable(RecordStore records, Notifications notifications) {
+    this.records = records;
+    this.notifications = notifications;
+    records.loadTable(Table.NODES).forEach(node -> nodes.put(node.getStorageId(), node));
+  }
+
+  public @Nullable NodeRecord findNode(long storageId) {
+    return nodes.get(storageId);
+  }
+
+  public NodeRecord requireNode(long storageId) throws ChainFsException {
+    NodeRecord node = nodes.get(storageId);
+    if (node == null) {
+      throw new ChainFsException(NOT_REGISTERED, "no node has storageId=" + storageId);
+    }
+    return node;
+  }
+
+  public Collection<NodeRecord> getNodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
+  /** The address is empty if the node has been removed since the replica was deleted. */
+  public ReplicaLocation getLocation(ReplicaRecord replica) {
+    NodeRecord node = nodes.getOrDefault(replica.getStorageId(), NodeRecord.getDefaultInstance());
+    return ReplicaLocation.newBuilder()
+        .setReplicaId(replica.getReplicaId())
+        .setStorageId(replica.getStorageId())
+        .setAddress(node.getAddress())
+        .setRack(node.getRack())
+        .build();
+  }
+
+  /** Returns whether another storage ID has registered at the node's address. */
+  public boolean isReplaced(long storageId) {
+    return requireNonNull(nodes.get(storageId)).getReplaced();
+  }
+
+  /** Returns whether the replica counts toward its block's replication. */
+  public boolean isCounted(ReplicaRecord replica) {
+    NodeRecord node = requireNonNull(nodes.get(replica.getStorageId()));
+    return replica.getState() == REPLICA_VALID
+        && !node.getDecommissioning()
+        && !node.getReplaced()
+        && !node.getUnverified()
+        && replica.getReplicaId() > node.getRestoredReplicaId();
+  }
+
+  /** Returns whether the IDs name three registered nodes on three hosts. */
+  public boolean isValidChain(List<Long> storageIds) {
+    Set<String> hosts = new HashSet<>();
+    for (long storageId : storageIds) {
+      NodeRecord node = nodes.get(storageId);
+      if (node == null || !hosts.add(node.getHost())) {
+        return false;
+      }
+    }
+    return hosts.size() == Limits.REPLICA_COUNT;
+  }
+
+  void updateNode(NodeRecord node) {
+    storeNode(node);
+    notifications.add(listener -> listener.onNodeChanged(node.getStorageId()));
+  }
+
+  void removeNode(long storageId) {
+    nodes.remove(storageId);
+    records.delete(Table.NODES.createKey(storageId));
+    notifications.add(listener -> listener.onNodeChanged(storageId));
+  }
+
+  public void recordSequence(NodeSequence sequence) {
+    NodeRecord node = nodes.get(sequence.getStorageId());
+    if (node != null
+        && node.getBootId() == sequence.getBootId()
+        && node.getDurableSequence() < sequence.getDurableSequence()) {
+      storeNode(node.toBuilder().setDurableSequence(sequence.getDurableSequence()).build());
+    }
+  }
+
+  public void recordLiveness(RecordLivenessCommand command, long elapsedMillis) {
+    command.getReachableStorageIdsList().stream()
+        .map(nodes::get)
+        .filter(Objects::nonNull)
+        .forEach(node -> storeNode(node.toBuilder().clearUnreachableSinceMillis().build()));
+    command.getUnreachableStorageIdsList().stream()
+        .map(nodes::get)
+        .filter(Objects::nonNull)
+        .forEach(
+            node -> storeNode(node.toBuilder().setUnreachableSinceMillis(elapsedMillis).build()));
+  }
+
+  public void setMaintenance(SetMaintenanceCommand command) throws ChainFsException {
+    updateNode(
+        requireNode(command.getStorageId()).toBuilder()
+            .setMaintenanceEndMillis(command.getEndMillis())
+            .build());
+  }
+
+  public void addQuarantineUsage(long storageId, int replicaCount, long byteCount) {
+    NodeRecord node = requireNonNull(nodes.get(storageId));
+    storeNode(
+        node.toBuilder()
+            .setQuarantinedReplicaCount(node.getQuarantinedReplicaCount() + replicaCount)
+            .setQuarantinedBytes(node.getQuarantinedBytes() + byteCount)
+            .build());
+  }
+
+  /** Marks the replicas up to {@code floor} as unverified on every node. */
+  public void recordRestore(long floor) {
+    List.copyOf(nodes.values())
+        .forEach(node -> storeNode(node.toBuilder().setRestoredReplicaId(floor).build()));
+  }
+
+  private void storeNode(NodeRecord node) {
+    nodes.put(node.getStorageId(), node);
+    records.put(Table.NODES, Table.NODES.createKey(node.getStorageId()), node);
+  }
+}

@@ -1,0 +1,86 @@
+package io.chainfs.metadata.state.replica;
+
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.QuarantineRecord;
+import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.node.NodeTable;
+import io.chainfs.metadata.state.store.Counters;
+import io.chainfs.metadata.state.store.Key;
+import io.chainfs.metadata.state.store.RecordStore;
+import io.chainfs.metadata.state.store.Table;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ReplicaReport;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Each node's stored replicas that no block references and no committed deletion names. */
+public final class Quarantine {
+  private final RecordStore records;
+  private final Counters counters;
+  private final NodeTable nodes;
+
+  public Quarantine(RecordStore records, Counters counters, NodeTable nodes) {
+    this.records = records;
+    this.counters = counters;
+    this.nodes = nodes;
+  }
+
+  /**
+   * Returns whether {@code block} lacks replicas and a history that a restore discarded left a
+   * complete copy of it on the node.
+   */
+  public static boolean isAdoptable(
+      BlockRecord block, long storageId, ReplicaReport replica, long restoreFloor) {
+    return replica.getReplicaId() <= restoreFloor
+        && block.getSealed()
+        && replica.getSealed()
+        && Blocks.isIntact(block, replica)
+        && Blocks.getValidReplicas(block).size() < Limits.REPLICA_COUNT
+        && Blocks.findUsableReplica(block.getReplicasList(), storageId) == null;
+  }
+
+  /** A replica that is quarantined already keeps its start time. */
+  public void addReplica(long storageId, ReplicaReport replica) {
+    QuarantineRecord previous = removeReplica(storageId, replica.getReplicaId());
+    records.put(
+        Table.QUARANTINE,
+        createKey(storageId, replica.getReplicaId()),
+        QuarantineRecord.newBuilder()
+            .setReplica(replica)
+            .setStartMillis(
+                previous == null ? counters.getElapsedMillis() : previous.getStartMillis())
+            .build());
+    nodes.addQuarantineUsage(storageId, 1, replica.getLength());
+    counters.reserveIdentifiers(replica);
+  }
+
+  @Nullable QuarantineRecord findRecord(long storageId, long replicaId) {
+    return records.get(Table.QUARANTINE, createKey(storageId, replicaId));
+  }
+
+  /** Returns the removed record, or null if the replica is not quarantined. */
+  @Nullable QuarantineRecord removeReplica(long storageId, long replicaId) {
+    QuarantineRecord record = findRecord(storageId, replicaId);
+    if (record != null) {
+      records.delete(createKey(storageId, replicaId));
+      nodes.addQuarantineUsage(storageId, -1, -record.getReplica().getLength());
+    }
+    return record;
+  }
+
+  public List<QuarantineRecord> listRecords(long storageId, long startAfterReplicaId, int limit) {
+    return records
+        .scan(
+            Table.QUARANTINE,
+            createKey(storageId, startAfterReplicaId).getSuccessor(),
+            Table.QUARANTINE.createKey(storageId).getPrefixEnd(),
+            limit)
+        .stream()
+        .map(RecordStore.Row::value)
+        .toList();
+  }
+
+  private static Key createKey(long storageId, long replicaId) {
+    return Table.QUARANTINE.createKey(storageId).append(replicaId);
+  }
+}

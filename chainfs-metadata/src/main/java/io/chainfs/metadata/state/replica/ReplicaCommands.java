@@ -1,0 +1,219 @@
+package io.chainfs.metadata.state.replica;
+
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_COPY_TARGET;
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_INVALID;
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.BlockUpdate;
+import io.chainfs.metadata.message.DropPendingPipelineCommand;
+import io.chainfs.metadata.message.InvalidateReplicasCommand;
+import io.chainfs.metadata.message.QuarantineRecord;
+import io.chainfs.metadata.message.RecordInventoryCommand;
+import io.chainfs.metadata.message.ReleaseQuarantineCommand;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.SequenceRange;
+import io.chainfs.metadata.message.UpdateBlocksCommand;
+import io.chainfs.metadata.state.Arguments;
+import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.Tables;
+import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ReplicaReport;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Commands that invalidate, add and remove replicas, and keep blocks' repair priorities. */
+public final class ReplicaCommands {
+  private final Tables tables;
+
+  public ReplicaCommands(Tables tables) {
+    this.tables = tables;
+  }
+
+  public void invalidateReplicas(InvalidateReplicasCommand command) throws ChainFsException {
+    Arguments.checkLimit("replica count", command.getReplicaIdsCount(), StateView.MAX_BATCH_SIZE);
+    command
+        .getReplicaIdsList()
+        .forEach(replicaId -> invalidateReplica(command.getStorageId(), replicaId));
+  }
+
+  /** An invalid replica stays referenced until its block has three valid ones. */
+  public void invalidateReplica(long storageId, long replicaId) {
+    invalidateReplica(storageId, replicaId, ReplicaRecord::getAbsent);
+  }
+
+  /** Makes an invalid replica valid again, unless its node has received another one meanwhile. */
+  public void revalidateReplica(BlockRecord block, ReplicaRecord replica) {
+    if (Blocks.findUsableReplica(block.getReplicasList(), replica.getStorageId()) == null) {
+      tables.blocks.updateBlock(
+          Blocks.replaceReplica(
+                  block,
+                  replica.toBuilder().setState(REPLICA_VALID).clearAbsent().clearIntactSequences())
+              .build());
+    }
+  }
+
+  public void dropPendingPipeline(DropPendingPipelineCommand command) {
+    BlockRecord block = tables.blocks.findBlock(command.getBlockId());
+    if (block != null
+        && !block.getSealed()
+        && block.getPendingStamp() == command.getPendingStamp()) {
+      tables.blocks.updateBlock(Blocks.dropUncommittedReplicas(block));
+    }
+  }
+
+  public void recordInventory(RecordInventoryCommand command) throws ChainFsException {
+    long storageId = command.getStorageId();
+    if (tables.nodes.requireNode(storageId).getBootId() != command.getBootId()) {
+      return;
+    }
+    for (long replicaId : command.getAbsentReplicaIdsList()) {
+      invalidateReplica(storageId, replicaId, replica -> true);
+      tables.quarantine.removeReplica(storageId, replicaId);
+    }
+    for (long replicaId : command.getDamagedReplicaIdsList()) {
+      invalidateReplica(storageId, replicaId, replica -> false);
+    }
+    for (long replicaId : command.getIntactReplicaIdsList()) {
+      BlockRecord block = tables.blocks.findBlockOfReplica(storageId, replicaId);
+      if (block != null && block.getSealed()) {
+        revalidateReplica(block, Blocks.getReplica(block, replicaId));
+      }
+    }
+    for (ReplicaReport report : command.getUnknownReplicasList()) {
+      if (tables.replicas.findBlockId(storageId, report.getReplicaId()) == 0) {
+        tables.quarantine.addReplica(storageId, report);
+      }
+    }
+  }
+
+  public void releaseQuarantine(ReleaseQuarantineCommand command) {
+    long storageId = command.getStorageId();
+    for (long replicaId : command.getPurgedReplicaIdsList()) {
+      if (tables.quarantine.removeReplica(storageId, replicaId) != null) {
+        tables.replicas.queueDeletion(storageId, replicaId);
+      }
+    }
+    for (long replicaId : command.getAdoptedReplicaIdsList()) {
+      QuarantineRecord record = tables.quarantine.findRecord(storageId, replicaId);
+      if (record != null) {
+        adoptReplica(storageId, record.getReplica());
+      }
+    }
+  }
+
+  private void adoptReplica(long storageId, ReplicaReport replica) {
+    BlockRecord block = tables.blocks.findBlock(replica.getBlockId());
+    if (block != null
+        && Quarantine.isAdoptable(block, storageId, replica, tables.counters.getRestoreFloor())) {
+      tables.quarantine.removeReplica(storageId, replica.getReplicaId());
+      tables.blocks.updateBlock(
+          block.toBuilder()
+              .addReplicas(
+                  ReplicaRecord.newBuilder()
+                      .setReplicaId(replica.getReplicaId())
+                      .setStorageId(storageId)
+                      .setState(REPLICA_VALID))
+              .build());
+    }
+  }
+
+  private void invalidateReplica(
+      long storageId, long replicaId, Predicate<ReplicaRecord> isAbsent) {
+    BlockRecord block = tables.blocks.findBlockOfReplica(storageId, replicaId);
+    if (block == null) {
+      return;
+    }
+    ReplicaRecord replica = Blocks.getReplica(block, replicaId);
+    ReplicaRecord.Builder invalid =
+        replica.toBuilder().setState(REPLICA_INVALID).setAbsent(isAbsent.test(replica));
+    if (!block.getSealed() && replica.getState() == REPLICA_VALID) {
+      invalid.setIntactSequences(
+          SequenceRange.newBuilder()
+              .setStart(requireNonNull(tables.nodes.findNode(storageId)).getDurableSequence())
+              .setEnd(Long.MAX_VALUE));
+    }
+    BlockRecord.Builder updated =
+        replica.getState() == REPLICA_COPY_TARGET
+            ? block.toBuilder().removeReplicas(block.getReplicasList().indexOf(replica))
+            : Blocks.replaceReplica(block, invalid);
+    BlockRecord invalidated = block.getSealed() ? escalateRepair(updated) : updated.build();
+    tables.blocks.updateBlock(invalidated);
+    tables.notifications.add(listener -> listener.onReplicaInvalidated(invalidated));
+  }
+
+  /**
+   * Queues an under-replicated sealed block. It never lowers the urgency, because the current
+   * priority may reflect unreachable nodes, which only the leader knows.
+   */
+  public BlockRecord escalateRepair(BlockRecord.Builder block) {
+    int replicaCount = listCountedReplicas(block, Set.of()).size();
+    if (replicaCount
+        < (block.hasRepairPriority() ? block.getRepairPriority() : Limits.REPLICA_COUNT)) {
+      block.setRepairPriority(replicaCount);
+    }
+    return block.build();
+  }
+
+  public void updateBlocks(UpdateBlocksCommand command) throws ChainFsException {
+    Arguments.checkLimit("block update count", command.getUpdatesCount(), StateView.MAX_BATCH_SIZE);
+    Set<Long> unavailableStorageIds = new HashSet<>(command.getUnavailableStorageIdsList());
+    for (BlockUpdate update : command.getUpdatesList()) {
+      BlockRecord block = tables.blocks.findBlock(update.getBlockId());
+      if (block != null && block.getSealed()) {
+        tables.blocks.updateBlock(
+            evaluateBlock(finishCopies(block, update), update, unavailableStorageIds));
+      }
+    }
+  }
+
+  private BlockRecord.Builder finishCopies(BlockRecord block, BlockUpdate update) {
+    BlockRecord.Builder updated = block.toBuilder().clearReplicas();
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      if (replica.getState() == REPLICA_COPY_TARGET
+          && update.getCompletedReplicaIdsList().contains(replica.getReplicaId())) {
+        updated.addReplicas(replica.toBuilder().setState(REPLICA_VALID));
+      } else if (replica.getState() == REPLICA_VALID
+          || !update.getAbandonedReplicaIdsList().contains(replica.getReplicaId())) {
+        updated.addReplicas(replica);
+      }
+    }
+    return updated;
+  }
+
+  private BlockRecord evaluateBlock(
+      BlockRecord.Builder block, BlockUpdate update, Set<Long> unavailableStorageIds) {
+    List<ReplicaRecord> counted = listCountedReplicas(block, unavailableStorageIds);
+    if (counted.size() < Limits.REPLICA_COUNT) {
+      tables.blocks.addCopyTargets(
+          block,
+          update.getTargetStorageIdsList().stream()
+              .filter(storageId -> tables.nodes.findNode(storageId) != null)
+              .toList());
+      return block.setRepairPriority(counted.size()).build();
+    }
+    return block.clearRepairPriority().clearReplicas().addAllReplicas(counted).build();
+  }
+
+  /** Returns up to three counted replicas on distinct hosts. */
+  private List<ReplicaRecord> listCountedReplicas(
+      BlockRecord.Builder block, Set<Long> unavailableStorageIds) {
+    List<ReplicaRecord> counted = new ArrayList<>(Limits.REPLICA_COUNT);
+    Set<String> hosts = new HashSet<>();
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      if (counted.size() < Limits.REPLICA_COUNT
+          && tables.nodes.isCounted(replica)
+          && !unavailableStorageIds.contains(replica.getStorageId())
+          && hosts.add(requireNonNull(tables.nodes.findNode(replica.getStorageId())).getHost())) {
+        counted.add(replica);
+      }
+    }
+    return counted;
+  }
+}

@@ -1,0 +1,116 @@
+package io.chainfs.metadata.state.store;
+
+import com.google.protobuf.ByteString;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.metadata.state.ClusterIdentity;
+import io.chainfs.metadata.state.namespace.Namespace;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ReplicaReport;
+
+/** The summary record: identifier counters, object counts, the token key and the state's clock. */
+public final class Counters {
+  private final RecordStore records;
+  private final StateSummary.Builder summary;
+
+  public Counters(RecordStore records) {
+    this.records = records;
+    StateSummary stored = records.get(Table.SUMMARY, Table.SUMMARY.prefix());
+
+    summary = stored == null ? StateSummary.newBuilder().setFormatVersion(1) : stored.toBuilder();
+  }
+
+  public long issueFileId() {
+    return summary
+        .setLastFileId(Math.max(Namespace.ROOT_ID, summary.getLastFileId()) + 1)
+        .getLastFileId();
+  }
+
+  public long issueBlockId() {
+    return summary.setLastBlockId(summary.getLastBlockId() + 1).getLastBlockId();
+  }
+
+  public long issueReplicaId() {
+    return summary.setLastReplicaId(summary.getLastReplicaId() + 1).getLastReplicaId();
+  }
+
+  /** Issues a generation stamp or a lease epoch. */
+  public long issueStamp() {
+    return summary.setLastStamp(summary.getLastStamp() + 1).getLastStamp();
+  }
+
+  void raiseIdentifiers(long floor) {
+    summary
+        .setLastFileId(Math.max(floor, summary.getLastFileId()))
+        .setLastBlockId(Math.max(floor, summary.getLastBlockId()))
+        .setLastReplicaId(Math.max(floor, summary.getLastReplicaId()))
+        .setLastStamp(Math.max(floor, summary.getLastStamp()));
+  }
+
+  public void recordRestore(long floor) {
+    raiseIdentifiers(floor);
+    summary.setRestoreFloor(floor);
+  }
+
+  public long getRestoreFloor() {
+    return summary.getRestoreFloor();
+  }
+
+  /** Keeps the identifiers of a replica from another history from being issued again. */
+  public void reserveIdentifiers(ReplicaReport replica) {
+    summary
+        .setLastReplicaId(Math.max(replica.getReplicaId(), summary.getLastReplicaId()))
+        .setLastBlockId(Math.max(replica.getBlockId(), summary.getLastBlockId()))
+        .setLastStamp(Math.max(replica.getStamp(), summary.getLastStamp()));
+  }
+
+  public void addInodeCount(Inode inode, int delta) {
+    if (inode.getDirectory()) {
+      summary.setDirectoryCount(summary.getDirectoryCount() + delta);
+    } else {
+      summary.setFileCount(summary.getFileCount() + delta);
+    }
+  }
+
+  public void addBlockCount(int delta) {
+    summary.setBlockCount(summary.getBlockCount() + delta);
+  }
+
+  public void beginEntry(LogEntry entry) {
+    summary.setFormatVersion(Math.max(summary.getFormatVersion(), entry.getFormatVersion()));
+    summary.setElapsedMillis(summary.getElapsedMillis() + entry.getElapsedMillis());
+    if (summary.getTokenKey().isEmpty()) {
+      summary.setTokenKey(entry.getTokenKey());
+    }
+  }
+
+  public void announceTokenKey(ByteString key) {
+    summary.setNextTokenKey(key);
+  }
+
+  public void activateTokenKey(ByteString key) throws ChainFsException {
+    if (!key.equals(summary.getNextTokenKey())) {
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a concurrent rotation of the token key has superseded this one");
+    }
+    summary
+        .setClusterUuid(ClusterIdentity.getUuid(getSummary()))
+        .setTokenKey(key)
+        .clearNextTokenKey();
+  }
+
+  public long getElapsedMillis() {
+    return summary.getElapsedMillis();
+  }
+
+  public StateSummary getSummary() {
+    return summary.build();
+  }
+
+  public void storeSummary() {
+    records.put(Table.SUMMARY, Table.SUMMARY.prefix(), summary.build());
+  }
+}

@@ -1,0 +1,95 @@
+package io.chainfs.metadata.state.store;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.ClientExpiryCheck;
+import io.chainfs.metadata.message.ClientRecord;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.ExtentRecord;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.InodeLink;
+import io.chainfs.metadata.message.Int64Record;
+import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.QuarantineRecord;
+import io.chainfs.metadata.message.QueueBounds;
+import io.chainfs.metadata.message.ReclaimTask;
+import io.chainfs.metadata.message.Revocation;
+import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.metadata.message.TrashRecord;
+import io.chainfs.metadata.message.UsageRecord;
+import io.chainfs.metadata.message.UsageScan;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.RetentionRule;
+
+/**
+ * A key range of the store with values of type {@code M}. docs/metadata.md lists the keys.
+ *
+ * @param cached whether decoded values are kept in the record cache
+ */
+public record Table<M extends MessageLite>(
+    Key prefix, Class<M> type, Parser<M> parser, boolean cached) {
+  public static final Table<StateSummary> SUMMARY =
+      new Table<>('S', StateSummary.class, StateSummary.parser(), false);
+  public static final Table<Inode> DIRECTORY_ENTRIES =
+      new Table<>('D', Inode.class, Inode.parser(), true);
+  public static final Table<InodeLink> INODE_LINKS =
+      new Table<>('I', InodeLink.class, InodeLink.parser(), true);
+  public static final Table<UsageRecord> USAGE =
+      new Table<>('A', UsageRecord.class, UsageRecord.parser(), true);
+  public static final Table<UsageScan> USAGE_SCAN =
+      new Table<>('a', UsageScan.class, UsageScan.parser(), false);
+  public static final Table<RetentionRule> RETENTION_RULES =
+      new Table<>('L', RetentionRule.class, RetentionRule.parser(), true);
+  public static final Table<TrashRecord> TRASH_QUEUE =
+      new Table<>('H', TrashRecord.class, TrashRecord.parser(), false);
+  public static final Table<TrashRecord> TRASH_INDEX =
+      new Table<>('J', TrashRecord.class, TrashRecord.parser(), false);
+  public static final Table<ExtentRecord> FILE_BLOCKS =
+      new Table<>('F', ExtentRecord.class, ExtentRecord.parser(), false);
+  public static final Table<Int64Record> BLOCK_OFFSETS =
+      new Table<>('G', Int64Record.class, Int64Record.parser(), false);
+  public static final Table<OpenFile> OPEN_FILES =
+      new Table<>('O', OpenFile.class, OpenFile.parser(), false);
+  public static final Table<BlockRecord> BLOCKS =
+      new Table<>('B', BlockRecord.class, BlockRecord.parser(), true);
+  public static final Table<NodeRecord> NODES =
+      new Table<>('N', NodeRecord.class, NodeRecord.parser(), false);
+  public static final Table<Int64Record> REPLICAS =
+      new Table<>('R', Int64Record.class, Int64Record.parser(), false);
+  public static final Table<Empty> REPAIRS = new Table<>('P', Empty.class, Empty.parser(), false);
+  public static final Table<Int64Record> DELETIONS =
+      new Table<>('X', Int64Record.class, Int64Record.parser(), false);
+  public static final Table<QuarantineRecord> QUARANTINE =
+      new Table<>('Z', QuarantineRecord.class, QuarantineRecord.parser(), false);
+  public static final Table<ReclaimTask> RECLAIM_TASKS =
+      new Table<>('T', ReclaimTask.class, ReclaimTask.parser(), false);
+  public static final Table<BlockRecord> REVOKED_BLOCKS =
+      new Table<>('V', BlockRecord.class, BlockRecord.parser(), false);
+  public static final Table<Revocation> REVOCATIONS =
+      new Table<>('W', Revocation.class, Revocation.parser(), true);
+  public static final Table<ClientRecord> CLIENTS =
+      new Table<>('C', ClientRecord.class, ClientRecord.parser(), true);
+  public static final Table<CommandResult> CALL_RESULTS =
+      new Table<>('K', CommandResult.class, CommandResult.parser(), false);
+  public static final Table<ClientExpiryCheck> CLIENT_EXPIRY_CHECKS =
+      new Table<>('E', ClientExpiryCheck.class, ClientExpiryCheck.parser(), true);
+  static final Table<QueueBounds> QUEUE_BOUNDS =
+      new Table<>('Q', QueueBounds.class, QueueBounds.parser(), true);
+  static final Table<Int64Record> ROW_COUNTS =
+      new Table<>('U', Int64Record.class, Int64Record.parser(), true);
+
+  private Table(char id, Class<M> type, Parser<M> parser, boolean cached) {
+    this(new Key(new byte[] {(byte) id}), type, parser, cached);
+  }
+
+  public Key createKey(long firstComponent) {
+    return prefix.append(firstComponent);
+  }
+
+  /** Returns the key of a row that describes the rows of {@code table} under {@code partition}. */
+  Key createPartitionKey(Table<?> table, long partition) {
+    return prefix.append(table.prefix.getBytes()[0]).append(partition);
+  }
+}
