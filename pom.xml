@@ -27,6 +27,7 @@
     <module>chainfs-client</module>
     <module>chainfs-storage</module>
     <module>chainfs-metadata</module>
+    <module>chainfs-gateway</module>
     <module>chainfs-bench</module>
     <module>chainfs-cli</module>
     <module>chainfs-hadoop</module>

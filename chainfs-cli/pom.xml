@@ -36,6 +36,11 @@
       <artifactId>chainfs-bench</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -124,4 +129,26 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Tests the gateway with curl and Python. See docs/gateway.md. -->
+    <profile>
+      <id>gateway-clients</id>
+      <properties>
+        <chainfs.python>python3</chainfs.python>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <chainfs.python>${chainfs.python}</chainfs.python>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -32,6 +32,7 @@ import io.chainfs.cli.file.TruncateCommand;
 import io.chainfs.cli.lifecycle.QuotaCommand;
 import io.chainfs.cli.lifecycle.RetentionCommand;
 import io.chainfs.cli.lifecycle.TrashCommand;
+import io.chainfs.cli.server.GatewayCommand;
 import io.chainfs.cli.server.MetadataCommand;
 import io.chainfs.cli.server.StorageCommand;
 import io.chainfs.cli.support.ErrorReporter;
@@ -134,6 +135,7 @@ public final class Main {
     factories.put("cluster", ClusterCommand::new);
     factories.put("metadata", MetadataCommand::new);
     factories.put("storage", StorageCommand::new);
+    factories.put("gateway", GatewayCommand::new);
     factories.put("put", PutCommand::new);
     factories.put("get", GetCommand::new);
     factories.put("cat", CatCommand::new);

@@ -13,8 +13,8 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
-import javax.naming.ldap.Rdn;
 import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.security.AccessControlException;
@@ -81,12 +81,8 @@ final class ClientIdentity {
   }
 
   private static String createSubject(UserGroupInformation user) {
-    StringBuilder subject =
-        new StringBuilder("OU=user,CN=").append(Rdn.escapeValue(user.getShortUserName()));
-    for (String group : user.getGroupNames()) {
-      subject.append(",O=").append(Rdn.escapeValue(group));
-    }
-    return subject.toString();
+    return TlsContext.formatSubject(
+        new PeerIdentity(user.getShortUserName(), List.of(user.getGroupNames()), Role.USER, true));
   }
 
   private static PeerIdentity readIdentity(Settings settings) throws IOException {

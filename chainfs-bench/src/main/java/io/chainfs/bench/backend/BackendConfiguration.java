@@ -15,6 +15,9 @@ public record BackendConfiguration(String name, URI uri, Map<String, String> cli
     if (name.equals(CHAINFS)) {
       return new ChainFsBackend(uri, clientSettings);
     }
+    if (name.equals("gateway")) {
+      return GatewayClient.createBackend(uri);
+    }
     for (BackendProvider provider : ServiceLoader.load(BackendProvider.class)) {
       if (provider.getName().equals(name)) {
         return provider.createBackend(uri, clientSettings);

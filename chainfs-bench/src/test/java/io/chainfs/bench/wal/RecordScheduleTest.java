@@ -46,7 +46,7 @@ class RecordScheduleTest {
 
   @Test
   void leavesSpaceForTheRunInNearlyFullBlocks() {
-    WalOptions options = parseOptions("--prefill=full", "--block-size=128MiB");
+    WalOptions options = parseOptions("--prefill=full", "--block-size=128MiB", "--duration=20s");
     long runBytes = 30 * 200 * 300;
     assertThat((128 << 20) - LogFiles.getPrefillLength(options, 0))
         .isBetween(runBytes, 2 * runBytes);

@@ -86,7 +86,7 @@ public abstract class ClientCommand implements Callable<Integer> {
         .getMemberAddressesList();
   }
 
-  private String getDefaultUri() throws IOException {
+  protected final String getDefaultUri() throws IOException {
     if (defaultUri != null && !defaultUri.isBlank()) {
       return defaultUri;
     }

@@ -47,11 +47,13 @@ final class TlsClients {
   }
 
   /** Verifies the server's host name, as browsers and Prometheus do. */
+  HttpClient createHttpClient() {
+    return HttpClient.newBuilder().sslContext(context).build();
+  }
+
   HttpResponse<String> fetchPage(String address, String path)
       throws IOException, InterruptedException {
-    return HttpClient.newBuilder()
-        .sslContext(context)
-        .build()
+    return createHttpClient()
         .send(
             HttpRequest.newBuilder(URI.create("https://" + address + path)).build(),
             HttpResponse.BodyHandlers.ofString());

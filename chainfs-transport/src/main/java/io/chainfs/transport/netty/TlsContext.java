@@ -8,8 +8,10 @@ import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TransportSettings;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
@@ -24,6 +26,7 @@ import javax.naming.NamingException;
 import javax.naming.directory.Attribute;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +80,25 @@ public final class TlsContext {
               .formatted(subject),
           e);
     }
+  }
+
+  /** The inverse of {@link #parseSubject}. */
+  public static String formatSubject(PeerIdentity identity) {
+    StringBuilder subject =
+        new StringBuilder("OU=" + identity.role() + ",CN=" + Rdn.escapeValue(identity.name()));
+    identity.groups().forEach(group -> subject.insert(0, "O=" + Rdn.escapeValue(group) + ","));
+    return subject.toString();
+  }
+
+  /** Returns the same credentials and trust for a server that does not use Netty. */
+  public static SSLContext createJdkServerContext(Path directory) throws ChainFsException {
+    TlsCredentials loaded = TlsCredentials.load(directory, SslProvider.JDK);
+    if (parseSubject(loaded.subject()).role() != Role.NODE) {
+      throw new ConfigurationException(
+          "a server needs a node certificate, but %s=%s has subject '%s'"
+              .formatted(TransportSettings.TLS_DIRECTORY, directory, loaded.subject()));
+    }
+    return ((JdkSslContext) loaded.serverContext()).context();
   }
 
   public Instant getExpiry() {

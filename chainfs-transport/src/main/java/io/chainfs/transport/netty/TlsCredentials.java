@@ -9,6 +9,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,12 +33,17 @@ import org.jspecify.annotations.Nullable;
 record TlsCredentials(
     SslContext clientContext,
     SslContext serverContext,
+    String subject,
     Instant expiry,
     RevocationList revocations) {
   private static final String PROTOCOL = "TLSv1.3";
 
   /** Throws {@link ConfigurationException} if a file is missing or invalid. */
   static TlsCredentials load(Path directory) {
+    return load(directory, SslContext.defaultServerProvider());
+  }
+
+  static TlsCredentials load(Path directory, SslProvider serverProvider) {
     File ca = getReadableFile(directory, TlsContext.CA_FILE);
     File certificate = getReadableFile(directory, TlsContext.CERTIFICATE_FILE);
     File key = getReadableFile(directory, TlsContext.KEY_FILE);
@@ -64,10 +70,12 @@ record TlsCredentials(
               .endpointIdentificationAlgorithm(null)
               .build(),
           SslContextBuilder.forServer(certificate, key)
+              .sslProvider(serverProvider)
               .trustManager(trust)
               .protocols(PROTOCOL)
               .clientAuth(ClientAuth.REQUIRE)
               .build(),
+          ownCertificate.getSubjectX500Principal().getName(),
           expiry,
           revocations);
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {

@@ -1,0 +1,55 @@
+package io.chainfs.cli.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.chainfs.cli.testing.ClusterFixture;
+import io.chainfs.cli.testing.GatewayProcess;
+import io.chainfs.client.ChainFsClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A cluster, a gateway process and a Java client for each test class. */
+@Timeout(300)
+abstract class GatewayTestBase {
+  @RegisterExtension
+  static final ClusterFixture CLUSTER = new ClusterFixture(4, 1, Map.of("lease.timeout", "1h"));
+
+  static final Duration TIMEOUT = Duration.ofMinutes(1);
+  static final HttpClient HTTP =
+      HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
+
+  static GatewayProcess gateway;
+  static ChainFsClient client;
+
+  @BeforeAll
+  static void startGateway() throws IOException {
+    client = ChainFsClient.connect(CLUSTER.getUri());
+    gateway = new GatewayProcess(CLUSTER.getUri());
+  }
+
+  @AfterAll
+  static void stopGateway() throws IOException {
+    client.close();
+    gateway.close();
+  }
+
+  static void writeText(String path, String text) throws IOException {
+    try (OutputStream output = client.create(path)) {
+      output.write(text.getBytes(UTF_8));
+    }
+  }
+
+  static String readText(String path) throws IOException {
+    try (InputStream input = client.open(path)) {
+      return new String(input.readAllBytes(), UTF_8);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.chainfs.cli.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Needs curl, and Python with fsspec, requests, pyarrow and websockets. */
+@EnabledIfSystemProperty(
+    named = "chainfs.python",
+    matches = ".+",
+    disabledReason = "needs -Pgateway-clients")
+class OutsideProgramsIT extends GatewayTestBase {
+  private static final String PYTHON = System.getProperty("chainfs.python");
+  private static final String LINES =
+      IntStream.range(0, 3000).mapToObj(index -> "record " + index + "\n").collect(joining());
+
+  @TempDir Path directory;
+
+  @Test
+  void curlUploadsAppendsAndReadsRange() throws Exception {
+    String content = LINES.repeat(100);
+    String file = Files.writeString(directory.resolve("input"), content).toString();
+    String url = "http://" + gateway.getAddress() + "/webhdfs/v1/curl?op=";
+    runProgram("curl", "-fsSL", "-T", file, url + "CREATE");
+    runProgram("curl", "-fsSL", "--data-binary", "tail", url + "APPEND");
+    assertThat(runProgram("curl", "-fsS", url + "OPEN")).isEqualTo(content + "tail");
+    assertThat(runProgram("curl", "-fsS", "--range", "7-9", url + "OPEN")).isEqualTo("0\nr");
+  }
+
+  @Test
+  void fsspecReadsParquet() throws Exception {
+    runProgram(PYTHON, "src/test/python/check_fsspec.py", Integer.toString(gateway.getPort()));
+  }
+
+  @Test
+  void pythonExampleSurvivesGatewayCrash() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                PYTHON,
+                "../chainfs-examples/src/main/python/append_log.py",
+                "ws://" + gateway.getAddress() + "/stream/v1/example")
+            .redirectInput(Files.writeString(directory.resolve("input"), LINES).toFile())
+            .redirectErrorStream(true)
+            .start();
+    try (BufferedReader output = process.inputReader(UTF_8)) {
+      assertThat(output.readLine()).isEqualTo("9");
+      gateway.kill();
+      assertThat(client.getStatus("/example").length()).isLessThan(LINES.length());
+      gateway.start();
+      List<String> acks = output.lines().toList();
+      assertThat(acks).last().isEqualTo(Integer.toString(LINES.length()));
+      assertThat(process.waitFor()).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
+    assertThat(readText("/example")).isEqualTo(LINES);
+  }
+
+  private static String runProgram(String... command) throws Exception {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
+  }
+}

@@ -1,0 +1,110 @@
+package io.chainfs.cli.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.chainfs.cli.testing.StreamClient;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class StreamEndpointIT extends GatewayTestBase {
+  @Test
+  void resumesAfterGatewayCrashWithoutDuplicates() throws Exception {
+    try (StreamClient writer = connectStream("/resumed?op=APPEND")) {
+      writer.awaitAck(0);
+      writer.sendRecord("one,");
+      writer.sendRecord("two,");
+      writer.awaitAck(8);
+      gateway.kill();
+    }
+    gateway.start();
+    assertThat(readText("/resumed")).isEqualTo("one,two,");
+    try (StreamClient writer = connectStream("/resumed?op=APPEND&offset=4")) {
+      writer.expectError("LEASE_HELD");
+    }
+    try (StreamClient writer = connectStream("/resumed?op=APPEND&offset=4&recover=true")) {
+      writer.awaitAck(4);
+      writer.sendRecord("tw");
+      writer.awaitAck(6);
+      writer.sendRecord("o,three");
+      writer.awaitAck(13);
+      writer.sendText("close");
+      assertThat(writer.receiveMessage().toString())
+          .isEqualTo("{\"durable_length\":13,\"closed\":true}");
+    }
+    assertThat(client.getStatus("/resumed").open()).isFalse();
+    assertThat(readText("/resumed")).isEqualTo("one,two,three");
+  }
+
+  @Test
+  void refusesGapsAndDifferentBytes() throws Exception {
+    writeText("/conflict", "other");
+    try (StreamClient writer = connectStream("/conflict?op=APPEND&offset=6")) {
+      writer.expectError("INVALID_ARGUMENT");
+    }
+    try (StreamClient writer = connectStream("/conflict?op=APPEND&offset=0")) {
+      writer.awaitAck(0);
+      writer.sendRecord("otter, and more");
+      writer.expectError("INVALID_ARGUMENT");
+    }
+    try (StreamClient writer = connectStream("/absent?op=APPEND&offset=1")) {
+      writer.expectError("FILE_NOT_FOUND");
+    }
+    await().atMost(TIMEOUT).until(() -> !client.getStatus("/conflict").open());
+    assertThat(readText("/conflict")).isEqualTo("other");
+  }
+
+  @Test
+  void followsAcrossNodeFailureAndTakeover() throws Exception {
+    writeText("/followed", "a,");
+    try (StreamClient follower = connectStream("/followed?op=FOLLOW&offset=1");
+        StreamClient first = connectStream("/followed?op=APPEND")) {
+      first.sendRecord("b,");
+      first.awaitAck(4);
+      CLUSTER
+          .getNodeByAddress(client.getBlockLocations("/followed").get(1).addresses().get(0))
+          .kill();
+      first.sendRecord("c,");
+      first.awaitAck(6);
+      try (StreamClient second = connectStream("/followed?op=APPEND&recover=true")) {
+        second.awaitAck(6);
+        first.sendRecord("fenced");
+        first.expectError("LEASE_LOST");
+        second.sendRecord("d");
+        await()
+            .atMost(TIMEOUT)
+            .untilAsserted(() -> assertThat(follower.getReceivedText()).isEqualTo(",b,c,d"));
+      }
+    }
+  }
+
+  @Test
+  void appendsMessageLargerThanGatewayHeap() throws Exception {
+    byte[] content = new byte[110 << 20];
+    new Random(2).nextBytes(content);
+    try (StreamClient writer = connectStream("/large?op=APPEND")) {
+      writer.sendBytes(content);
+      writer.awaitAck(content.length);
+    }
+    try (InputStream input = client.open("/large")) {
+      assertThat(Arrays.mismatch(input.readNBytes(content.length), content)).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void terminationClosesOpenFiles() throws Exception {
+    try (StreamClient writer = connectStream("/terminated?op=APPEND")) {
+      writer.sendRecord("record");
+      writer.awaitAck(6);
+      gateway.terminate();
+    }
+    gateway.start();
+    assertThat(client.getStatus("/terminated").open()).isFalse();
+  }
+
+  private static StreamClient connectStream(String target) {
+    return StreamClient.connect(HTTP, "ws://" + gateway.getAddress() + "/stream/v1" + target);
+  }
+}

@@ -1,0 +1,192 @@
+package io.chainfs.cli.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.chainfs.cli.testing.CommandRunner;
+import io.chainfs.client.FileStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WebHdfsIT extends GatewayTestBase {
+  @Test
+  void transfersFileLargerThanGatewayMemory() throws Exception {
+    byte[] piece = new byte[1_000_003];
+    new Random(1).nextBytes(piece);
+    List<byte[]> pieces = Collections.nCopies(220, piece);
+    CRC32C expected = new CRC32C();
+    pieces.forEach(expected::update);
+
+    HttpRequest upload =
+        createRequest("/large?op=CREATE&data=true")
+            .PUT(BodyPublishers.ofByteArrays(pieces))
+            .build();
+    assertThat(HTTP.send(upload, BodyHandlers.ofString()).statusCode()).isEqualTo(201);
+
+    InputStream body =
+        HTTP.send(createRequest("/large?op=OPEN").build(), BodyHandlers.ofInputStream()).body();
+    try (CheckedInputStream input = new CheckedInputStream(body, new CRC32C())) {
+      assertThat(input.transferTo(OutputStream.nullOutputStream())).isEqualTo(220L * piece.length);
+      assertThat(input.getChecksum().getValue()).isEqualTo(expected.getValue());
+    }
+    assertThat(getJson("/large?op=GETFILECHECKSUM").at("/FileChecksum/bytes").asText())
+        .isEqualTo("%08x", expected.getValue());
+    client.delete("/large");
+  }
+
+  @Test
+  void keepsSpecialCharactersAcrossRedirect() throws Exception {
+    String encodedPath = "/names/a%20b+c;d=%25%3F%23:%C3%A9";
+    assertThat(
+            sendRequest("PUT", encodedPath + "?op=CREATE&permission=600&user.name=bob", "first")
+                .statusCode())
+        .isEqualTo(201);
+    assertThat(sendRequest("POST", encodedPath + "?op=append", " second").statusCode())
+        .isEqualTo(200);
+
+    assertThat(readText("/names/a b+c;d=%?#:é")).isEqualTo("first second");
+    assertThat(client.listDirectory("/names"))
+        .singleElement()
+        .extracting(FileStatus::owner, FileStatus::mode)
+        .containsExactly("bob", 0600);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "offset=2&length=3, , 200, 234",
+    "offset=10, , 200, ''",
+    "length=99, , 200, 0123456789",
+    "offset=0, bytes=4-5, 206, 45",
+    "offset=0, bytes=-3, 206, 789",
+    "offset=2&length=5, bytes=3-, 206, 56",
+    "offset=0, bytes=10-, 416, ''"
+  })
+  void readsRanges(String query, String range, int expectedStatus, String expectedBody)
+      throws Exception {
+    sendRequest("PUT", "/digits?op=CREATE&overwrite=true", "0123456789");
+    HttpRequest.Builder request = createRequest("/digits?op=OPEN&" + query);
+    if (range != null) {
+      request.header("Range", range);
+    }
+    assertThat(HTTP.send(request.build(), BodyHandlers.ofString()))
+        .extracting(HttpResponse::statusCode, HttpResponse::body)
+        .containsExactly(expectedStatus, expectedBody);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET, /absent?op=OPEN, 404, FileNotFoundException",
+    "GET, /kept/file?op=OPEN&offset=5, 400, offset=5",
+    "GET, /kept/file?op=OPEN&length=-1, 400, length=-1",
+    "GET, /kept/file, 400, required",
+    "GET, /kept/file?op=DELETE, 400, UnsupportedOperationException",
+    "PUT, /kept/%E9?op=CREATE, 400, IllegalArgumentException",
+    "PUT, /kept/file?op=CREATE, 403, FileAlreadyExistsException",
+    "PUT, /kept?op=CREATE&overwrite=true, 403, FileAlreadyExistsException",
+    "PUT, /kept/file?op=CREATE&overwrite=yes, 400, overwrite=yes",
+    "POST, /kept/file?op=TRUNCATE, 400, newlength",
+    "DELETE, /kept?op=DELETE, 403, PathIsNotEmptyDirectoryException",
+    "DELETE, /kept/file/..?op=DELETE&recursive=true, 400, IllegalArgumentException",
+    "DELETE, /kept/file?op=DELETE&user.name=a&doas=b, 403, AccessControlException"
+  })
+  void refusesInvalidRequestsAndChangesNothing(
+      String method, String target, int expectedStatus, String expectedText) throws Exception {
+    sendRequest("PUT", "/kept/file?op=CREATE", "kept");
+    HttpResponse<String> response = sendRequest(method, target, "");
+    assertThat(response.body()).contains("RemoteException", expectedText);
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(readText("/kept/file")).isEqualTo("kept");
+    assertThat(client.listDirectory("/kept")).hasSize(1);
+  }
+
+  @Test
+  void interruptedUploadKeepsOldContent() throws Exception {
+    writeText("/interrupted/file", "old");
+    try (Socket unused =
+        sendRawRequest(
+            "PUT /webhdfs/v1/interrupted/file?op=CREATE&overwrite=true&data=true",
+            "Host: localhost\r\nContent-Length: 9")) {
+      await().atMost(TIMEOUT).until(() -> client.listDirectory("/interrupted").size() == 2);
+    }
+    await().atMost(TIMEOUT).until(() -> client.listDirectory("/interrupted").size() == 1);
+    assertThat(readText("/interrupted/file")).isEqualTo("old");
+  }
+
+  @Test
+  void refusesRequestsOfWebPages() throws Exception {
+    for (String headers :
+        List.of("Host: page.invalid", "Host: localhost\r\nOrigin: http://page.invalid")) {
+      try (Socket socket = sendRawRequest("GET /webhdfs/v1/?op=LISTSTATUS", headers)) {
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .startsWith("HTTP/1.1 403");
+      }
+    }
+  }
+
+  @Test
+  void listsDirectoryOfSeveralPages() throws Exception {
+    List<String> names = IntStream.range(0, 2100).mapToObj("%04d"::formatted).toList();
+    ExecutorService executor = Executors.newFixedThreadPool(64);
+    executor.invokeAll(
+        names.stream()
+            .<Callable<Object>>map(
+                name -> () -> sendRequest("PUT", "/many/" + name + "?op=MKDIRS", ""))
+            .toList());
+    executor.shutdown();
+
+    assertThat(getJson("/many/?op=LISTSTATUS").findValuesAsText("pathSuffix")).isEqualTo(names);
+    assertThat(getJson("/many?op=LISTSTATUS_BATCH").findValue("remainingEntries").asInt())
+        .isPositive();
+    JsonNode lastPage = getJson("/many?op=LISTSTATUS_BATCH&startAfter=2097");
+    assertThat(lastPage.findValuesAsText("pathSuffix")).containsExactly("2098", "2099");
+    assertThat(lastPage.findValue("remainingEntries").asInt()).isZero();
+  }
+
+  private static Socket sendRawRequest(String methodAndTarget, String headers) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort());
+    socket
+        .getOutputStream()
+        .write(
+            (methodAndTarget + " HTTP/1.1\r\nConnection: close\r\n" + headers + "\r\n\r\n")
+                .getBytes(UTF_8));
+    return socket;
+  }
+
+  private static JsonNode getJson(String target) throws Exception {
+    return CommandRunner.parseJson(sendRequest("GET", target, "").body());
+  }
+
+  private static HttpResponse<String> sendRequest(String method, String target, String body)
+      throws Exception {
+    return HTTP.send(
+        createRequest(target).method(method, BodyPublishers.ofString(body)).build(),
+        BodyHandlers.ofString());
+  }
+
+  private static HttpRequest.Builder createRequest(String target) {
+    return HttpRequest.newBuilder(
+        URI.create("http://" + gateway.getAddress() + "/webhdfs/v1" + target));
+  }
+}

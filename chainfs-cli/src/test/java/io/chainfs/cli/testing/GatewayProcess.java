@@ -1,0 +1,63 @@
+package io.chainfs.cli.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.chainfs.transport.netty.PortReservations;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** A {@code chainfs gateway} process on a reserved loopback port. */
+public final class GatewayProcess implements AutoCloseable {
+  private final PortReservations ports = new PortReservations();
+  private final int port;
+  private final Object[] arguments;
+  private CommandRunner.Execution execution;
+
+  public GatewayProcess(URI clusterUri, String... options) throws IOException {
+    port = ports.reserveNonEphemeralPorts(1);
+    arguments =
+        Stream.concat(
+                Stream.of("gateway", "--uri", clusterUri, "--listen", getAddress()),
+                Stream.of(options))
+            .toArray();
+    start();
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  public String getAddress() {
+    return "127.0.0.1:" + port;
+  }
+
+  public void start() throws IOException {
+    // The small heap makes a transfer that is buffered whole fail.
+    execution = new CommandRunner(Map.of("CHAINFS_OPTS", "-Xmx96m")).startCommand(arguments);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> assertThat(Files.readString(execution.errorFile())).contains("listens on"));
+  }
+
+  public void kill() {
+    execution.close();
+  }
+
+  public void terminate() {
+    execution.process().toHandle().destroy();
+    execution.process().onExit().join();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (ports) {
+      kill();
+    }
+  }
+}

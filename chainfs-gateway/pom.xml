@@ -1,0 +1,40 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.chainfs</groupId>
+    <artifactId>chainfs</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>chainfs-gateway</artifactId>
+  <description>WebHDFS and WebSocket access for programs outside the JVM.</description>
+
+  <properties>
+    <jetty.version>12.1.15</jetty.version>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-client</artifactId>
+      <classifier>unshaded</classifier>
+    </dependency>
+    <dependency>
+      <groupId>io.chainfs</groupId>
+      <artifactId>chainfs-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.jetty.websocket</groupId>
+      <artifactId>jetty-websocket-jetty-server</artifactId>
+      <version>${jetty.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,84 @@
+package io.chainfs.gateway;
+
+import io.chainfs.config.Settings;
+import io.chainfs.gateway.support.Exchange;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.netty.TlsContext;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpURI;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Determines the user of a request: its certificate with TLS, and otherwise its own claim. */
+final class Authenticator {
+  private final SslContextFactory.@Nullable Server sslContextFactory;
+  private final String defaultUserName;
+  private final boolean insecure;
+
+  Authenticator(Settings settings) throws IOException {
+    String tlsDirectory = settings.get(TransportSettings.TLS_DIRECTORY);
+    sslContextFactory = tlsDirectory.isEmpty() ? null : createSslContextFactory(tlsDirectory);
+    defaultUserName = TransportSettings.getUserName(settings);
+    insecure = settings.get(TransportSettings.INSECURE);
+  }
+
+  SslContextFactory.@Nullable Server getSslContextFactory() {
+    return sslContextFactory;
+  }
+
+  PeerIdentity authenticateUser(Exchange exchange) throws IOException {
+    Request request = exchange.getRequest();
+    checkOrigin(request);
+    if (sslContextFactory != null) {
+      return TlsContext.getPeerIdentity(
+          request
+              .getConnectionMetaData()
+              .getConnection()
+              .getEndPoint()
+              .getSslSessionData()
+              .sslSession());
+    }
+    if (!insecure) {
+      checkLoopbackHost(Request.getServerName(request));
+    }
+    return PeerIdentity.createUnauthenticated(
+        exchange.findParameter("user.name").orElse(defaultUserName));
+  }
+
+  /** A browser would otherwise let any web page use its certificate or its loopback interface. */
+  private static void checkOrigin(Request request) throws ChainFsException {
+    String origin = request.getHeaders().get(HttpHeader.ORIGIN);
+    if (origin != null
+        && !Objects.equals(
+            HttpURI.from(origin).getAuthority(), request.getHttpURI().getAuthority())) {
+      throw new ChainFsException(
+          ErrorCode.PERMISSION_DENIED, "cross-origin requests are refused: Origin=" + origin);
+    }
+  }
+
+  /** A web page can rebind its own host name to the loopback address. */
+  private static void checkLoopbackHost(String host) throws ChainFsException {
+    if (!host.equals("localhost") && NetUtil.createInetAddressFromIpAddressString(host) == null) {
+      throw new ChainFsException(
+          ErrorCode.PERMISSION_DENIED,
+          "without TLS or --insecure, Host=%s must be localhost or an IP address".formatted(host));
+    }
+  }
+
+  private static SslContextFactory.Server createSslContextFactory(String directory)
+      throws IOException {
+    SslContextFactory.Server factory = new SslContextFactory.Server();
+    factory.setSslContext(TlsContext.createJdkServerContext(Path.of(directory)));
+    factory.setIncludeProtocols("TLSv1.3");
+    factory.setNeedClientAuth(true);
+    return factory;
+  }
+}

@@ -1,0 +1,71 @@
+package io.chainfs.gateway;
+
+import io.chainfs.gateway.stream.StreamEndpoint;
+import io.chainfs.gateway.support.ClientPool;
+import io.chainfs.gateway.support.Exchange;
+import io.chainfs.gateway.support.RemoteError;
+import io.chainfs.gateway.webhdfs.WebHdfsEndpoint;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.PeerIdentity;
+import java.io.IOException;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+
+/** Passes each authenticated request to its endpoint, and converts failures to responses. */
+final class RequestRouter extends Handler.Abstract {
+  private final Authenticator authenticator;
+  private final ClientPool clients;
+  private final StreamEndpoint streams;
+
+  RequestRouter(Authenticator authenticator, ClientPool clients, StreamEndpoint streams) {
+    this.authenticator = authenticator;
+    this.clients = clients;
+    this.streams = streams;
+  }
+
+  @Override
+  public boolean handle(Request request, Response response, Callback callback) {
+    try {
+      routeRequest(new Exchange(request, response), callback);
+    } catch (IOException | RuntimeException e) {
+      sendError(response, e, callback);
+    }
+    return true;
+  }
+
+  private void routeRequest(Exchange exchange, Callback callback) throws IOException {
+    PeerIdentity user = authenticator.authenticateUser(exchange);
+    String effectiveName = exchange.findParameter("doas").orElse(user.name());
+    if (!effectiveName.equals(user.name())) {
+      throw new ChainFsException(
+          ErrorCode.PERMISSION_DENIED,
+          "user=%s cannot impersonate doas=%s".formatted(user.name(), effectiveName));
+    }
+    if (exchange.isStream()) {
+      streams.upgradeConnection(exchange, user, callback);
+      return;
+    }
+    try (ClientPool.Reference client = clients.acquireClient(user)) {
+      new WebHdfsEndpoint(exchange, client.getClient(), user.name()).handleRequest();
+    }
+    callback.succeeded();
+  }
+
+  private static void sendError(Response response, Exception cause, Callback callback) {
+    if (response.isCommitted()) {
+      // Resets the connection, so that a partial body cannot pass for a complete one.
+      callback.failed(cause);
+      return;
+    }
+    RemoteError error = RemoteError.convertException(cause);
+    response.reset();
+    response.setStatus(error.status());
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, Exchange.JSON_TYPE);
+    Content.Sink.write(response, true, error.json(), callback);
+  }
+}

@@ -1,0 +1,77 @@
+package io.chainfs.gateway.support;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.io.IOException;
+import java.util.concurrent.CompletionException;
+import org.eclipse.jetty.http.HttpException;
+import org.eclipse.jetty.http.HttpStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A failure as a WebHDFS {@code RemoteException}, with the ChainFS error code in addition. */
+public record RemoteError(int status, ErrorCode code, String json) {
+  private static final Logger LOG = LoggerFactory.getLogger(RemoteError.class);
+
+  public static RemoteError convertException(Throwable error) {
+    Throwable cause = error.getCause();
+    if (error instanceof CompletionException && cause != null) {
+      return convertException(cause);
+    }
+    ErrorCode code = selectCode(error);
+    String className =
+        error instanceof UnsupportedOperationException
+            ? error.getClass().getName()
+            : selectClassName(code);
+    ObjectNode body = JsonNodeFactory.instance.objectNode();
+    body.putObject("RemoteException")
+        .put("exception", className.substring(className.lastIndexOf('.') + 1))
+        .put("javaClassName", className)
+        .put("message", String.valueOf(error.getMessage()))
+        .put("code", code.name());
+    return new RemoteError(selectStatus(code), code, body.toString());
+  }
+
+  private static ErrorCode selectCode(Throwable error) {
+    if (error instanceof ChainFsException exception) {
+      return exception.getCode();
+    }
+    if (error instanceof IllegalArgumentException
+        || error instanceof UnsupportedOperationException
+        || error instanceof HttpException) {
+      return ErrorCode.INVALID_ARGUMENT;
+    }
+    if (error instanceof IOException) {
+      return ErrorCode.UNAVAILABLE;
+    }
+    LOG.error("A request failed unexpectedly", error);
+    return ErrorCode.INTERNAL;
+  }
+
+  private static int selectStatus(ErrorCode code) {
+    return switch (code) {
+      case INVALID_ARGUMENT, LIMIT_EXCEEDED -> HttpStatus.BAD_REQUEST_400;
+      case FILE_NOT_FOUND, IS_A_DIRECTORY -> HttpStatus.NOT_FOUND_404;
+      case UNAVAILABLE, TIMEOUT, OVERLOADED, INSUFFICIENT_NODES, BLOCK_UNAVAILABLE ->
+          HttpStatus.SERVICE_UNAVAILABLE_503;
+      case INTERNAL -> HttpStatus.INTERNAL_SERVER_ERROR_500;
+      default -> HttpStatus.FORBIDDEN_403;
+    };
+  }
+
+  /** Hadoop's client throws an instance of this class. */
+  private static String selectClassName(ErrorCode code) {
+    return switch (code) {
+      case INVALID_ARGUMENT -> "java.lang.IllegalArgumentException";
+      case FILE_NOT_FOUND, IS_A_DIRECTORY -> "java.io.FileNotFoundException";
+      case PERMISSION_DENIED -> "org.apache.hadoop.security.AccessControlException";
+      case FILE_ALREADY_EXISTS -> "org.apache.hadoop.fs.FileAlreadyExistsException";
+      case NOT_A_DIRECTORY -> "org.apache.hadoop.fs.ParentNotDirectoryException";
+      case DIRECTORY_NOT_EMPTY -> "org.apache.hadoop.fs.PathIsNotEmptyDirectoryException";
+      case LEASE_HELD -> "org.apache.hadoop.hdfs.protocol.AlreadyBeingCreatedException";
+      default -> "java.io.IOException";
+    };
+  }
+}

@@ -1,0 +1,161 @@
+package io.chainfs.gateway.webhdfs;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.chainfs.client.BlockLocation;
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.DirectoryPage;
+import io.chainfs.client.DirectoryUsage;
+import io.chainfs.client.FileStatus;
+import io.chainfs.gateway.support.Exchange;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ClusterSummary;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+
+/** The WebHDFS operations that describe files, in the JSON schemas of that protocol. */
+record Queries(Exchange exchange, ChainFsClient client, String path) {
+  void sendStatus() throws IOException {
+    exchange.sendJson("FileStatus", convertStatus(client.getStatus(path), ""));
+  }
+
+  /** Holds one page at a time. */
+  void sendListing() throws IOException {
+    FileStatus status = client.getStatus(path);
+    DirectoryPage page = listPage(status, "");
+    JsonGenerator json = exchange.createJsonGenerator();
+    json.writeStartObject();
+    json.writeObjectFieldStart("FileStatuses");
+    json.writeArrayFieldStart("FileStatus");
+    while (true) {
+      for (ObjectNode entry : convertEntries(status, page)) {
+        json.writeTree(entry);
+      }
+      if (!page.hasMore()) {
+        json.close();
+        return;
+      }
+      page = listPage(status, page.nextStartAfter());
+    }
+  }
+
+  /** Clients only compare {@code remainingEntries} with zero, so a lower bound suffices. */
+  void sendListingPage() throws IOException {
+    FileStatus status = client.getStatus(path);
+    DirectoryPage page = listPage(status, exchange.findParameter("startafter").orElse(""));
+    ObjectNode listing = createObject().put("remainingEntries", page.hasMore() ? 1 : 0);
+    listing
+        .putObject("partialListing")
+        .putObject("FileStatuses")
+        .putArray("FileStatus")
+        .addAll(convertEntries(status, page));
+    exchange.sendJson("DirectoryListing", listing);
+  }
+
+  /** HDFS counts replica bytes and the directory itself, and reports -1 for an absent quota. */
+  void sendUsage(String fieldName) throws IOException {
+    DirectoryUsage usage = client.getUsage(path);
+    Long maxEntries = usage.quota().maxEntries();
+    Long maxBytes = usage.quota().maxBytes();
+    exchange.sendJson(
+        fieldName,
+        createObject()
+            .put("length", usage.length())
+            .put("fileCount", usage.fileCount())
+            .put("directoryCount", usage.directoryCount())
+            .put("fileAndDirectoryCount", usage.fileCount() + usage.directoryCount())
+            .put("spaceConsumed", Limits.REPLICA_COUNT * usage.length())
+            .put("quota", maxEntries == null ? -1 : maxEntries + 1)
+            .put("spaceQuota", maxBytes == null ? -1 : Limits.REPLICA_COUNT * maxBytes));
+  }
+
+  void sendChecksum() throws IOException {
+    exchange.sendJson(
+        "FileChecksum",
+        createObject()
+            .put("algorithm", "COMPOSITE-CRC32C")
+            .put("bytes", HexFormat.of().toHexDigits(client.getChecksum(path).crc32c()))
+            .put("length", Integer.BYTES));
+  }
+
+  void sendBlockLocations() throws IOException {
+    List<BlockLocation> blocks =
+        client.getBlockLocations(
+            path,
+            exchange.findLong("offset").orElse(0L),
+            exchange.findLong("length").orElse(Long.MAX_VALUE));
+    exchange.sendJson(
+        "BlockLocations",
+        Map.of("BlockLocation", blocks.stream().map(Queries::convertBlock).toList()));
+  }
+
+  void sendCapacity() throws IOException {
+    ClusterSummary summary = client.getAdmin().getClusterSummary();
+    exchange.sendJson(
+        "FsStatus",
+        createObject()
+            .put("capacity", summary.getCapacityBytes())
+            .put("used", summary.getUsedBytes())
+            .put("remaining", summary.getAvailableBytes()));
+  }
+
+  /** The listing of a file is that file, with an empty suffix. */
+  private DirectoryPage listPage(FileStatus status, String startAfter) throws IOException {
+    return status.directory()
+        ? client.listDirectory(path, startAfter, 0)
+        : new DirectoryPage(List.of(status), false, "");
+  }
+
+  private static List<ObjectNode> convertEntries(FileStatus listed, DirectoryPage page) {
+    return page.entries().stream()
+        .map(entry -> convertStatus(entry, listed.directory() ? entry.getName() : ""))
+        .toList();
+  }
+
+  private static ObjectNode convertStatus(FileStatus status, String pathSuffix) {
+    return createObject()
+        .put("pathSuffix", pathSuffix)
+        .put("type", status.directory() ? "DIRECTORY" : "FILE")
+        .put("fileId", status.fileId())
+        .put("length", status.length())
+        .put("lengthIsLowerBound", status.lengthIsLowerBound())
+        .put("open", status.open())
+        .put("blockSize", status.blockSize())
+        .put("replication", status.directory() ? 0 : Limits.REPLICA_COUNT)
+        .put("modificationTime", status.modificationTime().toEpochMilli())
+        .put("accessTime", status.accessTime().toEpochMilli())
+        .put("owner", status.owner())
+        .put("group", status.group())
+        .put("permission", Integer.toOctalString(status.mode()));
+  }
+
+  private static ObjectNode convertBlock(BlockLocation block) {
+    ObjectNode json =
+        createObject()
+            .put("offset", block.offset())
+            .put("length", block.length())
+            .put("corrupt", false);
+    json.putArray("cachedHosts");
+    ArrayNode names = json.putArray("names");
+    ArrayNode hosts = json.putArray("hosts");
+    ArrayNode topologyPaths = json.putArray("topologyPaths");
+    ArrayNode storageTypes = json.putArray("storageTypes");
+    for (int index = 0; index < block.addresses().size(); index++) {
+      String address = block.addresses().get(index);
+      String rack = block.racks().get(index);
+      names.add(address);
+      hosts.add(address.substring(0, address.lastIndexOf(':')));
+      topologyPaths.add("/" + (rack.isEmpty() ? "default-rack" : rack) + "/" + address);
+      storageTypes.add("DISK");
+    }
+    return json;
+  }
+
+  private static ObjectNode createObject() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+}
