@@ -25,6 +25,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +48,7 @@ final class ClientRuntime {
       Setting.ofInt(
               "client.bulk.threads",
               computeDefaultThreadCount(2),
-              "Threads for the checksums of bulk transfers.")
+              "Threads that receive and verify bulk reads.")
           .withRange("1", "256");
   private static final long MAX_READ_AHEAD_BUDGET_BYTES = 512 << 20;
   private static final ThreadLocal<Boolean> onEventLoop = ThreadLocal.withInitial(() -> false);
@@ -57,6 +58,7 @@ final class ClientRuntime {
   private final NettyTransport transport;
   private final WriteResources writeResources;
   private final ReadResources readResources;
+  private final Executor workerExecutor;
   private final AtomicBoolean recoveryWarmedUp = new AtomicBoolean();
 
   private final Map<EventLoop, WakeupQueue> wakeupQueues = new ConcurrentHashMap<>();
@@ -71,11 +73,19 @@ final class ClientRuntime {
             ClientRuntime::handleUncaughtError);
     // The maximum heap size is also the default limit of direct memory.
     long budgetBytes = Math.min(MAX_READ_AHEAD_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    NettyTransport bulkTransport =
+        NettyTransport.create(
+            "chainfs-client-bulk", bulkThreadCount, settings, ClientRuntime::handleUncaughtError);
     readResources =
         new ReadResources(
             new Semaphore((int) budgetBytes),
-            new ForkJoinPool(
-                bulkThreadCount, ClientRuntime::createWorkerThread, null, /* asyncMode= */ true));
+            clientSettings ->
+                Stream.generate(() -> bulkTransport.createNetwork(clientSettings))
+                    .limit(bulkThreadCount)
+                    .toList());
+    workerExecutor =
+        new ForkJoinPool(
+            bulkThreadCount, ClientRuntime::createWorkerThread, null, /* asyncMode= */ true);
     CompletableFuture<String> hostName =
         CompletableFuture.supplyAsync(ClientRuntime::findHostName, getWorkerExecutor());
     writeResources =
@@ -116,9 +126,9 @@ final class ClientRuntime {
     return new AsyncClient(network, settings, writeResources, readResources);
   }
 
-  /** Returns the threads for checksums and copies. */
+  /** Returns the threads for the copies of asynchronous reads. */
   Executor getWorkerExecutor() {
-    return readResources.checksumExecutor();
+    return workerExecutor;
   }
 
   private WakeupQueue createWakeupQueue(EventLoop loop) {

@@ -96,7 +96,7 @@ public final class ClientHost extends SimulatedHost {
         new PinnedNetwork(process, ClusterLocator.of(memberAddresses)),
         settings,
         WriteResources.createForOneLoop(process, BUFFER_BYTES),
-        new ReadResources(new Semaphore(BUFFER_BYTES), process.getEventLoop()));
+        new ReadResources(new Semaphore(BUFFER_BYTES), unused -> List.of(process)));
   }
 
   @Override

@@ -84,7 +84,7 @@ public final class AsyncClient {
     metadata = new MetadataChannel(network, rpc);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
     writeSession = new WriteSession(network, rpc, metadata, settings, writeResources);
-    readSession = new ReadSession(loop, rpc, metadata, settings, readResources);
+    readSession = new ReadSession(network, rpc, metadata, settings, readResources);
     statusReader = new StatusReader(metadata, metadataTimeout, readSession);
     loop.execute(metadata::refreshMembers);
   }
@@ -259,6 +259,7 @@ public final class AsyncClient {
   /** Aborts the open writers, and fails all pending and later calls. */
   public void close() {
     writeSession.close();
+    readSession.close();
     metadata.close();
     rpc.close();
     unpinnedRpc.close();

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReadReplicaRequest;
@@ -25,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * block again and repeats, until the read timeout.
  */
 abstract class RangeCall<T> implements HedgedCall.Operation<T> {
-  /** Larger reads use bulk connections and are verified outside the event loop. */
-  static final int MAX_SMALL_READ_BYTES = 128 << 10;
+  /** Larger reads use bulk connections on the transfer loops. */
+  private static final int MAX_SMALL_READ_BYTES = 128 << 10;
 
   /**
    * Consecutive stripes of a block come from different replicas. A node's kernel reads ahead beyond
@@ -87,7 +88,10 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
             .setLength(length)
             .build();
     long startNanos = context.loop().nanoTime();
-    return sendRequest(replica.getAddress(), request, retries.getCallTimeout(getHedgeDelay()))
+    return sendRequest(
+            Shards.getShardAddress(replica, block.getBlockId()),
+            request,
+            retries.getCallTimeout(getHedgeDelay()))
         .whenComplete(
             (data, error) -> {
               if (error == null && !result.isDone()) {

@@ -11,12 +11,14 @@ record ReadContext(
     RpcClient rpc,
     MetadataChannel metadata,
     ReplicaSelector selector,
-    ReadResources resources,
+    ReplicaTransfers transfers,
+    ReadAheadBudget readAheadBudget,
     Duration readTimeout,
     long maxReadAheadBytes) {
   ReadContext limitTimeout(Duration timeout) {
     return timeout.compareTo(readTimeout) >= 0
         ? this
-        : new ReadContext(loop, rpc, metadata, selector, resources, timeout, maxReadAheadBytes);
+        : new ReadContext(
+            loop, rpc, metadata, selector, transfers, readAheadBudget, timeout, maxReadAheadBytes);
   }
 }

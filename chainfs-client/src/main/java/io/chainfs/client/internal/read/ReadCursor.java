@@ -69,7 +69,7 @@ public final class ReadCursor {
     this.context = context;
     this.blocks = blocks;
     this.endOffset = endOffset;
-    budget = context.resources().readAheadBudget();
+    budget = context.readAheadBudget();
   }
 
   /**

@@ -7,6 +7,7 @@ import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.PinnedNetwork;
 import io.chainfs.transport.rpc.RpcClient;
 import java.time.Duration;
 import java.util.List;
@@ -17,20 +18,22 @@ import java.util.function.Function;
 public final class ReadSession {
   private final ReadContext context;
 
-  /** May be called from any thread. All other methods run on {@code loop}. */
+  /** May be called from any thread. All other methods run on the network's loop. */
   public ReadSession(
-      EventLoop loop,
+      PinnedNetwork network,
       RpcClient rpc,
       MetadataChannel metadata,
       Settings settings,
       ReadResources resources) {
+    EventLoop loop = network.getEventLoop();
     context =
         new ReadContext(
             loop,
             rpc,
             metadata,
             new ReplicaSelector(loop),
-            resources,
+            new ReplicaTransfers(network, rpc, resources.createTransferNetworks(settings)),
+            resources.getReadAheadBudget(),
             settings.get(ReadSettings.READ_TIMEOUT),
             settings.get(ReadSettings.READ_AHEAD_SIZE));
   }
@@ -66,6 +69,11 @@ public final class ReadSession {
   public <T> CompletableFuture<List<List<T>>> locateFiles(
       List<FileStatus> files, Function<LocatedBlock, T> converter) {
     return new ListingLocator<>(context, files, converter).locateRemainingFiles();
+  }
+
+  /** Closes the connections on the transfer loops. */
+  public void close() {
+    context.transfers().close();
   }
 
   private CompletableFuture<FileReader> openReader(LocateBlocksRequest.Builder request) {

@@ -116,7 +116,7 @@ final class FakeCluster {
             new PinnedNetwork(process, ClusterLocator.of(List.of("metadata:1"))),
             Settings.empty(),
             WriteResources.createForOneLoop(process, 0),
-            new ReadResources(budget, process.getEventLoop()));
+            new ReadResources(budget, unused -> List.of(process)));
   }
 
   /** Adds an open block on the first three nodes. */
