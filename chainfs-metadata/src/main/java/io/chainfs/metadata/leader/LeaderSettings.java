@@ -76,7 +76,8 @@ public final class LeaderSettings {
               "repair.copies.per.node",
               "4",
               "Concurrent copies of large blocks from one node, and also to one node. Blocks with one replica may use twice as many.")
-          .withRange("1", "64");
+          .withRange("1", "64")
+          .asReloadable();
   public static final Setting<Duration> INVENTORY_INTERVAL =
       Setting.ofDuration(
               "inventory.interval",

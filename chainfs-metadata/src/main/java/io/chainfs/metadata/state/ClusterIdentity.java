@@ -12,6 +12,11 @@ import java.util.UUID;
  * log entry, so every snapshot and backup has it, including those of format version 1.
  */
 public final class ClusterIdentity {
+  private record Derivation(ByteString tokenKey, String uuid) {}
+
+  /** Every call and command needs the UUID, and deriving it takes two hashes. */
+  private static volatile Derivation lastDerivation = new Derivation(ByteString.EMPTY, "");
+
   private ClusterIdentity() {}
 
   /** Returns an empty string until the first log entry is applied. */
@@ -19,9 +24,17 @@ public final class ClusterIdentity {
     if (!summary.getClusterUuid().isEmpty() || summary.getTokenKey().isEmpty()) {
       return summary.getClusterUuid();
     }
+    Derivation derivation = lastDerivation;
+    if (!derivation.tokenKey().equals(summary.getTokenKey())) {
+      derivation = new Derivation(summary.getTokenKey(), deriveUuid(summary.getTokenKey()));
+      lastDerivation = derivation;
+    }
+    return derivation.uuid();
+  }
+
+  private static String deriveUuid(ByteString tokenKey) {
     try {
-      byte[] hash =
-          MessageDigest.getInstance("SHA-256").digest(summary.getTokenKey().toByteArray());
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(tokenKey.toByteArray());
       return UUID.nameUUIDFromBytes(hash).toString();
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("SHA-256 is unavailable", e);

@@ -44,7 +44,7 @@ final class BlockCopier {
   private final NodeRegistry registry;
   private final NodeClient nodeClient;
   private final BlockUpdateBatcher batcher;
-  private final int slotsPerNode;
+  private final Settings settings;
   private final Map<SlotOwner, Integer> usedSlots = new HashMap<>();
   private final Set<Long> activeBlockIds = new HashSet<>();
 
@@ -58,7 +58,7 @@ final class BlockCopier {
     this.registry = registry;
     this.nodeClient = nodeClient;
     this.batcher = batcher;
-    slotsPerNode = MAX_SLOTS_PER_COPY * settings.get(LeaderSettings.REPAIR_COPIES_PER_NODE);
+    this.settings = settings;
   }
 
   boolean isCopying(long blockId) {
@@ -67,7 +67,10 @@ final class BlockCopier {
 
   /** Urgent copies have twice the budget, so they start at once and then displace the others. */
   boolean hasFreeSlot(Node node, Role role, boolean urgent) {
-    return getUsedSlots(node, role) < (urgent ? 2 : 1) * slotsPerNode;
+    return getUsedSlots(node, role)
+        < (urgent ? 2 : 1)
+            * MAX_SLOTS_PER_COPY
+            * settings.get(LeaderSettings.REPAIR_COPIES_PER_NODE);
   }
 
   /** Returns the reachable replicas, best first. Invalid ones may still have intact chunks. */

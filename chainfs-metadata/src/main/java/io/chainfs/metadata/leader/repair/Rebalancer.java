@@ -34,7 +34,7 @@ final class Rebalancer {
   private final BlockCopier copier;
   private final RepairScheduler repairs;
   private final double threshold;
-  private final long bytesPerSecond;
+  private final Settings settings;
 
   /** The last examined replica ID by storage ID. */
   private final Map<Long, Long> cursors = new HashMap<>();
@@ -55,7 +55,7 @@ final class Rebalancer {
     this.copier = copier;
     this.repairs = repairs;
     threshold = settings.get(LeaderSettings.REBALANCE_THRESHOLD_PERCENT) / 100.0;
-    bytesPerSecond = settings.get(LeaderSettings.REBALANCE_RATE);
+    this.settings = settings;
   }
 
   void start() {
@@ -112,6 +112,7 @@ final class Rebalancer {
     if (page.isEmpty()) {
       cursors.remove(storageId);
     }
+    long bytesPerSecond = settings.get(LeaderSettings.REBALANCE_RATE);
     long movedBytes = 0;
     for (StateView.IndexedReplica replica : page) {
       if (movedBytes >= bytesPerSecond

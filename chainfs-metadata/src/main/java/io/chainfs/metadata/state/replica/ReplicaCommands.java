@@ -50,7 +50,8 @@ public final class ReplicaCommands {
 
   /** Makes an invalid replica valid again, unless its node has received another one meanwhile. */
   public void revalidateReplica(BlockRecord block, ReplicaRecord replica) {
-    if (Blocks.findUsableReplica(block.getReplicasList(), replica.getStorageId()) == null) {
+    if (Blocks.findUsableReplica(block.getReplicasList(), replica.getStorageId()) == null
+        && supportsRevalidation()) {
       tables.blocks.updateBlock(
           Blocks.replaceReplica(
                   block,
@@ -108,6 +109,13 @@ public final class ReplicaCommands {
     }
   }
 
+  /**
+   * An entry of format version 1 must have the effect that it had on the members that applied it.
+   */
+  private boolean supportsRevalidation() {
+    return tables.counters.getSummary().getFormatVersion() > 1;
+  }
+
   private void adoptReplica(long storageId, ReplicaReport replica) {
     BlockRecord block = tables.blocks.findBlock(replica.getBlockId());
     if (block != null
@@ -133,7 +141,7 @@ public final class ReplicaCommands {
     ReplicaRecord replica = Blocks.getReplica(block, replicaId);
     ReplicaRecord.Builder invalid =
         replica.toBuilder().setState(REPLICA_INVALID).setAbsent(isAbsent.test(replica));
-    if (!block.getSealed() && replica.getState() == REPLICA_VALID) {
+    if (!block.getSealed() && replica.getState() == REPLICA_VALID && supportsRevalidation()) {
       invalid.setIntactSequences(
           SequenceRange.newBuilder()
               .setStart(requireNonNull(tables.nodes.findNode(storageId)).getDurableSequence())
