@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
  */
 final class LeaderLoad {
   private static final int CLIENT_COUNT = 2000;
+  private static final int WARM_UP_BURSTS = 3;
   private static final long MILLISECOND = 1_000_000;
   private static final byte[] CONTENT = "x".repeat(1000).getBytes();
 
@@ -39,6 +40,10 @@ final class LeaderLoad {
   }
 
   public static void main(String[] arguments) throws Exception {
+    if (arguments.length == 1) {
+      new LeaderLoad("").runReader(ChainFsClient.connect(arguments[0]));
+      System.exit(0);
+    }
     String directory = Files.createTempDirectory("leader-load").toString();
     int exitStatus = 0;
     try {
@@ -56,27 +61,54 @@ final class LeaderLoad {
   private void runMeasurements() throws Exception {
     String uri = findGroup(readStatus(), "\"uri\":\"([^\"]+)\"");
     awaitAll(startThreads(CLIENT_COUNT, index -> clients[index] = ChainFsClient.connect(uri)));
-    measureBursts(ChainFsClient.connect(uri));
+    measureBursts(uri);
     measureFailover("STOP");
     Thread.sleep(3000);
     measureFailover("KILL");
   }
 
-  private void measureBursts(ChainFsClient reader) throws Exception {
+  /** Runs in its own JVM. Bytes on standard input start and stop the reads of each burst. */
+  private void runReader(ChainFsClient reader) throws Exception {
     try (OutputStream output = reader.create("/read")) {
       output.write(CONTENT);
     }
-    OutputStream[] logs = new OutputStream[CLIENT_COUNT];
+    for (int count = 0; count < 1000; count++) {
+      verifyContent(reader);
+    }
+    System.out.println();
     Queue<Long> statusLatencies = new ConcurrentLinkedQueue<>();
     Queue<Long> readLatencies = new ConcurrentLinkedQueue<>();
-    Queue<Long> rollLatencies = new ConcurrentLinkedQueue<>();
-    for (int burst = 0; burst < 9; burst++) {
-      if (burst == 3) { // The earlier bursts are the warm-up.
-        List.of(statusLatencies, readLatencies, rollLatencies).forEach(Queue::clear);
+    for (int burst = 0; System.in.read() >= 0; burst++) {
+      if (burst == WARM_UP_BURSTS) {
+        List.of(statusLatencies, readLatencies).forEach(Queue::clear);
       }
       running = true;
-      List<Future<?>> readers = startPeriodic(4, 20, statusLatencies, index -> reader.getStatus("/read"));
-      readers.addAll(startPeriodic(4, 20, readLatencies, index -> verifyContent(reader)));
+      List<Future<?>> readers = startPeriodic(50, 250, readLatencies, index -> verifyContent(reader));
+      readers.addAll(startPeriodic(50, 250, statusLatencies, index -> reader.getStatus("/read")));
+      System.in.read();
+      running = false;
+      awaitAll(readers);
+      System.out.println();
+    }
+    printLatencies("status", statusLatencies);
+    printLatencies("read", readLatencies);
+  }
+
+  private void measureBursts(String uri) throws Exception {
+    String classPath = System.getProperty("java.class.path");
+    String source = System.getProperty("jdk.launcher.sourcefile");
+    Process reader =
+        new ProcessBuilder("java", "-cp", classPath, source, uri)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    reader.getInputStream().read();
+    OutputStream[] logs = new OutputStream[CLIENT_COUNT];
+    Queue<Long> rollLatencies = new ConcurrentLinkedQueue<>();
+    for (int burst = 0; burst < WARM_UP_BURSTS + 10; burst++) {
+      if (burst == WARM_UP_BURSTS) {
+        rollLatencies.clear();
+      }
+      signalReader(reader);
       String prefix = "/logs/" + burst + "-";
       long startNanos = System.nanoTime();
       Operation roll =
@@ -90,13 +122,18 @@ final class LeaderLoad {
             rollLatencies.add(System.nanoTime() - startNanos);
           };
       awaitAll(startThreads(CLIENT_COUNT, roll));
-      running = false;
-      awaitAll(readers);
+      signalReader(reader);
+      reader.getInputStream().read();
       Thread.sleep(300);
     }
+    reader.getOutputStream().close();
     printLatencies("roll", rollLatencies);
-    printLatencies("status", statusLatencies);
-    printLatencies("read", readLatencies);
+    reader.getInputStream().transferTo(System.out);
+  }
+
+  private static void signalReader(Process reader) throws IOException {
+    reader.getOutputStream().write(0);
+    reader.getOutputStream().flush();
   }
 
   private void measureFailover(String signal) throws Exception {
