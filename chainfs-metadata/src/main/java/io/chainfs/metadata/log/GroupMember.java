@@ -79,7 +79,7 @@ public final class GroupMember implements AutoCloseable {
         new RaftEndpoint(
             raftNetwork.getEventLoop(),
             log,
-            membershipChanges,
+            membershipChanges, directory::getClusterUuid,
             (peer, request) -> CompletableFuture.completedFuture(lifecycle.getPeerState()));
   }
 

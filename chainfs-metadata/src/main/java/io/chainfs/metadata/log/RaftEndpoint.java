@@ -1,5 +1,6 @@
 package io.chainfs.metadata.log;
 
+import java.util.function.Supplier;
 import com.google.protobuf.UnsafeByteOperations;
 import io.chainfs.metadata.message.PeerState;
 import io.chainfs.metadata.message.RaftMessage;
@@ -42,11 +43,12 @@ final class RaftEndpoint {
   RaftEndpoint(
       EventLoop loop,
       RatisLog log,
-      MembershipChanges membershipChanges,
+      MembershipChanges membershipChanges, Supplier<String> clusterUuid,
       RpcServer.Handler<Empty, PeerState> peerStateHandler) {
     this.loop = loop;
     this.log = log;
     rpcServer = new RpcServer(loop);
+rpcServer.setClusterUuid(clusterUuid);
     registerRatisMethod(
         RaftMethods.REQUEST_VOTE,
         (handler, payload) ->

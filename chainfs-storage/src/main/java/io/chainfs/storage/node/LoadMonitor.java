@@ -1,5 +1,6 @@
 package io.chainfs.storage.node;
 
+import io.micrometer.core.instrument.Timer;
 import io.chainfs.protocol.message.HeartbeatResponse;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.storage.replica.ReplicaStore;
@@ -108,7 +109,7 @@ final class LoadMonitor {
     if (!diskProbeRunning) {
       diskProbeRunning = true;
       store
-          .recordWitnessedLogIndex(store.getWitnessedLogIndex())
+          .recordWitnessedLogIndex(store.getWitnessedLogIndex(), store.getWitnessedLogTerm())
           .whenComplete((result, error) -> diskProbeRunning = false);
     }
   }

@@ -1,5 +1,6 @@
 package io.chainfs.storage.node;
 
+import io.micrometer.core.instrument.Timer;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.MembershipMethods;
@@ -227,7 +228,7 @@ final class Membership {
     long logIndex = authority.getLogIndex();
     if (logIndex > store.getWitnessedLogIndex() && loop.nanoTime() - nextWitnessRecordNanos >= 0) {
       nextWitnessRecordNanos = loop.nanoTime() + WITNESS_RECORD_INTERVAL.toNanos();
-      store.recordWitnessedLogIndex(logIndex);
+      store.recordWitnessedLogIndex(logIndex, authority.getLogTerm());
     }
   }
 

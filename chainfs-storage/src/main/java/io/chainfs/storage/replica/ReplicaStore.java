@@ -57,9 +57,7 @@ public interface ReplicaStore {
   /** Raises the witnessed index. Always performs a journal sync, so it also probes the device. */
   CompletableFuture<Void> recordWitnessedLogIndex(long logIndex, long logTerm);
 
-  default CompletableFuture<Void> recordWitnessedLogIndex(long logIndex) {
-    return recordWitnessedLogIndex(logIndex, 0);
-  }
+  
 
   @Nullable Replica getReplica(long replicaId);
 

@@ -203,7 +203,7 @@ class ReplicaStoreTest {
   @Test
   void loadReportsAgeOfBlockedSync() {
     fixture.journalDisk.setWritesBlocked(true);
-    fixture.store.recordWitnessedLogIndex(1);
+    fixture.store.recordWitnessedLogIndex(1, 1);
     simulation.runFor(Duration.ofSeconds(2));
 
     assertThat(fixture.collectLoad().getSyncLatencyMicros()).isEqualTo(2_000_000);

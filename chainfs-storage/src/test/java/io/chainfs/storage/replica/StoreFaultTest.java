@@ -202,7 +202,7 @@ class StoreFaultTest {
     fixture.flipBitOfLoggedBytes(1, 300);
     for (int restart = 0; restart < 3; restart++) {
       fixture.restartAfterPowerLoss();
-      simulation.await(fixture.store.recordWitnessedLogIndex(restart));
+      simulation.await(fixture.store.recordWitnessedLogIndex(restart, 1));
       assertThat(fixture.store.getDurableSequence()).isLessThan(reportedSequence);
     }
   }
