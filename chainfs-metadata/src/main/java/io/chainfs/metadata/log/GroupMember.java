@@ -79,7 +79,8 @@ public final class GroupMember implements AutoCloseable {
         new RaftEndpoint(
             raftNetwork.getEventLoop(),
             log,
-            membershipChanges, directory::getClusterUuid,
+            membershipChanges,
+            directory::getClusterUuid,
             (peer, request) -> CompletableFuture.completedFuture(lifecycle.getPeerState()));
   }
 

@@ -1,6 +1,5 @@
 package io.chainfs.metadata.log;
 
-import java.util.function.Supplier;
 import com.google.protobuf.UnsafeByteOperations;
 import io.chainfs.metadata.message.PeerState;
 import io.chainfs.metadata.message.RaftMessage;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -43,12 +43,13 @@ final class RaftEndpoint {
   RaftEndpoint(
       EventLoop loop,
       RatisLog log,
-      MembershipChanges membershipChanges, Supplier<String> clusterUuid,
+      MembershipChanges membershipChanges,
+      Supplier<String> clusterUuid,
       RpcServer.Handler<Empty, PeerState> peerStateHandler) {
     this.loop = loop;
     this.log = log;
     rpcServer = new RpcServer(loop);
-rpcServer.setClusterUuid(clusterUuid);
+    rpcServer.setClusterUuid(clusterUuid);
     registerRatisMethod(
         RaftMethods.REQUEST_VOTE,
         (handler, payload) ->

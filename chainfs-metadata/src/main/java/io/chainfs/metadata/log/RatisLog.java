@@ -13,8 +13,11 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -41,10 +44,18 @@ final class RatisLog implements ReplicatedLog {
    */
   static final ByteString START_DIGEST_ENTRY = ByteString.EMPTY;
 
+  /**
+   * Reads wait for at most this much applying, and one more entry, in each iteration of the loop.
+   */
+  private static final Duration APPLY_TIME_SLICE = Duration.ofMillis(1);
+
+  private record CommittedEntry(TermIndex position, @Nullable ByteString data) {}
+
   private final EventLoop loop;
   private final RpcClient rpcClient;
   private final RocksDbStore store;
   private final Consumer<Throwable> fatalErrorHandler;
+  private final Queue<CommittedEntry> committedEntries = new ConcurrentLinkedQueue<>();
   private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_ENTRIES);
   private final AtomicLong appliedBytes = new AtomicLong();
   private final AtomicLong applyNanos = new AtomicLong();
@@ -58,6 +69,7 @@ final class RatisLog implements ReplicatedLog {
   private volatile @Nullable LeadershipConfirmer leadership;
 
   private @Nullable Listener listener;
+  private boolean sliceScheduled;
 
   RatisLog(Network serviceNetwork, RocksDbStore store, Consumer<Throwable> fatalErrorHandler) {
     loop = serviceNetwork.getEventLoop();
@@ -211,13 +223,8 @@ final class RatisLog implements ReplicatedLog {
   /** Blocks while the loop is behind. {@code entry} is null for an entry of Ratis itself. */
   void enqueueEntry(TermIndex position, @Nullable ByteString entry) {
     queuePermits.acquireUninterruptibly();
-    executeOnLoop(
-        () -> {
-          queuePermits.release();
-          if (!isHalted()) {
-            applyEntry(position, entry);
-          }
-        });
+    committedEntries.add(new CommittedEntry(position, entry));
+    executeOnLoop(this::applyTimeSlice);
   }
 
   /** Blocks until the queued entries are applied and the snapshot has replaced the store. */
@@ -225,6 +232,9 @@ final class RatisLog implements ReplicatedLog {
     Tasks.runAndWait(
         loop,
         () -> {
+          while (!committedEntries.isEmpty()) {
+            applyNextEntry();
+          }
           updateLeadership();
           store.loadCheckpoint(snapshot.directory(), snapshot.manifest().getFilesList());
           appliedPosition = snapshot.getTermIndex();
@@ -253,8 +263,39 @@ final class RatisLog implements ReplicatedLog {
               // MemberLifecycle decides whether the member stops or rejoins.
               updateLeadership();
             }
+            // Ratis cannot stop while it waits for the entries behind a failed one.
+            loop.execute(this::applyTimeSlice);
           }
         });
+  }
+
+  private void applyTimeSlice() {
+    if (sliceScheduled) {
+      return;
+    }
+    long startNanos = loop.nanoTime();
+    while (!committedEntries.isEmpty()) {
+      if (loop.nanoTime() - startNanos >= APPLY_TIME_SLICE.toNanos()) {
+        sliceScheduled = true;
+        // Unlike a task, a timer runs only after the sockets have been served.
+        loop.schedule(
+            Duration.ZERO,
+            () -> {
+              sliceScheduled = false;
+              executeOnLoop(this::applyTimeSlice);
+            });
+        return;
+      }
+      applyNextEntry();
+    }
+  }
+
+  private void applyNextEntry() {
+    CommittedEntry entry = committedEntries.remove();
+    queuePermits.release();
+    if (!isHalted()) {
+      applyEntry(entry.position(), entry.data());
+    }
   }
 
   private void applyEntry(TermIndex position, @Nullable ByteString entry) {

@@ -30,7 +30,6 @@ final class ProposalBatcher {
   /** Short entries delay no urgent command, and more of them save the wait for a commit. */
   private static final int MAX_SHORT_ENTRIES_IN_FLIGHT = 8;
 
-  private static final int MAX_SHORT_ENTRY_COMMANDS = 64;
   private static final long MAX_QUEUE_BYTES = 64 << 20;
 
   /** A paused leader must not expire the retry cache when it resumes. */
@@ -45,8 +44,7 @@ final class ProposalBatcher {
       List<Proposal> proposals,
       CompletableFuture<Void> committed) {
     boolean isShort() {
-      return proposals.size() <= MAX_SHORT_ENTRY_COMMANDS
-          && proposals.stream().noneMatch(Proposal::expensive);
+      return proposals.stream().noneMatch(Proposal::expensive);
     }
   }
 

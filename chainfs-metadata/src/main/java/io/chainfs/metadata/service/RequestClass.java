@@ -2,14 +2,15 @@ package io.chainfs.metadata.service;
 
 /**
  * Selects a bounded queue. A log entry takes commands in this order, each class up to its quota.
+ * The quotas are small, because no read runs while an entry is applied.
  */
 public enum RequestClass {
   /** Registrations, sequence records and damage reports. */
   MEMBERSHIP(8192, 256, 512 << 10),
   /** Pipeline allocation and commit, and lease recovery. */
-  RECOVERY(65_536, 1024, 512 << 10),
+  RECOVERY(65_536, 128, 512 << 10),
   /** Namespace operations of constant cost. */
-  NAMESPACE(32_768, 256, 256 << 10),
+  NAMESPACE(32_768, 64, 256 << 10),
   /** Listings and recursive deletes. */
   BULK(8192, 64, 64 << 10),
   /** Repair, inventory, deletion queues and reclamation. */
