@@ -25,6 +25,25 @@ appender that needs this lock to report the same higher term. Our appender now n
 `RaftServerRpc` is implemented over ChainFS RPC, on a separate event loop. TLS, roles and listener
 rules then exist once, and gRPC is not a dependency. gRPC was not built, so there is no comparison.
 
+## Second review, after a late snapshot request split the group
+
+The guess was that our transport had dropped a guarantee of the stock one. The sources of `ratis-grpc` 3.3.1 say otherwise
+for that case, but showed one more.
+
+| Property | Stock transport | Ours now |
+|---|---|---|
+| A rejected snapshot request has no effect | No: it calls the same handler, which adopts the configuration after any reply | Ratis receives only the chunk's heartbeat |
+| A snapshot has the voters of its position | The handler persists the request's configuration with the first chunk | They are in the manifest |
+| Divergent entries below a snapshot are removed | No: an open segment that extends past it stays | Ratis restarts on the snapshot, after `RaftLogRecovery` |
+| Appends arrive in order | Within one stream | Call IDs must increase within a term. Otherwise a late duplicate makes Ratis forget the configuration of a later entry. |
+| Replies match their requests | By call ID | By RPC |
+
+Restarting Ratis for an installation removed our pause and reload callbacks, so start, installation and rejoin share one path.
+
+gRPC was again not built, so its failover time is unknown. It would not fix the defect. It also passes requests straight to
+the server, so the recipient check, the vote gate and the directory syncs would need a proxy around the server and its client,
+and the witness check and read rounds would still need our port.
+
 ## Numbers
 
 Three members in one JVM on a 32-core virtual machine that was running other builds (load 10 to 14),
