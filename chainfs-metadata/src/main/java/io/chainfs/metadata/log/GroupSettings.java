@@ -47,7 +47,7 @@ public final class GroupSettings {
   }
 
   /** Returns the configured addresses of the other members. */
-  static List<String> getPeerAddresses(Settings settings) {
+  public static List<String> getPeerAddresses(Settings settings) {
     String ownAddress = TransportSettings.getAdvertisedAddress(settings);
     return settings.get(TransportSettings.METADATA_ADDRESSES).stream()
         .filter(address -> !address.equals(ownAddress))

@@ -2,8 +2,8 @@ package io.chainfs.metadata.server;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.chainfs.metadata.kv.DurableFiles;
-import io.chainfs.metadata.log.GroupMember;
 import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.log.member.GroupMember;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.BackupManifest;

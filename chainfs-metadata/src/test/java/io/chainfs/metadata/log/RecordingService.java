@@ -17,19 +17,19 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A minimal state machine that stores each entry under its index and checks the log's contract. */
-final class RecordingService implements ReplicatedLog.Listener {
+public final class RecordingService implements ReplicatedLog.Listener {
   private final KeyValueStore store;
   private final Map<String, CompletableFuture<Long>> pendingCommits = new LinkedHashMap<>();
   private final AtomicInteger snapshotCount = new AtomicInteger();
   private final AtomicBoolean corruptNextWrite = new AtomicBoolean();
   private volatile boolean leader;
 
-  RecordingService(KeyValueStore store) {
+  public RecordingService(KeyValueStore store) {
     this.store = store;
   }
 
   /** Completes with the index of the entry, or fails when the leadership ends. */
-  CompletableFuture<Long> commit(ReplicatedLog log, String value) {
+  public CompletableFuture<Long> commit(ReplicatedLog log, String value) {
     if (!leader) {
       return CompletableFuture.failedFuture(new ChainFsException(ErrorCode.NOT_LEADER, value));
     }
@@ -39,22 +39,22 @@ final class RecordingService implements ReplicatedLog.Listener {
     return result;
   }
 
-  List<String> readValues() {
+  public List<String> readValues() {
     List<String> values = new ArrayList<>();
     store.scan(
         new byte[] {1}, new byte[] {2}, (key, value) -> values.add(new String(value, UTF_8)));
     return values;
   }
 
-  void corruptNextWrite() {
+  public void corruptNextWrite() {
     corruptNextWrite.set(true);
   }
 
-  boolean isLeader() {
+  public boolean isLeader() {
     return leader;
   }
 
-  int getSnapshotCount() {
+  public int getSnapshotCount() {
     return snapshotCount.get();
   }
 

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.RocksDbStore;
+import io.chainfs.metadata.log.snapshot.Snapshot;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.snapshot.Snapshot;
 import io.chainfs.metadata.state.MetadataState;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,7 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.log.MemberAddresses;
 import io.chainfs.metadata.log.Tasks;
-import io.chainfs.metadata.log.TestGroup;
+import io.chainfs.metadata.log.member.TestGroup;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.NamespaceMethods;

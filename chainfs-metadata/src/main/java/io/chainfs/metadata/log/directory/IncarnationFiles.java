@@ -1,0 +1,161 @@
+package io.chainfs.metadata.log.directory;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
+import io.chainfs.metadata.kv.CheckpointFiles;
+import io.chainfs.metadata.kv.CorruptStateException;
+import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.log.snapshot.Snapshot;
+import io.chainfs.metadata.log.snapshot.SnapshotStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Properties;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** The files of one member ID: its snapshots, its Ratis storage and its acknowledgments. */
+public record IncarnationFiles(Path root) {
+  /** Member IDs are random, so they already keep different groups apart. */
+  public static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+
+  Path getSnapshotRoot() {
+    return root.resolve("snapshots");
+  }
+
+  public Path getRaftDirectory() {
+    return root.resolve("raft");
+  }
+
+  public Path getLogDirectory() {
+    return getRaftDirectory().resolve(GROUP_ID.getUuid().toString()).resolve("current");
+  }
+
+  /** Verifies the log without modifying it. */
+  RaftLogRecovery readLog(TermIndex snapshotPosition) throws IOException {
+    return new RaftLogRecovery(
+        getLogDirectory(),
+        snapshotPosition,
+        AcknowledgmentFile.readPosition(getAcknowledgmentPath()));
+  }
+
+  Snapshot readLatestSnapshot() throws IOException {
+    return Snapshot.read(
+        SnapshotStore.getDirectory(
+            getSnapshotRoot(), SnapshotStore.findLatestPosition(getSnapshotRoot())));
+  }
+
+  /** Computes the manifest that the latest snapshot lacks in format version 1. */
+  Snapshot describeVersion1Snapshot() throws IOException {
+    TermIndex position = SnapshotStore.findLatestPosition(getSnapshotRoot());
+    Path directory = SnapshotStore.getDirectory(getSnapshotRoot(), position);
+    return new Snapshot(
+        directory,
+        Snapshot.createManifest(
+            position,
+            findVersion1Configuration(position),
+            CheckpointFiles.describeCheckpoint(directory)));
+  }
+
+  /** Verifies and repairs the files that Ratis is about to open on top of {@code snapshot}. */
+  public AcknowledgmentFile prepareLog(Snapshot snapshot) throws IOException {
+    RaftLogRecovery recovery = readLog(snapshot.getTermIndex());
+    ByteString configuration = snapshot.manifest().getConfiguration();
+    long term = readTerm(!configuration.isEmpty() || recovery.getLastIndex() > snapshot.getIndex());
+    AcknowledgmentFile.Position recorded =
+        requireNonNullElse(
+            AcknowledgmentFile.readPosition(getAcknowledgmentPath()),
+            new AcknowledgmentFile.Position(0, 0));
+    if (term < recorded.term()) {
+      throw new CorruptStateException(
+          getVoteFile() + " has term=" + term + ", below acknowledgedTerm=" + recorded.term());
+    }
+    AcknowledgmentFile acknowledgments =
+        new AcknowledgmentFile(
+            getAcknowledgmentPath(),
+            new AcknowledgmentFile.Position(
+                recorded.term(), Math.min(recorded.index(), recovery.getLastIndex())));
+    try {
+      DurableFiles.createDirectories(getLogDirectory());
+      recovery.repairFiles();
+      // The configuration files of Ratis have no checksum. The snapshot and the log determine them.
+      for (Path file : DurableFiles.listDirectory(getLogDirectory())) {
+        if (file.getFileName().toString().startsWith("raft-meta.")) {
+          Files.delete(file);
+        }
+      }
+      if (!configuration.isEmpty()) {
+        Files.write(getConfigurationFile(), configuration.toByteArray());
+      }
+      DurableFiles.sync(getLogDirectory());
+      acknowledgments.advanceTo(term, recovery.getLastIndex());
+      return acknowledgments;
+    } catch (IOException e) {
+      acknowledgments.close();
+      throw e;
+    }
+  }
+
+  private long readTerm(boolean required) throws IOException {
+    if (!required && Files.notExists(getVoteFile())) {
+      return 0;
+    }
+    Properties properties = new Properties();
+    try (InputStream input = Files.newInputStream(getVoteFile())) {
+      properties.load(input);
+      if (!properties.containsKey("votedFor")) {
+        throw new IllegalArgumentException("votedFor is absent");
+      }
+      return Long.parseLong(properties.getProperty("term", ""));
+    } catch (NoSuchFileException | IllegalArgumentException e) {
+      throw new CorruptStateException(
+          getVoteFile() + " is missing or malformed: " + e.getMessage());
+    }
+  }
+
+  private ByteString findVersion1Configuration(TermIndex position) throws IOException {
+    Deque<LogEntryProto> configurations = new ArrayDeque<>();
+    readLog(position)
+        .readEntries(
+            entry -> {
+              if (entry.hasConfigurationEntry() && entry.getIndex() <= position.getIndex()) {
+                configurations.add(entry);
+              }
+            });
+    if (configurations.isEmpty() && Files.exists(getConfigurationFile())) {
+      try {
+        // The entry was purged. The last applied configuration is the closest committed one.
+        LogEntryProto applied = LogEntryProto.parseFrom(Files.readAllBytes(getConfigurationFile()));
+        configurations.add(
+            applied.toBuilder()
+                .setIndex(Math.min(applied.getIndex(), position.getIndex()))
+                .build());
+      } catch (org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException e) {
+        throw new CorruptStateException(
+            getConfigurationFile() + " is malformed: " + e.getMessage());
+      }
+    }
+    return configurations.isEmpty()
+        ? ByteString.EMPTY
+        : ByteString.copyFrom(configurations.getLast().toByteArray());
+  }
+
+  private Path getVoteFile() {
+    return getLogDirectory().resolve("raft-meta");
+  }
+
+  private Path getConfigurationFile() {
+    return getLogDirectory().resolve("raft-meta.conf");
+  }
+
+  private Path getAcknowledgmentPath() {
+    return root.resolve("acknowledged");
+  }
+}

@@ -1,0 +1,75 @@
+package io.chainfs.metadata.log.directory;
+
+import io.chainfs.metadata.kv.DurableFiles;
+import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Syncs the directory of the Ratis log. Ratis creates segments and renames its vote file without
+ * doing so, and a power loss could revert either after it was acknowledged.
+ */
+public final class LogDirectorySyncer {
+  /** Performs {@code fsync}. */
+  public interface SyncFunction {
+    void sync(Path path) throws IOException;
+  }
+
+  private final Path logDirectory;
+  private final SyncFunction syncFunction;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private @Nullable Path syncedOpenSegment;
+  private @Nullable IOException failure;
+  private long syncedTerm = -1;
+
+  public LogDirectorySyncer(
+      Path logDirectory, SyncFunction syncFunction, Consumer<Throwable> fatalErrorHandler) {
+    this.logDirectory = logDirectory;
+    this.syncFunction = syncFunction;
+    this.fatalErrorHandler = fatalErrorHandler;
+  }
+
+  /** A failure is permanent, because a later sync would not prove durability. */
+  public synchronized void sync() throws IOException {
+    if (failure != null) {
+      throw failure;
+    }
+    try {
+      syncFunction.sync(logDirectory);
+    } catch (ClosedByInterruptException e) {
+      // Ratis interrupts the remaining vote requests when an election is decided.
+      throw e;
+    } catch (IOException e) {
+      failure = new IOException("sync of " + logDirectory + " failed: " + e.getMessage(), e);
+      fatalErrorHandler.accept(failure);
+      throw e;
+    }
+  }
+
+  public synchronized void syncIfTermChanged(long term) throws IOException {
+    if (term != syncedTerm) {
+      sync();
+      syncedTerm = term;
+    }
+  }
+
+  /** Closing a segment renames it, so the common case costs one {@code stat}. */
+  public synchronized void syncIfSegmentChanged() throws IOException {
+    if (syncedOpenSegment == null || !Files.exists(syncedOpenSegment)) {
+      sync();
+      syncedOpenSegment =
+          DurableFiles.listDirectory(logDirectory).stream()
+              .filter(file -> file.getFileName().toString().startsWith(SegmentFile.OPEN_PREFIX))
+              .findFirst()
+              .orElse(null);
+    }
+  }
+
+  /** A truncation may create a new segment under the name of the synced one. */
+  public synchronized void invalidateSegment() {
+    syncedOpenSegment = null;
+  }
+}

@@ -1,0 +1,196 @@
+package io.chainfs.metadata.log.member;
+
+import io.chainfs.config.Settings;
+import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.kv.RocksDbStore;
+import io.chainfs.metadata.log.ClusterView;
+import io.chainfs.metadata.log.GroupSettings;
+import io.chainfs.metadata.log.ReplicatedLog;
+import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.log.directory.LogDirectorySyncer;
+import io.chainfs.metadata.log.directory.MemberDirectory;
+import io.chainfs.metadata.log.directory.MemberIdentity;
+import io.chainfs.metadata.log.peer.GroupPeers;
+import io.chainfs.metadata.log.peer.PeerClient;
+import io.chainfs.metadata.log.ratis.MemberContext;
+import io.chainfs.metadata.log.ratis.RaftNode;
+import io.chainfs.metadata.log.ratis.RatisLog;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.protocol.message.ReplaceMemberRequest;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.TransportSettings;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One member of the metadata group: its directory, store, Raft port and log. Thread-safe. */
+public final class GroupMember implements AutoCloseable {
+  /** The consumer of the log and the store. Its methods run on the service's event loop. */
+  public interface Service extends ClusterView {
+    /** Called once, when the cluster ID is known. Must call {@link ReplicatedLog#start}. */
+    void start(GroupMember member, String clusterId) throws IOException;
+  }
+
+  private final EventLoop serviceLoop;
+  private final Network raftNetwork;
+  private final Service service;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final RatisLog log;
+  private final MemberContext context;
+  private final MembershipChanges membershipChanges;
+  private final MemberLifecycle lifecycle;
+  private final RaftEndpoint endpoint;
+  private CompletableFuture<?> lifecycleEnded = CompletableFuture.completedFuture(true);
+
+  /**
+   * Locks the directory. The two networks must have different event loops.
+   *
+   * @param fatalErrorHandler called on any thread after the member has halted; must not block
+   */
+  public GroupMember(
+      Settings settings,
+      Network serviceNetwork,
+      Network raftNetwork,
+      Service service,
+      Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    this(settings, serviceNetwork, raftNetwork, service, fatalErrorHandler, DurableFiles::sync);
+  }
+
+  GroupMember(
+      Settings settings,
+      Network serviceNetwork,
+      Network raftNetwork,
+      Service service,
+      Consumer<Throwable> fatalErrorHandler,
+      LogDirectorySyncer.SyncFunction syncFunction)
+      throws IOException {
+    this.raftNetwork = raftNetwork;
+    this.service = service;
+    this.fatalErrorHandler = fatalErrorHandler;
+    serviceLoop = serviceNetwork.getEventLoop();
+    MemberDirectory directory = MemberDirectory.open(settings);
+    log = new RatisLog(serviceNetwork, directory.getStore(), this::fail);
+    context =
+        new MemberContext(
+            settings,
+            directory,
+            new PeerClient(raftNetwork),
+            log,
+            serviceLoop,
+            service,
+            syncFunction,
+            this::fail);
+    membershipChanges = new MembershipChanges(context);
+    lifecycle = new MemberLifecycle(context);
+    endpoint =
+        new RaftEndpoint(
+            raftNetwork.getEventLoop(),
+            log,
+            membershipChanges,
+            directory::getClusterUuid,
+            (peer, request) -> CompletableFuture.completedFuture(lifecycle.getPeerState()));
+  }
+
+  /**
+   * Returns without waiting for a quorum. On a formatted directory the service has been started by
+   * then; on an empty one it starts when a peer has supplied the cluster ID.
+   */
+  public synchronized void start() throws IOException {
+    String raftAddress =
+        GroupPeers.toRaftAddress(context.settings().get(TransportSettings.LISTEN_ADDRESS));
+    MemberIdentity identity = context.directory().readIdentity();
+    if (identity != null) {
+      startService(identity);
+    } else if (GroupSettings.getPeerAddresses(context.settings()).isEmpty()) {
+      throw GroupDiscovery.createUnformattedError(context.directory());
+    }
+    Tasks.runAndWait(
+        raftNetwork.getEventLoop(), () -> raftNetwork.listen(raftAddress, endpoint::accept));
+    lifecycleEnded =
+        CompletableFuture.runAsync(
+            () -> runLifecycle(identity), task -> new Thread(task, "member-lifecycle").start());
+  }
+
+  public ReplicatedLog getLog() {
+    return log;
+  }
+
+  public RocksDbStore getStore() {
+    return context.directory().getStore();
+  }
+
+  public MemberStatus getStatus() {
+    MemberStatus.Builder status =
+        MemberStatus.newBuilder()
+            .setAddress(context.getOwnAddress())
+            .setLeader(log.isLeader())
+            .setLeaderAddress(log.getLeaderAddress())
+            .addAllMemberAddresses(log.getMemberAddresses())
+            .setAppliedLogIndex(log.getAppliedPosition().getIndex());
+    RaftNode node = log.getNode();
+    if (node != null) {
+      status
+          .setMemberId(node.getIdentity().memberId())
+          .setTerm(node.getInfo().getCurrentTerm())
+          .setVoting(node.isVoting());
+    }
+    return status.build();
+  }
+
+  /** Completes on the service's event loop, once the new configuration is committed. */
+  public CompletableFuture<Empty> replaceMember(ReplaceMemberRequest request)
+      throws ChainFsException {
+    return Tasks.completeOn(
+        serviceLoop,
+        membershipChanges.replaceMember(request.getOldAddress(), request.getNewAddress()));
+  }
+
+  /** Stops taking part in the group at once, as in a crash. Does not block. */
+  public void halt() {
+    log.halt();
+    lifecycle.requestStop();
+  }
+
+  /** Leaves the group. Unless halted, first transfers the leadership and writes a snapshot. */
+  public synchronized void stop() {
+    lifecycle.requestStop();
+    lifecycleEnded.join();
+    endpoint.close();
+  }
+
+  /** Releases the store and the directory, after {@link #stop} and the end of the event loops. */
+  @Override
+  public void close() throws IOException {
+    context.directory().close();
+  }
+
+  private void runLifecycle(@Nullable MemberIdentity storedIdentity) {
+    try {
+      if (storedIdentity != null) {
+        lifecycle.run(storedIdentity, false);
+        return;
+      }
+      MemberIdentity identity = lifecycle.awaitCluster();
+      if (identity != null) {
+        startService(identity);
+        lifecycle.run(identity, true);
+      }
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  private void startService(MemberIdentity identity) throws IOException {
+    Tasks.runAndWait(serviceLoop, () -> service.start(this, identity.clusterId()));
+  }
+
+  private void fail(Throwable error) {
+    halt();
+    fatalErrorHandler.accept(error);
+  }
+}

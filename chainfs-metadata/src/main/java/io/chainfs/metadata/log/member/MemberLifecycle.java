@@ -1,0 +1,323 @@
+package io.chainfs.metadata.log.member;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.chainfs.metadata.kv.CorruptStateException;
+import io.chainfs.metadata.log.GroupSettings;
+import io.chainfs.metadata.log.directory.MemberDirectory;
+import io.chainfs.metadata.log.directory.MemberIdentity;
+import io.chainfs.metadata.log.peer.GroupPeers;
+import io.chainfs.metadata.log.peer.RaftMethods;
+import io.chainfs.metadata.log.ratis.MemberContext;
+import io.chainfs.metadata.log.ratis.RaftNode;
+import io.chainfs.metadata.log.ratis.RatisLog;
+import io.chainfs.metadata.log.ratis.VoteFloor;
+import io.chainfs.metadata.message.GroupPeer;
+import io.chainfs.metadata.message.PeerState;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a member from the state of its directory to voting, and to a new member ID whenever the
+ * current one cannot be trusted. Runs on its own thread and may block.
+ */
+final class MemberLifecycle {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberLifecycle.class);
+  private static final long POLL_INTERVAL_MILLIS = 50;
+  private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The other voters must form a majority. */
+  private static final int MIN_REJOIN_VOTER_COUNT = 3;
+
+  private final MemberContext context;
+  private final MemberDirectory directory;
+  private final RatisLog log;
+
+  private final CountDownLatch stopRequested = new CountDownLatch(1);
+  private volatile @Nullable Supplier<PeerState> peerStateSource;
+  private String waitReason = "";
+
+  /** Whether the current incarnation has become a voter. */
+  private boolean promoted;
+
+  private List<GroupPeer> knownVoters = List.of();
+  private CompletableFuture<?> rejoinCall = CompletableFuture.completedFuture(true);
+
+  MemberLifecycle(MemberContext context) {
+    this.context = context;
+
+    directory = context.directory();
+    log = context.log();
+  }
+
+  /** Thread-safe. */
+  void requestStop() {
+    stopRequested.countDown();
+  }
+
+  /** Thread-safe. */
+  PeerState getPeerState() throws ChainFsException {
+    Supplier<PeerState> source = peerStateSource;
+    if (source == null || isStopping()) {
+      throw new ChainFsException(ErrorCode.UNAVAILABLE, "the member's log is not open");
+    }
+    try {
+      return source.get();
+    } catch (IllegalStateException e) {
+      throw new ChainFsException(ErrorCode.UNAVAILABLE, "the member's log was just closed", e);
+    }
+  }
+
+  /** Returns the identity of an unformatted directory, or null if the member is stopped first. */
+  @Nullable MemberIdentity awaitCluster() throws IOException, InterruptedException {
+    peerStateSource = () -> PeerState.newBuilder().setAddress(context.getOwnAddress()).build();
+    MemberIdentity identity;
+    do {
+      identity = new GroupDiscovery(context).discoverCluster();
+    } while (identity == null
+        && waitFor("a member of an existing group, because metadata.directory is not formatted"));
+    return identity;
+  }
+
+  /**
+   * Runs until {@link #requestStop}.
+   *
+   * @param newIdentity whether this process created {@code initialIdentity}
+   */
+  void run(MemberIdentity initialIdentity, boolean newIdentity)
+      throws IOException, InterruptedException {
+    MemberIdentity identity = initialIdentity;
+    boolean joining = newIdentity;
+    if (identity.origin() == MemberIdentity.Origin.FORMATTED) {
+      identity = awaitFounders(identity);
+      joining = identity != null && identity.origin() == MemberIdentity.Origin.JOINER;
+    }
+    while (identity != null && !isStopping()) {
+      String rejoinReason = runIncarnation(identity, joining);
+      if (rejoinReason != null) {
+        LOG.warn("Member {} rejoins under a new ID: {}", identity.memberId(), rejoinReason);
+        identity =
+            directory.createEmptyIncarnation(identity.clusterId(), MemberIdentity.Origin.JOINER);
+        joining = true;
+      }
+    }
+  }
+
+  private @Nullable MemberIdentity awaitFounders(MemberIdentity formatted)
+      throws IOException, InterruptedException {
+    long snapshotIndex = directory.openSnapshots(formatted).getLatest().getIndex();
+    peerStateSource =
+        () -> describeIdentity(formatted).setFounding(true).setFoundingIndex(snapshotIndex).build();
+    MemberIdentity identity;
+    do {
+      identity = new GroupDiscovery(context).foundOrJoinGroup(formatted, snapshotIndex);
+    } while (identity == null
+        && waitFor(
+            "the first start of all of " + GroupSettings.getPeerAddresses(context.settings())));
+    return identity;
+  }
+
+  /** Returns the reason why the member needs a new ID, or null after a stop request. */
+  private @Nullable String runIncarnation(MemberIdentity identity, boolean joining)
+      throws IOException, InterruptedException {
+    peerStateSource = null;
+    promoted = false;
+    RaftNode node;
+    try {
+      node = new RaftNode(context, identity);
+    } catch (CorruptStateException e) {
+      if (joining || context.getPeerAddresses(identity.founders()).isEmpty()) {
+        throw e;
+      }
+      knownVoters = identity.founders();
+      return requireNonNull(e.getMessage());
+    }
+    try {
+      NodeMaintenance maintenance = new NodeMaintenance(context, node);
+      log.setNode(node);
+      peerStateSource = () -> describeNode(node, maintenance.getWitnessAddresses());
+      if (joining) {
+        node.getGate().open(VoteFloor.NONE);
+      } else {
+        knownVoters = node.getVoters();
+        String rejoinReason = checkWitnesses(node, maintenance.getWitnessAddresses());
+        if (rejoinReason != null) {
+          return rejoinReason;
+        }
+      }
+      return serve(node, maintenance);
+    } catch (IOException e) {
+      IOException cause = requireNonNullElse(directory.getStore().getFailure(), e);
+      knownVoters = node.getVoters();
+      // A disk that damages what a joiner has just written would do so again.
+      if (cause instanceof CorruptStateException
+          && (promoted || !joining)
+          && knownVoters.size() >= MIN_REJOIN_VOTER_COUNT) {
+        return requireNonNull(cause.getMessage());
+      }
+      throw cause;
+    } finally {
+      peerStateSource = null;
+      log.setNode(null);
+      node.close();
+    }
+  }
+
+  /** Opens the node's gate, or returns the reason why the member needs a new ID. */
+  private @Nullable String checkWitnesses(RaftNode node, List<String> witnessAddresses)
+      throws IOException, InterruptedException {
+    if (!node.isConfiguredAsVoter()) {
+      return "it is not a voter in its own configuration";
+    }
+    if (!node.getVoters().contains(getOwnPeer(node))) {
+      throw new IOException(
+          "the advertised address "
+              + context.getOwnAddress()
+              + " differs from this member's address among "
+              + GroupPeers.getAddresses(node.getVoters())
+              + "; to move a member, replace it");
+    }
+    while (true) {
+      WitnessCheck.Result result =
+          WitnessCheck.run(
+              context, describeNode(node, witnessAddresses), context.getPeerAddresses(knownVoters));
+      if (result instanceof WitnessCheck.Rejected rejected) {
+        return rejected.reason();
+      }
+      if (result instanceof WitnessCheck.Admitted admitted) {
+        LOG.info(
+            "Member {} passed the witness check with {}",
+            node.getIdentity().memberId(),
+            admitted.floor());
+        node.getGate()
+            .preferLog(
+                admitted.latestLogEnd(), context.settings().get(GroupSettings.ELECTION_TIMEOUT));
+        node.getGate().open(admitted.floor());
+        log.scheduleLeadershipUpdate();
+        return null;
+      }
+      if (!waitFor(((WitnessCheck.Undecided) result).reason())) {
+        return null;
+      }
+    }
+  }
+
+  private @Nullable String serve(RaftNode node, NodeMaintenance maintenance)
+      throws IOException, InterruptedException {
+    while (waitForNextPoll()) {
+      synchronized (node) {
+        throwStoreFailure();
+        if (!node.getInfo().isAlive()) {
+          // Ratis stops when a member that its configuration omits misses the leader.
+          if (node.isConfiguredAsVoter()) {
+            throw new IOException("the Raft server stopped after an internal error");
+          }
+          if (promoted) {
+            return "it was removed from the group";
+          }
+          node.restartServer(() -> {});
+        }
+        if (!promoted && node.isVoting()) {
+          promoted = true;
+          directory.deleteOtherIncarnations(node.getIdentity());
+        } else if (!promoted && rejoinCall.isDone()) {
+          requestPromotion(node);
+        }
+        maintenance.runOnce();
+      }
+    }
+    // After a fatal error the store may be inconsistent and must not become a snapshot.
+    if (log.getNode() != null) {
+      log.resign(Long.MAX_VALUE);
+      if (node.getVoters().size() > 1) {
+        node.transferLeadership();
+      }
+      maintenance.createSnapshot();
+    }
+    return null;
+  }
+
+  private void throwStoreFailure() throws IOException {
+    IOException failure = directory.getStore().getFailure();
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void requestPromotion(RaftNode node) {
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (String address : context.getPeerAddresses(knownVoters)) {
+      calls.add(
+          context
+              .peerClient()
+              .callMember(address, RaftMethods.REJOIN_GROUP, getOwnPeer(node), REJOIN_TIMEOUT));
+    }
+    logWait("promotion by the leader; a new address needs 'admin replace-member'");
+    rejoinCall = CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private GroupPeer getOwnPeer(RaftNode node) {
+    return GroupPeers.create(node.getIdentity().memberId(), context.getOwnAddress());
+  }
+
+  private PeerState.Builder describeIdentity(MemberIdentity identity) {
+    return PeerState.newBuilder()
+        .setClusterId(identity.clusterId())
+        .setClusterUuid(directory.getClusterUuid())
+        .setMemberId(identity.memberId())
+        .setAddress(context.getOwnAddress())
+        .setFoundingIndex(identity.foundingIndex());
+  }
+
+  private PeerState describeNode(RaftNode node, List<String> witnessAddresses) {
+    TermIndex committed = log.getAppliedPosition();
+    TermIndex last = node.getLastPosition();
+    RaftConfiguration configuration = node.getConfiguration();
+    return describeIdentity(node.getIdentity())
+        .addAllVoters(GroupPeers.fromRaftPeers(configuration.getAllPeers()))
+        .setConfigurationIndex(configuration.getLogEntryIndex())
+        .setTerm(node.getInfo().getCurrentTerm())
+        .setCommittedIndex(committed.getIndex())
+        .setCommittedTerm(committed.getTerm())
+        .setLastIndex(last.getIndex())
+        .setLastTerm(last.getTerm())
+        .putAllAcknowledgedIndexes(node.getAcknowledgedIndexes())
+        .addAllWitnessAddresses(witnessAddresses)
+        .build();
+  }
+
+  /** Returns false after a stop request. */
+  private boolean waitFor(String reason) throws InterruptedException {
+    logWait(reason);
+    return waitForNextPoll();
+  }
+
+  private void logWait(String reason) {
+    if (!reason.equals(waitReason)) {
+      LOG.info("Waiting for {}", reason);
+      waitReason = reason;
+    }
+  }
+
+  private boolean waitForNextPoll() throws InterruptedException {
+    return !stopRequested.await(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private boolean isStopping() {
+    return stopRequested.getCount() == 0;
+  }
+}

@@ -1,0 +1,140 @@
+package io.chainfs.metadata.log.member;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.log.peer.RaftMethods;
+import io.chainfs.metadata.log.ratis.PeerRequestHandler;
+import io.chainfs.metadata.log.ratis.RaftNode;
+import io.chainfs.metadata.log.ratis.RatisLog;
+import io.chainfs.metadata.message.PeerState;
+import io.chainfs.metadata.message.RaftMessage;
+import io.chainfs.metadata.message.RaftTerm;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.Connection;
+import io.chainfs.transport.ConnectionHandler;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.rpc.RpcServer;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
+
+/** Serves the Raft port, on an event loop that the metadata service cannot occupy. */
+public final class RaftEndpoint {
+  private static final int MAX_QUEUED_REQUESTS = 16;
+
+  private interface RatisHandler {
+    byte[] handle(PeerRequestHandler handler, byte[] payload) throws IOException;
+  }
+
+  private final EventLoop loop;
+  private final RpcServer rpcServer;
+  private final RatisLog log;
+
+  /**
+   * Handles one request at a time. Ratis would acknowledge a retransmitted entry while the sync of
+   * the original is still running.
+   */
+  private final ExecutorService worker = Tasks.createWorker("raft-request", MAX_QUEUED_REQUESTS);
+
+  RaftEndpoint(
+      EventLoop loop,
+      RatisLog log,
+      MembershipChanges membershipChanges,
+      Supplier<String> clusterUuid,
+      RpcServer.Handler<Empty, PeerState> peerStateHandler) {
+    this.loop = loop;
+    this.log = log;
+    rpcServer = new RpcServer(loop);
+    rpcServer.setClusterUuid(clusterUuid);
+    registerRatisMethod(
+        RaftMethods.REQUEST_VOTE,
+        (handler, payload) ->
+            handler.requestVote(RequestVoteRequestProto.parseFrom(payload)).toByteArray());
+    registerRatisMethod(
+        RaftMethods.APPEND_ENTRIES,
+        (handler, payload) ->
+            handler.appendEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray());
+    rpcServer.register(
+        RaftMethods.INSTALL_SNAPSHOT,
+        (peer, chunk) ->
+            submitRequest(
+                () ->
+                    getRecipient(chunk.getRecipientId())
+                        .getRequestHandler()
+                        .receiveSnapshotChunk(chunk)));
+    registerRatisMethod(
+        RaftMethods.START_ELECTION,
+        (handler, payload) ->
+            handler
+                .startElection(StartLeaderElectionRequestProto.parseFrom(payload))
+                .toByteArray());
+    rpcServer.register(RaftMethods.GET_PEER_STATE, peerStateHandler);
+    rpcServer.register(
+        RaftMethods.GET_TERM,
+        (peer, query) ->
+            CompletableFuture.completedFuture(
+                RaftTerm.newBuilder()
+                    .setTerm(getRecipient(query.getRecipientId()).getWitnessedTerm())
+                    .setDigest(log.getDigests().findDigest(query.getDigestIndex()))
+                    .build()));
+    rpcServer.register(
+        RaftMethods.REJOIN_GROUP,
+        (peer, joiner) -> Tasks.completeOn(loop, membershipChanges.readmitMember(joiner)));
+  }
+
+  ConnectionHandler accept(Connection connection) {
+    return rpcServer.accept(connection);
+  }
+
+  void close() {
+    worker.shutdown();
+  }
+
+  private void registerRatisMethod(
+      RpcMethod<RaftMessage, RaftMessage> method, RatisHandler handler) {
+    rpcServer.register(
+        method, (peer, request) -> submitRequest(() -> handleRequest(handler, request)));
+  }
+
+  private RaftMessage handleRequest(RatisHandler handler, RaftMessage request) throws IOException {
+    byte[] reply =
+        handler.handle(
+            getRecipient(request.getRecipientId()).getRequestHandler(),
+            request.getPayload().toByteArray());
+    return RaftMessage.newBuilder().setPayload(UnsafeByteOperations.unsafeWrap(reply)).build();
+  }
+
+  private <R> CompletableFuture<R> submitRequest(Callable<R> task) {
+    return Tasks.completeOn(
+        loop,
+        Tasks.submit(
+            worker,
+            () -> {
+              try {
+                return task.call();
+              } catch (ServerNotReadyException e) {
+                throw new ChainFsException(
+                    ErrorCode.UNAVAILABLE, "the Raft server is not running", e);
+              }
+            }));
+  }
+
+  /** Ratis does not check the recipient, so a new member would answer for its predecessor. */
+  private RaftNode getRecipient(String memberId) throws ChainFsException {
+    RaftNode node = log.getNode();
+    if (node == null || !node.getIdentity().memberId().equals(memberId)) {
+      throw new ChainFsException(
+          ErrorCode.UNAVAILABLE, "memberId=" + memberId + " is not running at this address");
+    }
+    return node;
+  }
+}

@@ -1,0 +1,80 @@
+package io.chainfs.metadata.log.peer;
+
+import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.message.PeerState;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.rpc.RpcClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Thread-safe calls to other members and to storage nodes, through the Raft event loop. */
+public final class PeerClient {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerClient.class);
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+
+  private final EventLoop loop;
+  private final RpcClient rpcClient;
+
+  public PeerClient(Network network) {
+    loop = network.getEventLoop();
+    rpcClient = new RpcClient(network);
+  }
+
+  /** Calls the Raft port of the member whose client RPC address is {@code address}. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callMember(
+      String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return Tasks.startCall(
+        loop, () -> rpcClient.call(GroupPeers.toRaftAddress(address), method, request, timeout));
+  }
+
+  public CompletableFuture<PeerState> queryPeer(String address) {
+    return callMember(
+        address, RaftMethods.GET_PEER_STATE, Empty.getDefaultInstance(), QUERY_TIMEOUT);
+  }
+
+  /** Blocks, and returns the states of the members that answer. */
+  public List<PeerState> queryPeers(Collection<String> addresses) throws IOException {
+    return collectAnswers(addresses.stream().map(this::queryPeer).toList());
+  }
+
+  /** Blocks, and returns the histories that the answering storage nodes have witnessed. */
+  public List<Authority> queryStorageNodes(Collection<String> addresses) throws IOException {
+    return collectAnswers(addresses.stream().map(this::queryStorageNode).toList());
+  }
+
+  private CompletableFuture<Authority> queryStorageNode(String address) {
+    return Tasks.startCall(
+        loop,
+        () ->
+            rpcClient.call(
+                address,
+                StorageMethods.GET_WITNESSED_HISTORY,
+                Empty.getDefaultInstance(),
+                QUERY_TIMEOUT));
+  }
+
+  private static <R> List<R> collectAnswers(List<CompletableFuture<R>> calls) throws IOException {
+    List<R> answers = new ArrayList<>();
+    for (CompletableFuture<R> call : calls) {
+      try {
+        answers.add(Tasks.await(call));
+      } catch (ChainFsException e) {
+        LOG.debug("Query failed: {}", e.getMessage());
+      }
+    }
+    return answers;
+  }
+}

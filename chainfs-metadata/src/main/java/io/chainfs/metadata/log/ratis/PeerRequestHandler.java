@@ -1,0 +1,93 @@
+package io.chainfs.metadata.log.ratis;
+
+import io.chainfs.metadata.log.directory.LogDirectorySyncer;
+import io.chainfs.metadata.log.snapshot.Snapshot;
+import io.chainfs.metadata.log.snapshot.SnapshotReceiver;
+import io.chainfs.metadata.message.SnapshotChunk;
+import io.chainfs.metadata.message.SnapshotChunkReply;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+
+/** Passes peers' requests to Ratis, and makes each reply durable. Handles one request at a time. */
+public final class PeerRequestHandler {
+  private final RaftNode node;
+  private final LogDirectorySyncer directorySyncer;
+  private final SnapshotReceiver snapshotReceiver;
+  private long lastLeaderTerm;
+  private long lastCallId;
+
+  PeerRequestHandler(RaftNode node, LogDirectorySyncer directorySyncer) {
+    this.node = node;
+    this.directorySyncer = directorySyncer;
+    snapshotReceiver = new SnapshotReceiver(node.getSnapshots());
+  }
+
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    node.getGate().checkCandidate(request);
+    RequestVoteReplyProto reply = node.getServer().requestVote(request);
+    if (!request.getPreVote()) {
+      directorySyncer.sync();
+      node.getAcknowledgments().advanceTo(reply.getTerm(), 0);
+    }
+    return reply;
+  }
+
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    node.getGate().checkLeader(request.getLeaderTerm());
+    checkOrder(request.getLeaderTerm(), request.getServerRequest().getCallId());
+    AppendEntriesReplyProto reply = node.getServer().appendEntries(request);
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      directorySyncer.syncIfTermChanged(request.getLeaderTerm());
+      node.getAcknowledgments().advanceTo(request.getLeaderTerm(), reply.getMatchIndex());
+    }
+    return reply;
+  }
+
+  /** A chunk has no effect unless Ratis accepts its heartbeat as one of the current leader. */
+  public SnapshotChunkReply receiveSnapshotChunk(SnapshotChunk chunk) throws IOException {
+    AppendEntriesReplyProto heartbeatReply =
+        appendEntries(AppendEntriesRequestProto.parseFrom(chunk.getHeartbeat().toByteArray()));
+    SnapshotChunkReply.Builder reply =
+        SnapshotChunkReply.newBuilder().setTerm(heartbeatReply.getTerm());
+    if (heartbeatReply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      return reply.setRejected(true).build();
+    }
+    if (chunk.getSnapshotIndex() <= node.getCommittedIndex()) {
+      return reply.setInstalled(true).build();
+    }
+    Snapshot snapshot = snapshotReceiver.receiveChunk(chunk);
+    if (snapshot != null) {
+      node.installSnapshot(snapshot);
+    }
+    return reply.setInstalled(snapshot != null).build();
+  }
+
+  public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    node.getGate().checkLeader(request.getLeaderLastEntry().getTerm());
+    return node.getServer().startLeaderElection(request);
+  }
+
+  /**
+   * Ratis assumes that a leader's requests arrive in order. A late one makes it discard the
+   * configurations of later entries, although it keeps those entries.
+   */
+  private void checkOrder(long leaderTerm, long callId) throws ChainFsException {
+    if (leaderTerm == lastLeaderTerm && callId <= lastCallId) {
+      throw new ChainFsException(
+          ErrorCode.UNAVAILABLE, "callId=" + callId + " arrived after callId=" + lastCallId);
+    }
+    if (leaderTerm >= lastLeaderTerm) {
+      lastLeaderTerm = leaderTerm;
+      lastCallId = callId;
+    }
+  }
+}

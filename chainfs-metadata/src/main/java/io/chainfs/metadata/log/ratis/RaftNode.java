@@ -1,0 +1,387 @@
+package io.chainfs.metadata.log.ratis;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.chainfs.metadata.log.GroupSettings;
+import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.log.directory.AcknowledgmentFile;
+import io.chainfs.metadata.log.directory.IncarnationFiles;
+import io.chainfs.metadata.log.directory.LogDirectorySyncer;
+import io.chainfs.metadata.log.directory.MemberIdentity;
+import io.chainfs.metadata.log.peer.GroupPeers;
+import io.chainfs.metadata.log.snapshot.Snapshot;
+import io.chainfs.metadata.log.snapshot.SnapshotStore;
+import io.chainfs.metadata.message.GroupPeer;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The Ratis server of one member ID. Thread-safe; holding its monitor excludes a restart. */
+public final class RaftNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+
+  /** A running server. Installing a snapshot replaces it. */
+  private record Instance(
+      RaftServer server,
+      RaftServer.Division division,
+      RaftStateMachine stateMachine,
+      AcknowledgmentFile acknowledgments) {
+    void close() throws IOException {
+      try (acknowledgments) {
+        server.close();
+      }
+    }
+  }
+
+  private final MemberContext context;
+  private final MemberIdentity identity;
+  private final IncarnationFiles files;
+  private final SnapshotStore snapshots;
+  private final PeerRequestHandler requestHandler;
+  private final LogDirectorySyncer directorySyncer;
+  private final VoteGate gate = new VoteGate();
+  private final RaftTransport transport;
+
+  private final ClientId clientId = ClientId.randomId();
+  private volatile Instance instance;
+  private boolean closed;
+
+  /** Loads the latest snapshot into the store and starts Ratis behind a closed {@link VoteGate}. */
+  public RaftNode(MemberContext context, MemberIdentity identity) throws IOException {
+    this.identity = identity;
+    this.context = context;
+    files = context.directory().getFiles(identity);
+    snapshots = context.directory().openSnapshots(identity);
+    directorySyncer =
+        new LogDirectorySyncer(
+            files.getLogDirectory(), context.syncFunction(), context.fatalErrorHandler());
+    transport =
+        new RaftTransport(
+            context.peerClient(),
+            gate,
+            directorySyncer,
+            context.directory().getStore()::reportFailure);
+    instance = startInstance();
+    requestHandler = new PeerRequestHandler(this, directorySyncer);
+  }
+
+  private Instance startInstance() throws IOException {
+    AcknowledgmentFile acknowledgments = files.prepareLog(snapshots.getLatest());
+    try {
+      context.log().loadSnapshot(snapshots.getLatest());
+      return startServer(acknowledgments);
+    } catch (IOException | RuntimeException e) {
+      acknowledgments.close();
+      throw e;
+    }
+  }
+
+  private Instance startServer(AcknowledgmentFile acknowledgments) throws IOException {
+    RaftStateMachine stateMachine =
+        new RaftStateMachine(
+            context.log(),
+            snapshots,
+            directorySyncer,
+            acknowledgments,
+            context.fatalErrorHandler());
+    // A member whose initial group omits it stays in STARTING and can never vote.
+    List<RaftPeer> initialPeers =
+        identity.origin() == MemberIdentity.Origin.FOUNDER
+            ? GroupPeers.toRaftPeers(identity.founders(), RaftPeerRole.FOLLOWER)
+            : GroupPeers.toRaftPeers(
+                List.of(GroupPeers.create(identity.memberId(), context.getOwnAddress())),
+                RaftPeerRole.LISTENER);
+    Parameters parameters = new Parameters();
+    parameters.put(RaftRpcType.TRANSPORT_PARAMETER, transport, RaftTransport.class);
+    RaftServer server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(identity.memberId()))
+            .setGroup(RaftGroup.valueOf(IncarnationFiles.GROUP_ID, initialPeers))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(stateMachine)
+            .setProperties(
+                RatisProperties.create(
+                    files.getRaftDirectory(),
+                    context.settings().get(GroupSettings.ELECTION_TIMEOUT)))
+            .setParameters(parameters)
+            .build();
+    try {
+      server.start();
+      return new Instance(
+          server, server.getDivision(IncarnationFiles.GROUP_ID), stateMachine, acknowledgments);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw new IOException(
+          "cannot open the Raft log in " + files.getLogDirectory() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Restarts Ratis on a snapshot from the leader. Its own installation would adopt the
+   * configuration of a rejected request, and keep divergent entries that the snapshot covers.
+   */
+  synchronized void installSnapshot(Snapshot snapshot) throws IOException {
+    restartServer(() -> snapshots.publish(snapshot));
+  }
+
+  /** Stops Ratis, runs {@code action}, and starts Ratis on the latest snapshot. */
+  public synchronized void restartServer(Tasks.Action action) throws IOException {
+    if (closed || context.log().getNode() == null) {
+      throw new ChainFsException(ErrorCode.UNAVAILABLE, "the member is stopping");
+    }
+    try {
+      instance.close();
+      action.run();
+      instance = startInstance();
+    } catch (IOException e) {
+      context.directory().getStore().reportFailure(e);
+      throw e;
+    }
+  }
+
+  public AcknowledgmentFile getAcknowledgments() {
+    return instance.acknowledgments();
+  }
+
+  RaftServer getServer() {
+    return instance.server();
+  }
+
+  long getCommittedIndex() {
+    return instance.division().getRaftLog().getLastCommittedIndex();
+  }
+
+  public TermIndex getLastPosition() {
+    return requireNonNullElse(
+        instance.division().getRaftLog().getLastEntryTermIndex(),
+        snapshots.getLatest().getTermIndex());
+  }
+
+  /** Writes a snapshot of the applied state, unless the latest one is current. */
+  public synchronized void createSnapshot() throws IOException {
+    TermIndex position = context.log().getAppliedPosition();
+    if (position.getIndex() > snapshots.getLatest().getIndex()) {
+      snapshots.createSnapshot(
+          context.directory().getStore(),
+          position,
+          instance.stateMachine().takeConfiguration(position.getIndex()));
+    }
+  }
+
+  public MemberIdentity getIdentity() {
+    return identity;
+  }
+
+  public PeerRequestHandler getRequestHandler() {
+    return requestHandler;
+  }
+
+  public VoteGate getGate() {
+    return gate;
+  }
+
+  public SnapshotStore getSnapshots() {
+    return snapshots;
+  }
+
+  public DivisionInfo getInfo() {
+    return instance.division().getInfo();
+  }
+
+  public RaftConfiguration getConfiguration() {
+    return instance.division().getRaftConf();
+  }
+
+  /** During a membership change, returns the voters of both configurations. */
+  public List<GroupPeer> getVoters() {
+    return GroupPeers.fromRaftPeers(getConfiguration().getAllPeers());
+  }
+
+  public boolean isConfiguredAsVoter() {
+    return getConfiguration().getPeer(getServer().getId()) != null;
+  }
+
+  public boolean isVoting() {
+    return gate.isOpen()
+        && isConfiguredAsVoter()
+        && !getInfo().isListener()
+        && getInfo().getLifeCycleState() == LifeCycle.State.RUNNING;
+  }
+
+  /** The term is read last: it only grows, and it changes after the role. */
+  public boolean isLeaderOfTerm(long term) {
+    return getInfo().isLeader() && getInfo().isLeaderReady() && getInfo().getCurrentTerm() == term;
+  }
+
+  public long getLastIndex() {
+    return Math.max(
+        instance.division().getRaftLog().getNextIndex() - 1, snapshots.getLatest().getIndex());
+  }
+
+  public long getSyncedIndex() {
+    return instance.division().getRaftLog().getFlushIndex();
+  }
+
+  /** Returns a term above which this member has helped no leader to commit. */
+  public long getWitnessedTerm() throws ChainFsException {
+    return Math.max(gate.getFloor().committedTerm(), getInfo().getCurrentTerm());
+  }
+
+  /** Returns, by member ID, the highest committed index that the member is known to have synced. */
+  public Map<String, Long> getAcknowledgedIndexes() {
+    Map<String, Long> indexes = new HashMap<>();
+    for (CommitInfoProto info : instance.division().getCommitInfos()) {
+      indexes.put(info.getServer().getId().toStringUtf8(), info.getCommitIndex());
+    }
+    long committedIndex = instance.division().getRaftLog().getLastCommittedIndex();
+    for (FollowerAppender appender : transport.getRunningAppenders()) {
+      long index = Math.min(committedIndex, appender.getFollower().getMatchIndex());
+      indexes.merge(appender.getFollowerId().toString(), index, Math::max);
+    }
+    return indexes;
+  }
+
+  /** Appends on the calling thread, without waiting for I/O. Returns false if Ratis refuses. */
+  boolean tryAppend(Proposal proposal) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(getServer().getId())
+            .setGroupId(IncarnationFiles.GROUP_ID)
+            .setCallId(CallId.getAndIncrement())
+            .setMessage(proposal)
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      // The same method of RaftServer blocks on a hand-off to a thread pool.
+      return ((RaftClientAsynchronousProtocol) instance.division())
+          .submitClientRequestAsync(request)
+          .handle((reply, error) -> error == null && reply.isSuccess())
+          .getNow(true);
+    } catch (IOException e) {
+      LOG.warn("Append in term {} failed: {}", proposal.term(), e.getMessage());
+      return false;
+    }
+  }
+
+  /** Brings new voters up to date as non-voters, then changes the group by joint consensus. */
+  public CompletableFuture<RaftClientReply> changeVoters(
+      List<GroupPeer> expectedVoters, List<GroupPeer> newVoters) {
+    SetConfigurationRequest.Arguments arguments =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(GroupPeers.toRaftPeers(expectedVoters, RaftPeerRole.FOLLOWER))
+            .setServersInNewConf(GroupPeers.toRaftPeers(newVoters, RaftPeerRole.FOLLOWER))
+            .build();
+    try {
+      return getServer()
+          .setConfigurationAsync(
+              new SetConfigurationRequest(
+                  clientId,
+                  getServer().getId(),
+                  IncarnationFiles.GROUP_ID,
+                  CallId.getAndIncrement(),
+                  arguments));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Blocks until the preferred or the most up-to-date follower leads. Failing that, steps down. */
+  public void transferLeadership() {
+    String preferredAddress = context.log().takeSuccessorAddress();
+    transport.getRunningAppenders().stream()
+        .filter(
+            appender ->
+                appender.isResponsive()
+                    && getConfiguration().getPeer(appender.getFollowerId()) != null)
+        .max(
+            Comparator.comparing(
+                    (FollowerAppender appender) ->
+                        appender.getFollower().getPeer().getAddress().equals(preferredAddress))
+                .thenComparingLong(appender -> appender.getFollower().getMatchIndex()))
+        .ifPresent(appender -> requestTransfer(appender.getFollowerId()));
+    if (getInfo().isLeader()) {
+      requestTransfer(null);
+    }
+  }
+
+  private void requestTransfer(@Nullable RaftPeerId successorId) {
+    long timeoutMillis = 2L * instance.division().properties().maxRpcTimeoutMs();
+    try {
+      RaftClientReply reply =
+          getServer()
+              .transferLeadership(
+                  new TransferLeadershipRequest(
+                      clientId,
+                      getServer().getId(),
+                      IncarnationFiles.GROUP_ID,
+                      CallId.getAndIncrement(),
+                      successorId,
+                      timeoutMillis));
+      if (!reply.isSuccess()) {
+        throw reply.getException();
+      }
+    } catch (IOException e) {
+      LOG.warn("Leadership transfer failed: {}", e.getMessage());
+    }
+  }
+
+  /** Deletes old snapshots and log segments, except those that a reachable follower still needs. */
+  public void purgeLog(long scrubbedSnapshotIndex) throws IOException {
+    List<Long> retainedIndexes = new ArrayList<>(List.of(scrubbedSnapshotIndex));
+    transport
+        .getRunningAppenders()
+        .forEach(appender -> retainedIndexes.add(appender.getSendingSnapshotIndex()));
+    long oldestSnapshotIndex = snapshots.deleteOldSnapshots(retainedIndexes);
+    long requiredIndex =
+        transport.getRunningAppenders().stream()
+            .mapToLong(FollowerAppender::getRequiredIndex)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    if (requiredIndex < instance.division().getRaftLog().getStartIndex()) {
+      return; // A snapshot is being transferred.
+    }
+    // Ratis keeps a follower's divergent entries if they extend past an installed snapshot.
+    // Retaining more entries than a tail can diverge rules that out.
+    long retainedIndex = snapshots.getLatest().getIndex() - 2 * RatisProperties.MAX_PENDING_ENTRIES;
+    long purgeIndex = Math.min(oldestSnapshotIndex, Math.min(retainedIndex, requiredIndex - 1));
+    // The file that holds the configuration must be durable before its entry is purged.
+    directorySyncer.sync();
+    instance.division().getRaftLog().purge(purgeIndex);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    instance.close();
+  }
+}

@@ -1,0 +1,184 @@
+package io.chainfs.metadata.log.ratis;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.log.directory.LogDirectorySyncer;
+import io.chainfs.metadata.log.member.RaftEndpoint;
+import io.chainfs.metadata.log.peer.PeerClient;
+import io.chainfs.metadata.log.peer.RaftMethods;
+import io.chainfs.metadata.message.RaftMessage;
+import io.chainfs.metadata.message.RaftTerm;
+import io.chainfs.metadata.message.SnapshotChunk;
+import io.chainfs.metadata.message.SnapshotChunkReply;
+import io.chainfs.metadata.message.TermQuery;
+import io.chainfs.protocol.RpcMethod;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+
+/** Sends the requests of Ratis over ChainFS RPC. {@link RaftEndpoint} receives them. */
+final class RaftTransport implements ServerFactory, RaftServerRpc {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(30);
+
+  private final PeerClient peerClient;
+  private final VoteGate gate;
+  private final LogDirectorySyncer directorySyncer;
+  private final Consumer<IOException> corruptionHandler;
+  private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
+  private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
+
+  RaftTransport(
+      PeerClient peerClient,
+      VoteGate gate,
+      LogDirectorySyncer directorySyncer,
+      Consumer<IOException> corruptionHandler) {
+    this.peerClient = peerClient;
+    this.gate = gate;
+    this.directorySyncer = directorySyncer;
+    this.corruptionHandler = corruptionHandler;
+  }
+
+  /** Returns one appender per follower on the leader, and none on other members. */
+  List<FollowerAppender> getRunningAppenders() {
+    return appenders.values().stream().filter(FollowerAppender::isRunning).toList();
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+    FollowerAppender appender =
+        new FollowerAppender(division, leaderState, follower, this, corruptionHandler);
+    appenders.put(follower.getId(), appender);
+    return appender;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    gate.checkCandidate(request);
+    if (!request.getPreVote()) {
+      directorySyncer.syncIfTermChanged(request.getCandidateTerm());
+    }
+    RequestVoteReplyProto reply =
+        RequestVoteReplyProto.parseFrom(
+            Tasks.await(
+                send(RaftMethods.REQUEST_VOTE, request.getServerRequest(), request.toByteArray())));
+    // Ratis would close a removed member, which is indistinguishable from an internal failure.
+    return reply.toBuilder().setShouldShutdown(false).build();
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(Tasks.await(sendEntries(request)));
+  }
+
+  /** Returns the serialized reply. */
+  CompletableFuture<byte[]> sendEntries(AppendEntriesRequestProto request) {
+    return send(RaftMethods.APPEND_ENTRIES, request.getServerRequest(), request.toByteArray());
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    throw new IOException("snapshots are transferred by FollowerAppender, not by Ratis");
+  }
+
+  CompletableFuture<SnapshotChunkReply> sendSnapshotChunk(SnapshotChunk chunk) {
+    return peerClient.callMember(
+        getAddress(RaftPeerId.valueOf(chunk.getRecipientId())),
+        RaftMethods.INSTALL_SNAPSHOT,
+        chunk,
+        SNAPSHOT_CHUNK_TIMEOUT);
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        Tasks.await(
+            send(RaftMethods.START_ELECTION, request.getServerRequest(), request.toByteArray())));
+  }
+
+  CompletableFuture<RaftTerm> queryTerm(RaftPeerId peerId) {
+    TermQuery query = TermQuery.newBuilder().setRecipientId(peerId.toString()).build();
+    return peerClient.callMember(getAddress(peerId), RaftMethods.GET_TERM, query, REQUEST_TIMEOUT);
+  }
+
+  private CompletableFuture<byte[]> send(
+      RpcMethod<RaftMessage, RaftMessage> method, RaftRpcRequestProto header, byte[] payload) {
+    RaftPeerId recipientId = RaftPeerId.valueOf(header.getReplyId());
+    RaftMessage message =
+        RaftMessage.newBuilder()
+            .setRecipientId(recipientId.toString())
+            .setPayload(UnsafeByteOperations.unsafeWrap(payload))
+            .build();
+
+    return peerClient
+        .callMember(getAddress(recipientId), method, message, REQUEST_TIMEOUT)
+        .thenApply(reply -> reply.getPayload().toByteArray());
+  }
+
+  private String getAddress(RaftPeerId peerId) {
+    return requireNonNull(addresses.get(peerId));
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {
+    peers.forEach(peer -> addresses.put(peer.getId(), peer.getAddress()));
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new RaftRpcType();
+  }
+
+  /** Ratis uses this only to describe a member that is absent from its configuration. */
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  }
+
+  // The listener and the connections outlive the Ratis server, and reconnect by themselves.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception error, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,75 @@
+package io.chainfs.metadata.log.ratis;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.time.Duration;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a member out of Raft until its witness check has passed, then enforces the result. */
+public final class VoteGate {
+  private static final int PREFERENCE_ELECTION_TIMEOUTS = 20;
+
+  private volatile @Nullable VoteFloor floor;
+  private volatile TermIndex preferredLogEnd = TermIndex.valueOf(0, 0);
+  private volatile long preferenceDeadlineNanos = System.nanoTime();
+
+  /**
+   * Refuses candidates whose logs end below that of a reachable voter, which may hold entries that
+   * this member has silently lost. The preference expires, because that voter may never be elected.
+   */
+  public void preferLog(TermIndex logEnd, Duration electionTimeout) {
+    preferredLogEnd = logEnd;
+    preferenceDeadlineNanos =
+        System.nanoTime() + electionTimeout.toNanos() * PREFERENCE_ELECTION_TIMEOUTS;
+  }
+
+  public void open(VoteFloor floor) {
+    this.floor = floor;
+  }
+
+  boolean isOpen() {
+    return floor != null;
+  }
+
+  VoteFloor getFloor() throws ChainFsException {
+    VoteFloor current = floor;
+    if (current == null) {
+      throw new ChainFsException(
+          ErrorCode.UNAVAILABLE, "the member has not passed its witness check");
+    }
+    return current;
+  }
+
+  void checkCandidate(RequestVoteRequestProto request) throws ChainFsException {
+    if (!getFloor().permitsVote(request)) {
+      throw new ChainFsException(
+          ErrorCode.STALE_HISTORY,
+          "candidate with term="
+              + request.getCandidateTerm()
+              + " and lastEntry="
+              + TermIndex.valueOf(request.getCandidateLastEntry())
+              + " is below "
+              + floor);
+    }
+    TermIndex candidateLogEnd = TermIndex.valueOf(request.getCandidateLastEntry());
+    if (candidateLogEnd.compareTo(preferredLogEnd) < 0
+        && System.nanoTime() - preferenceDeadlineNanos < 0) {
+      throw new ChainFsException(
+          ErrorCode.STALE_HISTORY,
+          "lastEntry="
+              + candidateLogEnd
+              + " is below lastEntry="
+              + preferredLogEnd
+              + " of another voter");
+    }
+  }
+
+  void checkLeader(long leaderTerm) throws ChainFsException {
+    if (leaderTerm < getFloor().committedTerm()) {
+      throw new ChainFsException(
+          ErrorCode.STALE_HISTORY, "leaderTerm=" + leaderTerm + " is below " + floor);
+    }
+  }
+}

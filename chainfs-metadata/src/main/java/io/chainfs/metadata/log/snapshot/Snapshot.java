@@ -1,0 +1,65 @@
+package io.chainfs.metadata.log.snapshot;
+
+import com.google.protobuf.ByteString;
+import io.chainfs.metadata.kv.CheckpointReader;
+import io.chainfs.metadata.kv.ChecksumTrailer;
+import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.message.SnapshotManifest;
+import io.chainfs.protocol.message.CheckpointFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.statemachine.SnapshotInfo;
+
+/**
+ * A RocksDB checkpoint with its manifest. It includes every entry up to its position, and possibly
+ * later committed ones.
+ */
+public record Snapshot(Path directory, SnapshotManifest manifest) implements SnapshotInfo {
+  private static final String MANIFEST_NAME = "chainfs-snapshot.manifest";
+
+  /** {@code configuration} is as in {@link SnapshotManifest#getConfiguration}. */
+  public static SnapshotManifest createManifest(
+      TermIndex position, ByteString configuration, List<CheckpointFile> files) {
+    return SnapshotManifest.newBuilder()
+        .setTerm(position.getTerm())
+        .setIndex(position.getIndex())
+        .setConfiguration(configuration)
+        .addAllFiles(files)
+        .build();
+  }
+
+  /** Reads and verifies the manifest, but not the files that it lists. */
+  public static Snapshot read(Path directory) throws IOException {
+    return new Snapshot(
+        directory,
+        SnapshotManifest.parseFrom(ChecksumTrailer.readFile(directory.resolve(MANIFEST_NAME))));
+  }
+
+  public void writeManifest() throws IOException {
+    DurableFiles.replaceFile(
+        directory.resolve(MANIFEST_NAME), ChecksumTrailer.appendChecksum(manifest.toByteArray()));
+  }
+
+  public CheckpointReader createReader() {
+    return new CheckpointReader(directory, manifest.getFilesList());
+  }
+
+  @Override
+  public TermIndex getTermIndex() {
+    return TermIndex.valueOf(manifest.getTerm(), manifest.getIndex());
+  }
+
+  /** Ratis never transfers the files. */
+  @Override
+  public List<FileInfo> getFiles() {
+    return List.of();
+  }
+
+  @Override
+  public String toString() {
+    return directory.toString();
+  }
+}

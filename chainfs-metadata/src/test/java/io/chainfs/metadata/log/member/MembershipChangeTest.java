@@ -1,0 +1,84 @@
+package io.chainfs.metadata.log.member;
+
+import static io.chainfs.metadata.log.member.TestGroup.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.protocol.message.ErrorCode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipChangeTest extends GroupTestBase {
+  @Test
+  void replacementOfADeadMemberCatchesUpAndVotes() throws IOException {
+    List<TestMember> members = group.start(3);
+    members.get(0).crash();
+    TestMember replacement = group.createMember();
+    replacement.start();
+    group.commitValues(100);
+    assertThat(replacement.getStatus().getVoting()).isFalse();
+
+    replaceMember(members.get(0).getAddress(), replacement.getAddress());
+    replaceMember(members.get(0).getAddress(), replacement.getAddress());
+    group.awaitConvergence();
+
+    group.crashAll();
+    members.get(1).start();
+    replacement.start();
+    group.commitValues(1);
+    group.awaitConvergence();
+  }
+
+  @Test
+  void replacedLeaderStaysOutOfTheGroupAfterARestart() throws IOException {
+    group.start(3);
+    TestMember leader = group.awaitLeader();
+    TestMember replacement = group.createMember();
+    replacement.start();
+
+    replaceMember(leader.getAddress(), replacement.getAddress());
+    String oldId = leader.getStatus().getMemberId();
+    leader.crash();
+    group.commitValues(1);
+    group.awaitConvergence();
+    leader.start();
+
+    awaitCondition()
+        .untilAsserted(() -> assertThat(leader.getStatus().getMemberId()).isNotIn("", oldId));
+    group.commitValues(10);
+    assertThat(leader.getStatus().getVoting()).isFalse();
+    assertThat(group.awaitLeader().getStatus().getMemberAddressesList())
+        .hasSize(3)
+        .doesNotContain(leader.getAddress());
+  }
+
+  @Test
+  void groupGrowsFromOneMemberToThreeAndShrinks() throws IOException {
+    TestMember founder = group.start(1).get(0);
+    for (int count = 0; count < 2; count++) {
+      TestMember added = group.createMember();
+      added.start();
+      replaceMember("", added.getAddress());
+      group.awaitConvergence();
+    }
+
+    replaceMember(founder.getAddress(), "");
+    founder.crash();
+
+    group.commitValues(1);
+    group.awaitConvergence();
+    assertThat(group.awaitLeader().getStatus().getMemberAddressesList()).hasSize(2);
+  }
+
+  @Test
+  void invalidChangesAreRefused() throws IOException {
+    TestMember member = group.start(1).get(0);
+    String stoppedAddress = group.createMember().getAddress();
+
+    assertFailsWith(ErrorCode.INVALID_ARGUMENT, member.replaceMember(member.getAddress(), ""));
+    assertFailsWith(ErrorCode.INVALID_ARGUMENT, member.replaceMember("", stoppedAddress));
+    assertFailsWith(ErrorCode.INVALID_ARGUMENT, member.replaceMember("", "no port"));
+    assertFailsWith(
+        ErrorCode.INVALID_ARGUMENT, member.replaceMember(stoppedAddress, stoppedAddress));
+  }
+}

@@ -1,0 +1,120 @@
+package io.chainfs.metadata.log.member;
+
+import io.chainfs.metadata.log.Tasks;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.FrameType;
+import io.chainfs.transport.Connection;
+import io.chainfs.transport.ConnectionHandler;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.TrafficClass;
+import io.chainfs.transport.rpc.RpcFrame;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A real network whose outgoing connections to blocked addresses are closed. */
+final class PartitionedNetwork implements Network {
+  /** Decides when and how often a received request is delivered. Runs on the event loop. */
+  interface Interceptor {
+    /** {@code delivery} is thread-safe, and works after the connection has closed. */
+    void interceptRequest(int methodId, Runnable delivery);
+  }
+
+  private final Network network;
+  private Interceptor interceptor = (methodId, delivery) -> delivery.run();
+  private final Map<Connection, String> connections = new HashMap<>();
+  private Set<String> blockedAddresses = Set.of();
+
+  PartitionedNetwork(Network network) {
+    this.network = network;
+  }
+
+  /** Must precede {@link #listen}. */
+  void setInterceptor(Interceptor interceptor) {
+    this.interceptor = interceptor;
+  }
+
+  void setBlockedAddresses(Set<String> addresses) throws IOException {
+    Tasks.runAndWait(
+        getEventLoop(),
+        () -> {
+          blockedAddresses = addresses;
+          closeBlockedConnections();
+        });
+  }
+
+  @Override
+  public Connection connect(String address, TrafficClass trafficClass, ConnectionHandler handler) {
+    Connection connection = network.connect(address, trafficClass, handler);
+    connections.put(connection, address);
+    closeBlockedConnections();
+    return connection;
+  }
+
+  @Override
+  public Listener listen(String address, List<Acceptor> acceptors) throws IOException {
+    return network.listen(
+        address,
+        acceptors.stream()
+            .map(
+                acceptor ->
+                    new Acceptor(
+                        acceptor.network(),
+                        acceptor.handlerFactory().andThen(InterceptingHandler::new)))
+            .toList());
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return network.getEventLoop();
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return network.getAllocator();
+  }
+
+  private void closeBlockedConnections() {
+    connections.forEach(
+        (connection, address) -> {
+          if (blockedAddresses.contains(address)) {
+            connection.close();
+          }
+        });
+    connections.keySet().removeIf(connection -> !connection.isOpen());
+  }
+
+  private final class InterceptingHandler implements ConnectionHandler {
+    private final ConnectionHandler handler;
+
+    InterceptingHandler(ConnectionHandler handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) throws IOException {
+      byte[] bytes = ByteBufUtil.getBytes(frame);
+      interceptor.interceptRequest(
+          RpcFrame.decode(frame, FrameType.REQUEST).code(),
+          () ->
+              Tasks.submit(
+                  getEventLoop(),
+                  () -> {
+                    handler.onFrame(Unpooled.wrappedBuffer(bytes));
+                    return true;
+                  }));
+    }
+
+    @Override
+    public void onClosed(ChainFsException cause) {
+      handler.onClosed(cause);
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package io.chainfs.metadata.log.member;
+
+import io.chainfs.config.Settings;
+import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.log.RecordingService;
+import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.log.peer.GroupPeers;
+import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.protocol.message.ReplaceMemberRequest;
+import io.chainfs.transport.netty.NettyTransport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/** A restartable {@link GroupMember} on real sockets and files, with a {@link RecordingService}. */
+final class TestMember {
+  private final String address;
+  private final Path directory;
+  private final Supplier<Settings> groupSettings;
+  private final List<String> storageAddresses;
+  private final AtomicBoolean failNextSync = new AtomicBoolean();
+  private final AtomicReference<Throwable> failure = new AtomicReference<>();
+  private volatile PartitionedNetwork.Interceptor interceptor =
+      (methodId, delivery) -> delivery.run();
+  private String clusterUuid = "test-uuid";
+  private NettyTransport transport;
+  private PartitionedNetwork serviceNetwork;
+  private PartitionedNetwork raftNetwork;
+  private GroupMember member;
+  private RecordingService service;
+
+  TestMember(
+      String address,
+      Path directory,
+      Supplier<Settings> groupSettings,
+      List<String> storageAddresses) {
+    this.address = address;
+    this.directory = directory;
+    this.groupSettings = groupSettings;
+    this.storageAddresses = storageAddresses;
+  }
+
+  Settings getSettings() {
+    return groupSettings
+        .get()
+        .withOverrides(
+            Map.of("listen.address", address, "metadata.directory", directory.toString()));
+  }
+
+  void start() throws IOException {
+    failure.set(null);
+    Consumer<Throwable> errorHandler = error -> failure.compareAndSet(null, error);
+    transport = NettyTransport.create("member", 2, errorHandler);
+    serviceNetwork = new PartitionedNetwork(transport.createNetwork(getSettings()));
+    raftNetwork = new PartitionedNetwork(transport.createNetwork(getSettings()));
+    raftNetwork.setInterceptor(
+        (methodId, delivery) -> interceptor.interceptRequest(methodId, delivery));
+    GroupMember.Service host =
+        new GroupMember.Service() {
+          @Override
+          public void start(GroupMember startedMember, String clusterId) {
+            startedMember.getLog().start(service);
+          }
+
+          @Override
+          public List<String> getStorageAddresses() {
+            return storageAddresses;
+          }
+
+          @Override
+          public String getClusterUuid() {
+            return member.getStore().getAppliedIndex() == 0 ? "" : clusterUuid;
+          }
+
+          @Override
+          public boolean isOwnNode(Authority history) {
+            return true;
+          }
+        };
+    member =
+        new GroupMember(getSettings(), serviceNetwork, raftNetwork, host, errorHandler, this::sync);
+    service = new RecordingService(member.getStore());
+    member.start();
+  }
+
+  /** Stops without a leadership transfer or a snapshot. */
+  void crash() throws IOException {
+    if (isRunning()) {
+      member.halt();
+      stop();
+    }
+  }
+
+  void stop() throws IOException {
+    member.stop();
+    transport.close();
+    member.close();
+    member = null;
+  }
+
+  CompletableFuture<Long> commit(String value) {
+    return callOnLoop(() -> service.commit(member.getLog(), value));
+  }
+
+  CompletableFuture<Void> confirmLeadership() {
+    return callOnLoop(member.getLog()::confirmLeadership);
+  }
+
+  CompletableFuture<Empty> replaceMember(String oldAddress, String newAddress) {
+    return callOnLoop(
+        () ->
+            member.replaceMember(
+                ReplaceMemberRequest.newBuilder()
+                    .setOldAddress(oldAddress)
+                    .setNewAddress(newAddress)
+                    .build()));
+  }
+
+  void reportWitnessedIndex(long logIndex) throws IOException {
+    Tasks.runAndWait(
+        serviceNetwork.getEventLoop(),
+        () -> member.getLog().reportWitnessedIndex(logIndex, "storage-0"));
+  }
+
+  List<String> readValues() {
+    return Tasks.submit(serviceNetwork.getEventLoop(), service::readValues).join();
+  }
+
+  List<String> readValuesAfter(Tasks.Action action) {
+    return Tasks.submit(
+            serviceNetwork.getEventLoop(),
+            () -> {
+              action.run();
+              return service.readValues();
+            })
+        .join();
+  }
+
+  void setBlockedPeers(List<TestMember> peers) throws IOException {
+    if (!isRunning()) {
+      return;
+    }
+    Set<String> addresses = new HashSet<>();
+    for (TestMember peer : peers) {
+      addresses.add(GroupPeers.toRaftAddress(peer.address));
+    }
+    serviceNetwork.setBlockedAddresses(addresses);
+    raftNetwork.setBlockedAddresses(addresses);
+  }
+
+  void setInterceptor(PartitionedNetwork.Interceptor interceptor) {
+    this.interceptor = interceptor;
+  }
+
+  void setClusterUuid(String clusterUuid) {
+    this.clusterUuid = clusterUuid;
+  }
+
+  void corruptNextWrite() {
+    service.corruptNextWrite();
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  void failNextSync() {
+    failNextSync.set(true);
+  }
+
+  void wipeDisk() throws IOException {
+    FileUtils.deleteFully(directory);
+  }
+
+  void saveDiskImage() throws IOException {
+    for (Path path : findFiles("")) {
+      Files.copy(path, getImageDirectory().resolve(directory.relativize(path)));
+    }
+  }
+
+  void restoreDiskImage() throws IOException {
+    wipeDisk();
+    Files.move(getImageDirectory(), directory);
+  }
+
+  List<Path> findFiles(String namePrefix) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(path -> path.getFileName().toString().startsWith(namePrefix)).toList();
+    }
+  }
+
+  /** Returns and clears the error that halted the member, or returns null. */
+  Throwable takeFailure() {
+    return failure.getAndSet(null);
+  }
+
+  boolean hasFailed() {
+    return failure.get() != null;
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  MemberStatus getStatus() {
+    return member.getStatus();
+  }
+
+  int getSnapshotCount() {
+    return service.getSnapshotCount();
+  }
+
+  boolean isRunning() {
+    return member != null;
+  }
+
+  boolean isLeader() {
+    return isRunning() && service.isLeader();
+  }
+
+  private <T> CompletableFuture<T> callOnLoop(Callable<CompletableFuture<T>> call) {
+    return Tasks.startCall(serviceNetwork.getEventLoop(), call);
+  }
+
+  private Path getImageDirectory() {
+    return directory.resolveSibling(directory.getFileName() + "-image");
+  }
+
+  private void sync(Path path) throws IOException {
+    if (failNextSync.getAndSet(false)) {
+      throw new IOException("injected sync failure");
+    }
+    DurableFiles.sync(path);
+  }
+}
