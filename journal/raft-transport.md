@@ -39,6 +39,8 @@ for that case, but showed one more.
 | Replies match their requests | By call ID | By RPC |
 
 Restarting Ratis for an installation removed our pause and reload callbacks, so start, installation and rejoin share one path.
+It also made a joiner a follower instead of a listener, so it reported itself ready during the joint configuration.
+`RandomFaultTest` then once crashed a member that the old majority still needed; readiness now waits for the final configuration.
 
 gRPC was again not built, so its failover time is unknown. It would not fix the defect. It also passes requests straight to
 the server, so the recipient check, the vote gate and the directory syncs would need a proxy around the server and its client,

@@ -27,7 +27,7 @@ final class AccessControl {
     this.loop = loop;
     this.store = store;
     witnessedLogIndex = store.getWitnessedLogIndex();
-witnessedLogTerm = store.getWitnessedLogTerm();
+    witnessedLogTerm = store.getWitnessedLogTerm();
   }
 
   /** Also replaces the keys of a node that serves. */

@@ -1,6 +1,5 @@
 package io.chainfs.storage.node;
 
-import io.micrometer.core.instrument.Timer;
 import io.chainfs.protocol.message.HeartbeatResponse;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.storage.replica.ReplicaStore;

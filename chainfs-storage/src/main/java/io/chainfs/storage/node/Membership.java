@@ -1,6 +1,5 @@
 package io.chainfs.storage.node;
 
-import io.micrometer.core.instrument.Timer;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.MembershipMethods;

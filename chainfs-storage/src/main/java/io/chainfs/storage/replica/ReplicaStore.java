@@ -57,8 +57,6 @@ public interface ReplicaStore {
   /** Raises the witnessed index. Always performs a journal sync, so it also probes the device. */
   CompletableFuture<Void> recordWitnessedLogIndex(long logIndex, long logTerm);
 
-  
-
   @Nullable Replica getReplica(long replicaId);
 
   /**

@@ -229,8 +229,14 @@ public final class RaftNode implements AutoCloseable {
     return getConfiguration().getPeer(getServer().getId()) != null;
   }
 
+  /**
+   * A new voter adds no fault tolerance while a majority of the previous voters is required too.
+   */
   public boolean isVoting() {
+    List<GroupPeer> previousVoters =
+        GroupPeers.fromRaftPeers(getConfiguration().getPreviousPeers());
     return gate.isOpen()
+        && (previousVoters.isEmpty() || GroupPeers.containsId(previousVoters, identity.memberId()))
         && isConfiguredAsVoter()
         && !getInfo().isListener()
         && getInfo().getLifeCycleState() == LifeCycle.State.RUNNING;

@@ -3,8 +3,10 @@ package io.chainfs.metadata.log.member;
 import static io.chainfs.metadata.log.member.TestGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.metadata.log.peer.RaftMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -80,5 +82,33 @@ class MembershipChangeTest extends GroupTestBase {
     assertFailsWith(ErrorCode.INVALID_ARGUMENT, member.replaceMember("", "no port"));
     assertFailsWith(
         ErrorCode.INVALID_ARGUMENT, member.replaceMember(stoppedAddress, stoppedAddress));
+  }
+
+  @Test
+  void joinerIsNotReadyWhileTheOldVotersAreStillRequired() throws IOException {
+    group.start(3);
+    List<TestMember> followers = group.getOthers(group.awaitLeader());
+    followers.get(0).crash();
+    // The joint configuration cannot commit without this member.
+    followers
+        .get(1)
+        .setInterceptor(
+            (methodId, delivery) -> {
+              if (methodId != RaftMethods.APPEND_ENTRIES.id()) {
+                delivery.run();
+              }
+            });
+    TestMember joiner = group.createMember();
+    joiner.start();
+    awaitCondition()
+        .until(
+            () -> {
+              group.awaitLeader().replaceMember(followers.get(0).getAddress(), joiner.getAddress());
+              return joiner.getStatus().getMemberAddressesCount() == 4;
+            });
+    awaitCondition()
+        .failFast(() -> joiner.getStatus().getVoting())
+        .during(Duration.ofMillis(500))
+        .until(() -> true);
   }
 }
