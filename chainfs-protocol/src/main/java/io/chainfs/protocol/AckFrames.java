@@ -14,13 +14,11 @@ public final class AckFrames {
   /** The acked length until every member has opened the stream. */
   public static final long NOT_ACKED = -1;
 
-  public static final int KEEPALIVE = 8;
-
   /** Flag: a member is copying the block's prefix. */
-  public static final int COPYING = 16;
+  public static final int COPYING = 8;
 
   private static final int LEAVING_MEMBERS = 7;
-  private static final int SILENT_MEMBER_SHIFT = 4;
+  private static final int SILENT_MEMBER_SHIFT = 3;
   private static final int SILENT_MEMBERS = 6;
   private static final int OVERHEAD_BYTES = 1 + Integer.BYTES;
   private static final int LENGTH_OFFSET = 8;

@@ -19,9 +19,6 @@ public final class ChainFrames {
   /** Packet flag: the stream ends, and the replica stays open. */
   public static final int ABORT = 4;
 
-  /** Packet flag: requests an ack even without progress. */
-  public static final int KEEPALIVE = 8;
-
   private static final int FLAGS_INDEX = 1;
   private static final int STAMP_INDEX = 2;
   private static final int OFFSET_INDEX = 10;
@@ -65,7 +62,7 @@ public final class ChainFrames {
     return frame.getLong(frame.readerIndex() + STAMP_INDEX);
   }
 
-  /** Returns a packet's offset in the block, or an ack's cumulative length. */
+  /** Returns the packet's offset in the block. */
   public static long getOffset(ByteBuf frame) {
     return frame.getLong(frame.readerIndex() + OFFSET_INDEX);
   }

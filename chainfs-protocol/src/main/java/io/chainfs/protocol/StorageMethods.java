@@ -9,8 +9,6 @@ import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
 import io.chainfs.protocol.message.PrecopyReplicaRequest;
-import io.chainfs.protocol.message.ProbeStreamRequest;
-import io.chainfs.protocol.message.ProbeStreamResponse;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaResponse;
 import io.chainfs.protocol.message.ReplicaLength;
@@ -18,9 +16,10 @@ import io.chainfs.protocol.message.UpdateReplicasRequest;
 
 /** Calls that storage nodes serve. */
 public final class StorageMethods {
-  public static final RpcMethod<ProbeStreamRequest, ProbeStreamResponse> PROBE_STREAM =
-      new RpcMethod<>(
-          500, "ProbeStream", Role.USER, ProbeStreamRequest.parser(), ProbeStreamResponse.parser());
+  /** Answered even before the node has registered. */
+  public static final RpcMethod<Empty, Empty> PING =
+      new RpcMethod<>(500, "Ping", Role.USER, Empty.parser(), Empty.parser());
+
   public static final RpcMethod<PrecopyReplicaRequest, Empty> PRECOPY_REPLICA =
       new RpcMethod<>(
           501, "PrecopyReplica", Role.USER, PrecopyReplicaRequest.parser(), Empty.parser());

@@ -110,6 +110,7 @@ public final class SeededRun {
   private ClusterOptions chooseOptions(Duration leaseTimeout) {
     ClusterOptions options =
         new ClusterOptions()
+            .setMaxShardCount(simulation.getSeed() % 3 == 0 ? 3 : 1)
             .setStorageNodeCount(sampler.chooseInt(3, 7))
             .setSeparateDataDiskCount(sampler.choose(List.of(0, 0, 1, 2)))
             .setMetadataMemberCount(sampler.chooseBoolean(0.9) ? 3 : 5)

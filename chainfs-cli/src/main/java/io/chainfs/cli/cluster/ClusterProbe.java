@@ -13,7 +13,6 @@ import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.MemberStatus;
-import io.chainfs.protocol.message.ProbeStreamRequest;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
@@ -111,7 +110,7 @@ final class ClusterProbe implements AutoCloseable {
     return isAnswered(
         node.getRole() == ServerRole.METADATA
             ? call(node, GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance())
-            : call(node, StorageMethods.PROBE_STREAM, ProbeStreamRequest.getDefaultInstance()));
+            : call(node, StorageMethods.PING, Empty.getDefaultInstance()));
   }
 
   private boolean isReady(LocalNode node) {

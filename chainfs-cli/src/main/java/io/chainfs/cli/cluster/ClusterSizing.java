@@ -4,7 +4,7 @@ import static io.chainfs.config.Units.formatSize;
 import static io.chainfs.metadata.leader.LeaderSettings.HEARTBEAT_INTERVAL;
 import static io.chainfs.metadata.leader.LeaderSettings.SLOW_NODE_FLOOR;
 import static io.chainfs.metadata.log.GroupSettings.CACHE_SIZE;
-import static io.chainfs.storage.node.NodeSettings.TRANSFER_BUFFER_SIZE;
+import static io.chainfs.storage.control.NodeSettings.TRANSFER_BUFFER_SIZE;
 import static io.chainfs.storage.replica.StoreSettings.BUFFER_SIZE;
 import static io.chainfs.storage.replica.StoreSettings.BULK_DISK_PERCENT;
 import static io.chainfs.storage.replica.StoreSettings.DISK_THREADS;
@@ -13,6 +13,7 @@ import static io.chainfs.storage.replica.StoreSettings.JOURNAL_SIZE;
 import static io.chainfs.storage.replica.StoreSettings.RESERVED_SIZE;
 
 import io.chainfs.config.Settings;
+import io.chainfs.storage.control.NodeSettings;
 import io.chainfs.storage.replica.StoreSettings;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -180,6 +181,10 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
         Math.min(4 * bufferBytes, TRANSFER_BUFFER_SIZE.defaultValue()) / MIB + "MiB");
     settings.put(BULK_DISK_PERCENT.key(), Integer.toString(computeBulkDiskPercent(spec)));
 
+    settings.put(
+        NodeSettings.SHARD_COUNT.key(),
+        Integer.toString(
+            NodeSettings.computeDefaultShardCount(host.coreCount() / spec.storageNodeCount())));
     if (oversubscribed) {
       settings.put(DISK_THREADS.key(), "1");
     }
@@ -192,7 +197,10 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     }
     return new NodeSizing(
         STORAGE_OVERHEAD_BYTES + heapBytes + directBytes,
-        STORAGE_BASE_THREAD_COUNT + 2 * effective.get(DISK_THREADS) + 1,
+        STORAGE_BASE_THREAD_COUNT
+            + 2 * effective.get(DISK_THREADS)
+            + 2 * effective.get(NodeSettings.SHARD_COUNT)
+            - 1,
         effective.get(JOURNAL_SIZE) + 4 * MIB,
         jvmOptions,
         settings);

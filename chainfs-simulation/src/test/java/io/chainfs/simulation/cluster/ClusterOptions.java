@@ -12,6 +12,7 @@ public final class ClusterOptions {
   int storageNodeCount = 6;
   int metadataMemberCount = 3;
   int separateDataDiskCount;
+  int maxShardCount = 1;
   Settings settings =
       Settings.of(SimulatedDisk.SMALL_STORE_SETTINGS)
           .withOverrides(
@@ -40,6 +41,12 @@ public final class ClusterOptions {
   /** With 0, each node keeps its replicas on its journal disk. */
   public ClusterOptions setSeparateDataDiskCount(int count) {
     separateDataDiskCount = count;
+    return this;
+  }
+
+  /** Gives the storage nodes different numbers of shards, from 1 to {@code count}. */
+  public ClusterOptions setMaxShardCount(int count) {
+    maxShardCount = count;
     return this;
   }
 

@@ -3,12 +3,13 @@ package io.chainfs.simulation.cluster;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.control.StorageNode;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.SimulatedDisk;
-import io.chainfs.storage.node.StorageNode;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.storage.replica.ReplicaStores;
+import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.simulation.Simulation;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -18,20 +19,23 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A production storage node and replica store on simulated disks. */
 public final class StorageHost extends SimulatedHost {
   private final ClusterOptions options;
   private final Settings settings;
   private final MeterRegistry meters;
+  private final int shardCount;
   private final List<SimulatedDisk> disks = new ArrayList<>();
 
   /** The empty mount points that the node finds in place of disks. */
   private final Map<SimulatedDisk, SimulatedDisk> mountPoints = new LinkedHashMap<>();
 
-  private ReplicaStore store;
+  private List<ReplicaStore> stores = List.of();
   private StorageNode node;
   private ChainFsException exitCause;
   private Consumer<ChainFsException> exitListener = cause -> {};
@@ -47,6 +51,7 @@ public final class StorageHost extends SimulatedHost {
     this.settings =
         settings.withOverrides(Map.of(TransportSettings.LISTEN_ADDRESS.key(), getAddress()));
     this.meters = meters;
+    shardCount = options.maxShardCount - Math.floorMod(name.hashCode(), options.maxShardCount);
     for (int index = 0; index <= options.separateDataDiskCount; index++) {
       disks.add(new SimulatedDisk(name + "/disk-" + index, simulation.getRandom().nextLong()));
     }
@@ -65,13 +70,24 @@ public final class StorageHost extends SimulatedHost {
     return disks.size() == 1 ? disks : disks.subList(1, disks.size());
   }
 
-  /** Returns the store that was opened last. */
+  /** Returns the first shard's store, which has the node's identity and sequence. */
   public ReplicaStore getStore() {
-    return store;
+    return stores.get(0);
+  }
+
+  /** Returns the replica in any shard, or null. */
+  public Replica getReplica(long replicaId) {
+    return stores.stream()
+        .map(store -> store.getReplica(replicaId))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   public List<Replica> listReplicas() {
-    return store.listReplicas(0, Integer.MAX_VALUE);
+    return stores.stream()
+        .flatMap(store -> store.listReplicas(0, Integer.MAX_VALUE).stream())
+        .toList();
   }
 
   /** Returns whether the current or last process has opened its store. */
@@ -107,7 +123,7 @@ public final class StorageHost extends SimulatedHost {
                     .thenCompose(
                         drained -> {
                           node.close();
-                          return store.close();
+                          return node.closeStores();
                         })
                     .whenComplete((closed, error) -> exit(error)));
   }
@@ -166,14 +182,19 @@ public final class StorageHost extends SimulatedHost {
         disks.size() == 1
             ? List.of(journalDisk)
             : getDataDisks().stream().map(this::resolveMount).toList();
-    ReplicaStores.open(
-            getProcess().getEventLoop(),
+    List<Network> networks =
+        Stream.concat(Stream.of(getProcess()), Stream.generate(getProcess()::startThread))
+            .limit(options.maxShardCount)
+            .toList();
+    ReplicaStores.openShards(
+            shardCount,
+            index -> networks.get(index).getEventLoop(),
             getProcess().getAllocator(),
             journalDisk,
             dataDisks,
             settings,
             meters)
-        .thenAccept(this::startNode)
+        .thenAccept(opened -> startNode(networks, opened))
         .whenComplete(
             (started, error) -> {
               if (error != null) {
@@ -197,11 +218,15 @@ public final class StorageHost extends SimulatedHost {
     return mountPoints.getOrDefault(disk, disk);
   }
 
-  private void startNode(ReplicaStore openedStore) {
-    store = openedStore;
+  private void startNode(List<Network> networks, List<ReplicaStore> openedStores) {
+    stores = openedStores;
     node =
         new StorageNode(
-            getProcess(), options.storeDecorator.apply(store), settings, meters, this::exit);
+            networks,
+            stores.stream().map(options.storeDecorator).toList(),
+            settings,
+            meters,
+            this::exit);
     try {
       node.start();
     } catch (IOException e) {

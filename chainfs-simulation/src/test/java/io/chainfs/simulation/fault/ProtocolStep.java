@@ -25,7 +25,7 @@ final class ProtocolStep {
           NamespaceMethods.DELETE,
           NamespaceMethods.LOCATE_BLOCKS,
           MembershipMethods.REGISTER_NODE,
-          StorageMethods.PROBE_STREAM,
+          NamespaceMethods.RECORD_VISIBLE_LENGTH,
           StorageMethods.PRECOPY_REPLICA,
           StorageMethods.READ_REPLICA,
           StorageMethods.GET_REPLICA_LENGTH,

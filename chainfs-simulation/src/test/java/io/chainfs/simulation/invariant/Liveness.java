@@ -202,7 +202,7 @@ public final class Liveness {
   private Optional<Replica> findSealedReplica(ReplicaLocation location) {
     return Optional.of(cluster.getStorageHost(location))
         .filter(host -> host.isReady() && host.getStore().getStorageId() == location.getStorageId())
-        .map(host -> host.getStore().getReplica(location.getReplicaId()))
+        .map(host -> host.getReplica(location.getReplicaId()))
         .filter(replica -> replica.isSealed() && !replica.isDamaged());
   }
 

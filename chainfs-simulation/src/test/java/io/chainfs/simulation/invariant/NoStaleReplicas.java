@@ -49,7 +49,7 @@ public final class NoStaleReplicas implements HistoryListener {
   }
 
   private void checkStamp(String hostName, long replicaId, long requiredStamp) {
-    Replica replica = cluster.getStorageHost(hostName).getStore().getReplica(replicaId);
+    Replica replica = cluster.getStorageHost(hostName).getReplica(replicaId);
     if (replica != null && !replica.isSealed() && replica.getStamp() < requiredStamp) {
       throw new Violation(
           this,

@@ -4,11 +4,11 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.simulation.cluster.Frames;
 import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.simulation.history.WriterRecord;
 import io.chainfs.simulation.invariant.PipelineTracker.ObservedPipeline;
 import io.chainfs.storage.replica.Replica;
-import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.util.Collection;
 import java.util.Collections;
@@ -54,9 +54,9 @@ public final class ThreeCopies implements HistoryListener {
   }
 
   private void checkAck(SimulatedFrame frame, Frames.Ack ack) {
-    ReplicaStore store = cluster.getStorageHost(frame.getSource()).getStore();
+    StorageHost host = cluster.getStorageHost(frame.getSource());
     for (ReplicaLocation member : pipelines.getPipeline(ack.stamp()).getMembersList()) {
-      Replica replica = store.getReplica(member.getReplicaId());
+      Replica replica = host.getReplica(member.getReplicaId());
       if (replica != null && !replica.isSealed() && replica.getDurableLength() < ack.length()) {
         throw new Violation(
             this,

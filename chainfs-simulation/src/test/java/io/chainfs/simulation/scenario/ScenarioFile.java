@@ -134,8 +134,7 @@ final class ScenarioFile {
       int start = (int) block.getFileOffset();
       int length = (int) block.getLength();
       for (ReplicaLocation location : block.getReplicasList()) {
-        Replica replica =
-            cluster.getStorageHost(location).getStore().getReplica(location.getReplicaId());
+        Replica replica = cluster.getStorageHost(location).getReplica(location.getReplicaId());
         for (int offset = 0; offset < length; offset += Limits.MAX_READ_BYTES) {
           int byteCount = Math.min(Limits.MAX_READ_BYTES, length - offset);
           ByteBuf data = simulation.await(replica.read(offset, byteCount)).data();

@@ -6,8 +6,9 @@ import io.chainfs.config.Settings;
 import io.chainfs.http.HttpEndpoint;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.storage.node.NodeSettings;
-import io.chainfs.storage.node.StorageNode;
+import io.chainfs.protocol.Shards;
+import io.chainfs.storage.control.NodeSettings;
+import io.chainfs.storage.control.StorageNode;
 import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.storage.replica.ReplicaStores;
 import io.chainfs.storage.replica.StoreSettings;
@@ -23,8 +24,11 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +47,7 @@ public final class StorageServer implements AutoCloseable {
   private final NettyTransport transport;
   private final EventLoop loop;
   private final HttpEndpoint http;
-  private final ReplicaStore store;
+
   private final StorageNode node;
   private boolean closed;
 
@@ -59,12 +63,25 @@ public final class StorageServer implements AutoCloseable {
         HttpEndpoint.start(
             settings, transport, () -> startedNode.isDone() && startedNode.join().isReady());
     MeterRegistry meters = http.getMeterRegistry();
-    ReplicaStore openedStore =
+    List<Network> networks = new CopyOnWriteArrayList<>(List.of(network));
+    IntFunction<EventLoop> loops =
+        index -> {
+          while (networks.size() <= index) {
+            networks.add(transport.createNetwork(settings));
+          }
+          return networks.get(index).getEventLoop();
+        };
+    List<ReplicaStore> stores =
         await(
             callOnLoop(
                 loop,
-                () -> ReplicaStores.openLocal(loop, network.getAllocator(), settings, meters)));
-    store = openedStore;
+                () ->
+                    ReplicaStores.openLocalShards(
+                        getShardCountIfNew(settings),
+                        loops,
+                        network.getAllocator(),
+                        settings,
+                        meters)));
     try {
       node =
           await(
@@ -73,11 +90,7 @@ public final class StorageServer implements AutoCloseable {
                   () -> {
                     StorageNode newNode =
                         new StorageNode(
-                            network,
-                            openedStore,
-                            settings,
-                            meters,
-                            termination::completeExceptionally);
+                            networks, stores, settings, meters, termination::completeExceptionally);
                     newNode.registerHandler(
                         AdminMethods.RELOAD,
                         new ReloadHandler(transport, network.getEventLoop(), settings, SETTINGS));
@@ -86,7 +99,11 @@ public final class StorageServer implements AutoCloseable {
                     return startedNode;
                   }));
     } catch (IOException | RuntimeException e) {
-      await(callOnLoop(loop, openedStore::close));
+      await(
+          CompletableFuture.allOf(
+              IntStream.range(0, stores.size())
+                  .mapToObj(index -> callOnLoop(loops.apply(index), stores.get(index)::close))
+                  .toArray(CompletableFuture<?>[]::new)));
       throw e;
     }
   }
@@ -99,7 +116,8 @@ public final class StorageServer implements AutoCloseable {
     }
     CompletableFuture<Void> termination = new CompletableFuture<>();
     NettyTransport transport =
-        NettyTransport.create("storage", 1, settings, StorageServer::haltProcess);
+        NettyTransport.create(
+            "storage", Shards.MAX_SHARD_COUNT, settings, StorageServer::haltProcess);
     try {
       return new StorageServer(settings, transport, termination);
     } catch (IOException | RuntimeException e) {
@@ -135,7 +153,7 @@ public final class StorageServer implements AutoCloseable {
                   () ->
                       node.drain()
                           .thenRunAsync(node::close, loop)
-                          .thenCompose(stopped -> store.close()))
+                          .thenCompose(stopped -> node.closeStores()))
               .orTimeout(CLOSE_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
     } catch (IOException e) {
       logger.warn("The node did not stop cleanly: {}", e.getMessage());
@@ -144,6 +162,13 @@ public final class StorageServer implements AutoCloseable {
       transport.close();
       termination.complete(null);
     }
+  }
+
+  private static int getShardCountIfNew(Settings settings) {
+    int shardCount = settings.get(NodeSettings.SHARD_COUNT);
+    return shardCount > 0
+        ? shardCount
+        : NodeSettings.computeDefaultShardCount(Runtime.getRuntime().availableProcessors());
   }
 
   /** After a violated invariant the node's state is unknown, so it must not send another ack. */

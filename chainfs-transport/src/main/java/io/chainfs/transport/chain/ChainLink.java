@@ -145,10 +145,6 @@ public final class ChainLink implements ConnectionHandler {
     connection.close();
   }
 
-  public long getPongAgeNanos() {
-    return loop.nanoTime() - liveness.pongNanos;
-  }
-
   public boolean isOpen() {
     return connection.isOpen();
   }

@@ -1,5 +1,6 @@
 package io.chainfs.transport.chain;
 
+import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.transport.Network;
@@ -36,7 +37,7 @@ public final class ChainLinkPool {
 
   public ChainLink acquireLink(Pipeline pipeline, int memberIndex, boolean bulk) {
     ReplicaLocation member = pipeline.getMembers(memberIndex);
-    return acquireLink(member, member.getAddress(), bulk);
+    return acquireLink(member, Shards.getShardAddress(member, pipeline.getBlockId()), bulk);
   }
 
   /** Returns a link for pings. */

@@ -48,7 +48,7 @@ final class LinkLiveness {
 
   private boolean pingPending;
   private long pingNanos;
-  long pongNanos;
+
   private long roundTripNanos;
   private long peakTimeoutNanos;
   private long peakNanos;
@@ -95,7 +95,7 @@ final class LinkLiveness {
     }
     long nowNanos = loop.nanoTime();
     pingPending = false;
-    pongNanos = nowNanos;
+
     roundTripNanos = nowNanos - pingNanos;
     totalRoundTripNanos += roundTripNanos;
     sampleCount++;

@@ -22,10 +22,13 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The I/O threads and the buffer pool of a process. Thread-safe. Threads start on first use. */
+/**
+ * The I/O threads and the buffer pool of a process. Thread-safe. Loops are created on first use.
+ */
 public final class NettyTransport implements AutoCloseable {
   private static final long MAX_BUFFER_CACHE_BYTES = 256 << 20;
   private static final Duration BUFFER_TRIM_INTERVAL = Duration.ofSeconds(5);
@@ -42,7 +45,9 @@ public final class NettyTransport implements AutoCloseable {
 
   private final IoBackend backend;
   private final BufferAllocator allocator;
-  private final List<NettyEventLoop> loops;
+  private final int loopCount;
+  private final Supplier<NettyEventLoop> loopFactory;
+  private final Map<Integer, NettyEventLoop> loops = new ConcurrentHashMap<>();
 
   /** Serves HTTP and trims the buffer cache. */
   private final NettyEventLoop backgroundLoop;
@@ -63,9 +68,14 @@ public final class NettyTransport implements AutoCloseable {
     backend = IoBackend.select(settings);
     // The maximum heap size is also the default limit of direct memory.
     long cacheBytes = Math.min(MAX_BUFFER_CACHE_BYTES, Runtime.getRuntime().maxMemory() / 8);
-    allocator = new BufferAllocator(loopCount, cacheBytes, this::scheduleBufferTrim);
-    loops = createLoops(threadName, loopCount, uncaughtErrorHandler);
-    backgroundLoop = createLoops(threadName + "-background", 1, uncaughtErrorHandler).get(0);
+    allocator =
+        new BufferAllocator(
+            Math.min(loopCount, Math.max(1, Runtime.getRuntime().availableProcessors() / 4)),
+            cacheBytes,
+            this::scheduleBufferTrim);
+    this.loopCount = loopCount;
+    loopFactory = createLoopFactory(threadName, uncaughtErrorHandler);
+    backgroundLoop = createLoopFactory(threadName + "-background", uncaughtErrorHandler).get();
     resolverExecutor =
         new ThreadPoolExecutor(
             RESOLVER_THREAD_COUNT,
@@ -106,7 +116,10 @@ public final class NettyTransport implements AutoCloseable {
    */
   public Network createNetwork(Settings settings) {
     return new NettyNetwork(
-        this, loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size())), settings);
+        this,
+        loops.computeIfAbsent(
+            Math.floorMod(nextLoopIndex.getAndIncrement(), loopCount), index -> loopFactory.get()),
+        settings);
   }
 
   /** Serves another protocol on a thread of its own, under the same TLS rules as every listener. */
@@ -148,7 +161,7 @@ public final class NettyTransport implements AutoCloseable {
   public void close() {
     resolverExecutor.shutdownNow();
     List<NettyEventLoop> allLoops =
-        Stream.concat(loops.stream(), Stream.of(backgroundLoop)).toList();
+        Stream.concat(loops.values().stream(), Stream.of(backgroundLoop)).toList();
     List<? extends Future<?>> terminations =
         allLoops.stream().map(NettyEventLoop::shutDown).toList();
     if (allLoops.stream().noneMatch(NettyEventLoop::inEventLoop)) {
@@ -186,14 +199,11 @@ public final class NettyTransport implements AutoCloseable {
     backgroundLoop.tryExecute(() -> backgroundLoop.schedule(BUFFER_TRIM_INTERVAL, task));
   }
 
-  private List<NettyEventLoop> createLoops(
-      String threadName, int count, Consumer<Throwable> uncaughtErrorHandler) {
+  private Supplier<NettyEventLoop> createLoopFactory(
+      String threadName, Consumer<Throwable> uncaughtErrorHandler) {
     ThreadFactory threadFactory = new DefaultThreadFactory(threadName, /* daemon= */ true);
-    return Stream.generate(
-            () ->
-                new NettyEventLoop(
-                    threadFactory, backend.handlerFactory(), allocator, uncaughtErrorHandler))
-        .limit(count)
-        .toList();
+    return () ->
+        new NettyEventLoop(
+            threadFactory, backend.handlerFactory(), allocator, uncaughtErrorHandler);
   }
 }

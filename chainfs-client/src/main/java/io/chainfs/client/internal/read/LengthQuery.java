@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
@@ -91,7 +92,7 @@ final class LengthQuery implements HedgedCall.Operation<ReplicaLength> {
     return context
         .rpc()
         .call(
-            replica.getAddress(),
+            Shards.getShardAddress(replica, block.getBlockId()),
             StorageMethods.GET_REPLICA_LENGTH,
             request,
             retries.getCallTimeout(getHedgeDelay()))

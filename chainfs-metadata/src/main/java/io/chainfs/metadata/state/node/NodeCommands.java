@@ -209,6 +209,7 @@ public final class NodeCommands {
         .setAddress(request.getAddress())
         .setHost(request.getHost())
         .setRack(request.getRack())
+        .setShardCount(request.getShardCount())
         .setBootId(request.getBootId())
         .setDurableSequence(durableSequence)
         .setMinimumSequence(

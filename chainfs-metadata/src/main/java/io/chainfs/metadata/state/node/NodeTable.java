@@ -61,6 +61,7 @@ public final class NodeTable {
         .setStorageId(replica.getStorageId())
         .setAddress(node.getAddress())
         .setRack(node.getRack())
+        .setShardCount(node.getShardCount())
         .build();
   }
 

@@ -1,0 +1,103 @@
+package io.chainfs.storage.chain;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The volatile state of an open replica: its single appender, visible length and followers. */
+public final class ActiveReplica {
+  /** A stream or a copy. */
+  public interface Appender {
+    /** Stops appending. Has no effect on an appender that has ended. */
+    void cancel(ChainFsException cause);
+  }
+
+  private final Replica replica;
+  private List<CompletableFuture<Void>> followers = new ArrayList<>();
+  private @Nullable Appender appender;
+  private long visibleLength;
+  private long replicatedStamp;
+  private long replicatedLength;
+  private boolean restarted = true;
+
+  ActiveReplica(Replica replica) {
+    this.replica = replica;
+    visibleLength = replica.getDurableLength();
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  public long getVisibleLength() {
+    return visibleLength;
+  }
+
+  /** Returns true until a writer has confirmed, in this process, that no flushed byte is absent. */
+  public boolean isRestarted() {
+    return restarted;
+  }
+
+  void confirmComplete() {
+    restarted = false;
+  }
+
+  /** Records an ack of the head, which shows that every member has this visible length. */
+  void confirmReplicated(long stamp, long length) {
+    replicatedStamp = stamp;
+    replicatedLength = length;
+  }
+
+  public boolean isReplicated(long stamp) {
+    return stamp == replicatedStamp && visibleLength == replicatedLength;
+  }
+
+  void raiseVisibleLength(long length) {
+    if (length > visibleLength) {
+      visibleLength = length;
+      notifyFollowers();
+    }
+  }
+
+  /** The previous appender must have been canceled. */
+  public void setAppender(Appender newAppender) {
+    appender = newAppender;
+  }
+
+  void cancelAppender(ErrorCode code, String reason) {
+    Appender previous = appender;
+    appender = null;
+    if (previous != null) {
+      previous.cancel(
+          new ChainFsException(code, "replicaId=" + replica.getReplicaId() + " " + reason));
+    }
+  }
+
+  /** Completes when the visible length grows, the stream ends or the timeout elapses. */
+  public CompletableFuture<Void> awaitChange(EventLoop loop, Duration timeout) {
+    CompletableFuture<Void> follower = new CompletableFuture<>();
+    followers.add(follower);
+    EventLoop.Timer timer =
+        loop.schedule(
+            timeout,
+            () -> {
+              follower.complete(null);
+              followers.removeIf(CompletableFuture::isDone);
+            });
+    return follower.thenRun(timer::cancel);
+  }
+
+  void notifyFollowers() {
+    if (!followers.isEmpty()) {
+      List<CompletableFuture<Void>> notified = followers;
+      followers = new ArrayList<>();
+      notified.forEach(follower -> follower.complete(null));
+    }
+  }
+}

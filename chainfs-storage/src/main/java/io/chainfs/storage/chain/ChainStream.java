@@ -1,0 +1,361 @@
+package io.chainfs.storage.chain;
+
+import io.chainfs.protocol.AckFrames;
+import io.chainfs.protocol.ChainFrames;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.MemberTimings;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.OpenStream;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.chain.ChainLink;
+import io.chainfs.transport.chain.ChainLinkPool;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's part of a stream: it forwards each packet while it is written, acks the prefix that
+ * is both durable here and acked downstream, and grants the least credit of itself and downstream.
+ */
+final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appender {
+  /** The services that all streams of a shard share. */
+  record Context(
+      EventLoop loop,
+      ReplicaTable replicas,
+      ChainLinkPool links,
+      FlowControl flowControl,
+      StreamTicker ticker,
+      TrafficStatistics statistics,
+      Consumer<ChainStream> endListener) {}
+
+  private final Context context;
+  private final ActiveReplica active;
+  private final StreamAppender appender;
+  private final long stamp;
+  private final long capacity;
+  private final Pipeline pipeline;
+  private final int memberIndex;
+  private final boolean forwarding;
+  private UpstreamLink upstream;
+  private @Nullable ChainLink downstream;
+  private CreditAllocator.Window window;
+  private boolean bulk;
+  private boolean ended;
+
+  private long ackedLength = AckFrames.NOT_ACKED;
+  private long windowStart;
+  private long highestSendLimit;
+  private int leavingMemberMask;
+  private boolean ackQueued;
+  private boolean ticking;
+  private boolean ackedSinceTick;
+  private boolean creditWithheld;
+  private long creditWaitStartNanos;
+
+  // The latest ack from downstream.
+  private long downstreamAckedLength;
+  private long downstreamSendLimit;
+  private int downstreamFlags;
+  private long downstreamTimings;
+
+  /** The head times one packet at a time from its arrival to its ack; 0 if it times none. */
+  private long sampledLength;
+
+  private long sampleStartNanos;
+
+  ChainStream(Context context, OpenStream request, ActiveReplica active, UpstreamLink upstream) {
+    this.context = context;
+    this.upstream = upstream;
+    this.active = active;
+    pipeline = request.getPipeline();
+    stamp = pipeline.getStamp();
+    capacity = pipeline.getCapacity();
+
+    memberIndex = request.getMemberIndex();
+    forwarding = !request.getFanOut() && memberIndex + 1 < pipeline.getMembersCount();
+    window = context.flowControl().createWindow(request);
+    windowStart = request.getStartLength();
+    highestSendLimit = windowStart + Limits.INITIAL_CREDIT_BYTES;
+    downstreamAckedLength = forwarding ? AckFrames.NOT_ACKED : Long.MAX_VALUE;
+    downstreamSendLimit = forwarding ? highestSendLimit : Long.MAX_VALUE;
+    appender = new StreamAppender(context.loop(), active, windowStart, this);
+  }
+
+  void start(OpenStream request, ReplicaCopier copier) {
+    active.setAppender(this);
+    attachLinks(request);
+    appender.start(request.getPipeline(), copier);
+  }
+
+  /** Returns whether {@code request} comes from this stream's sender, at the stream's offset. */
+  boolean canResume(OpenStream request, UpstreamLink newUpstream) {
+    return newUpstream.getPeer().equals(upstream.getPeer())
+        && request.getPipeline().equals(pipeline)
+        && request.getMemberIndex() == memberIndex
+        && request.getStartLength() == appender.getReceivedLength();
+  }
+
+  /** Moves the stream to the connections and the budget of another class. */
+  void resume(OpenStream request, UpstreamLink newUpstream) {
+    upstream.sendAcks();
+    upstream.removeStream(this);
+    if (downstream != null) {
+      downstream.detachStream(stamp);
+    }
+    upstream = newUpstream;
+    window.release();
+    window = context.flowControl().createWindow(request);
+    attachLinks(request);
+    requestAck();
+  }
+
+  /** Handles a packet whose checksum has been verified. */
+  void onPacket(ByteBuf frame) {
+
+    int flags = ChainFrames.getFlags(frame);
+    if ((flags & ChainFrames.ABORT) != 0) {
+      abort();
+      return;
+    }
+    int payloadBytes = ChainFrames.getPayloadBytes(frame);
+    try {
+      checkPacketRange(ChainFrames.getOffset(frame), payloadBytes);
+      if ((flags & ChainFrames.SEAL) != 0) {
+        sealReplica();
+        return;
+      }
+      if (downstream != null) {
+        downstream.forwardPacket(frame);
+      }
+      appender.appendPacket(frame, (flags & ChainFrames.FLUSH) != 0, bulk);
+    } catch (ChainFsException e) {
+      cancel(e);
+      return;
+    }
+
+    context.statistics().recordPacket(payloadBytes);
+    if (memberIndex == 0 && !bulk && sampledLength == 0 && getUnackedBytes() > 0) {
+      sampledLength = appender.getReceivedLength();
+      sampleStartNanos = context.loop().nanoTime();
+    }
+    if (window.recordUse(getUnackedBytes())) {
+      requestAck();
+    }
+    startTicking();
+  }
+
+  @Override
+  public void onAck(long length, long sendLimit, int flags, long timings) {
+    // Without new bytes, the ack reports credit or a stall, which the writer must learn at once.
+    if (length == downstreamAckedLength || flags != downstreamFlags) {
+      requestAck();
+    }
+    downstreamAckedLength = length;
+    downstreamSendLimit = sendLimit;
+    downstreamFlags = flags;
+    downstreamTimings = timings;
+    updateAckedLength();
+  }
+
+  @Override
+  public boolean isAwaitingAck() {
+    return downstreamAckedLength < appender.getSyncLength()
+        || downstreamSendLimit <= appender.getReceivedLength();
+  }
+
+  @Override
+  public void onLivenessChanged() {
+    requestAck();
+  }
+
+  @Override
+  public void onStreamError(int faultyMemberIndex, ChainFsException error) {
+    if (!ended) {
+      upstream.sendError(stamp, faultyMemberIndex, error);
+      abort();
+    }
+  }
+
+  @Override
+  public void onLinkClosed(ChainFsException cause) {
+    onStreamError(memberIndex + 1, cause);
+  }
+
+  @Override
+  public void cancel(ChainFsException cause) {
+    onStreamError(memberIndex, cause);
+  }
+
+  void abort() {
+    end(ChainFrames.ABORT);
+  }
+
+  /** The visible length must rise before the ack leaves, so that readers see every flush. */
+  void updateAckedLength() {
+    long length = Math.min(appender.getDurableLength(), downstreamAckedLength);
+    if (length <= ackedLength) {
+      return;
+    }
+    ackedLength = length;
+    windowStart = length;
+    ackedSinceTick = true;
+    if (memberIndex == 0 && forwarding) {
+      active.confirmReplicated(stamp, length);
+    }
+    active.raiseVisibleLength(length);
+    requestAck();
+    if (sampledLength != 0 && length >= sampledLength) {
+      sampledLength = 0;
+      context.statistics().recordFlushLatency(context.loop().nanoTime() - sampleStartNanos);
+    }
+  }
+
+  void requestAck() {
+    if (!ackQueued && !ended) {
+      ackQueued = true;
+      upstream.queueAck(this);
+    }
+  }
+
+  void writeAck(ByteBuf frame) {
+    ackQueued = false;
+    setCreditWithheld(!ended && active.getReplica().isSaturated(bulk));
+    long sendLimit =
+        Math.min(windowStart + (creditWithheld ? 0 : window.grantBytes()), downstreamSendLimit);
+    highestSendLimit = Math.max(highestSendLimit, sendLimit);
+    int flags =
+        downstreamFlags | leavingMemberMask | (appender.isCopying() ? AckFrames.COPYING : 0);
+
+    if (downstream != null && downstream.isSilent()) {
+      flags |= AckFrames.getSilentMemberFlag(memberIndex + 1);
+    }
+    long timings =
+        MemberTimings.prependMember(
+            downstreamTimings,
+            creditWithheld ? context.loop().nanoTime() - creditWaitStartNanos : 0,
+            appender.getDiskWaitNanos(),
+            downstream == null ? 0 : downstream.getRoundTripNanos());
+    AckFrames.writeEntry(frame, stamp, ackedLength, sendLimit, flags, timings);
+  }
+
+  /** Reports a stall, or a smaller window, upstream. Returns whether another tick is needed. */
+  boolean onTick() {
+    if (window.expireBacklog(getUnackedBytes()) || !ackedSinceTick) {
+      requestAck();
+    }
+    ackedSinceTick = false;
+    ticking =
+        !ended
+            && (ackedLength < appender.getSyncLength() || creditWithheld || window.isBacklogged());
+    return ticking;
+  }
+
+  /** Returns the mask of this member if it is leaving, or of the next one behind a slow link. */
+  int findLeavingMembers(boolean leaving, List<Long> slowPeerStorageIds) {
+    if (leaving) {
+      return 1 << memberIndex;
+    }
+    boolean slowLink =
+        downstream != null && slowPeerStorageIds.contains(downstream.getPeer().getStorageId());
+    return slowLink ? 1 << (memberIndex + 1) : 0;
+  }
+
+  /** A mask of 0 withdraws the request. */
+  void requestReplacement(int memberMask) {
+    leavingMemberMask = memberMask;
+    requestAck();
+  }
+
+  long getReceivedLength() {
+    return appender.getReceivedLength();
+  }
+
+  long getStamp() {
+    return stamp;
+  }
+
+  UpstreamLink getUpstream() {
+    return upstream;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  private void attachLinks(OpenStream request) {
+    bulk = request.getBulk();
+    upstream.addStream(this);
+    if (forwarding) {
+      downstream = context.links().acquireLink(pipeline, memberIndex + 1, bulk);
+      downstream.openStream(request.toBuilder().setMemberIndex(memberIndex + 1).build(), this);
+    }
+    startTicking();
+  }
+
+  private void checkPacketRange(long offset, int payloadBytes) throws ChainFsException {
+    if (offset != appender.getReceivedLength()
+        || offset + payloadBytes > Math.min(capacity, highestSendLimit)
+        || appender.isCopying()) {
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT,
+          "unexpected packet: offset=%d payloadBytes=%d receivedLength=%d capacity=%d sendLimit=%d"
+              .formatted(
+                  offset, payloadBytes, appender.getReceivedLength(), capacity, highestSendLimit));
+    }
+  }
+
+  private long getUnackedBytes() {
+    return appender.getReceivedLength() - windowStart;
+  }
+
+  private void setCreditWithheld(boolean withheld) {
+    if (creditWithheld != withheld) {
+      creditWithheld = withheld;
+      creditWaitStartNanos = context.loop().nanoTime();
+      context.flowControl().setWaiting(this, withheld);
+      startTicking();
+    }
+  }
+
+  private void startTicking() {
+    if (!ticking) {
+      ticking = true;
+      ackedSinceTick = false;
+      context.ticker().addStream(this);
+    }
+  }
+
+  private void sealReplica() throws ChainFsException {
+    Replica replica = active.getReplica();
+    if (ackedLength != replica.getLength()) {
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT,
+          "seal at ackedLength=%d of a replica with length=%d"
+              .formatted(ackedLength, replica.getLength()));
+    }
+    end(ChainFrames.SEAL);
+    context.replicas().sealReplica(replica.getReplicaId(), ackedLength);
+  }
+
+  private void end(int finalPacketFlags) {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    appender.stop();
+    window.release();
+    setCreditWithheld(false);
+    upstream.removeStream(this);
+    if (downstream != null) {
+      downstream.endStream(stamp, finalPacketFlags, appender.getReceivedLength());
+    }
+    context.endListener().accept(this);
+    if (finalPacketFlags == ChainFrames.ABORT) {
+      active.notifyFollowers();
+    }
+  }
+}

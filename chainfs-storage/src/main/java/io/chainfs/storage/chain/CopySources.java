@@ -1,0 +1,58 @@
+package io.chainfs.storage.chain;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Checksums;
+import io.chainfs.protocol.Shards;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.ReadReplicaRequest;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.TrafficClass;
+import io.chainfs.transport.rpc.RpcClient;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Reads verified ranges from other nodes, and remembers when each node last answered. */
+final class CopySources {
+  private final EventLoop loop;
+  private final RpcClient rpc;
+  private final Map<Long, Long> answerNanosByStorageId = new HashMap<>();
+
+  CopySources(EventLoop loop, RpcClient rpc) {
+    this.loop = loop;
+    this.rpc = rpc;
+  }
+
+  /** The caller releases the result. */
+  CompletableFuture<ByteBuf> readRange(
+      ReplicaLocation source,
+      TrafficClass trafficClass,
+      ReadReplicaRequest request,
+      Duration timeout) {
+    return rpc.callWithAttachment(
+            Shards.getShardAddress(source, request.getBlockId()),
+            trafficClass,
+            StorageMethods.READ_REPLICA,
+            request,
+            timeout)
+        .thenApply(
+            reply -> {
+              answerNanosByStorageId.put(source.getStorageId(), loop.nanoTime());
+              try {
+                return Checksums.verifyRead(request, reply.message(), reply.attachment());
+              } catch (ChainFsException e) {
+                reply.attachment().release();
+                throw new CompletionException(e);
+              }
+            });
+  }
+
+  boolean hasAnsweredWithin(ReplicaLocation source, Duration period) {
+    Long answerNanos = answerNanosByStorageId.get(source.getStorageId());
+    return answerNanos != null && loop.nanoTime() - answerNanos < period.toNanos();
+  }
+}

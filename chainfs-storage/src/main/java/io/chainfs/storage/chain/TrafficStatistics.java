@@ -1,0 +1,50 @@
+package io.chainfs.storage.chain;
+
+import io.chainfs.protocol.message.NodeLoad;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import org.HdrHistogram.Histogram;
+
+/** Counts a shard's packets and flush latencies, for heartbeats and metrics. */
+public final class TrafficStatistics {
+  private final Histogram flushLatencyMicros = new Histogram(2);
+  private final Counter packets;
+  private final Counter receivedBytes;
+  private final Counter corruptPackets;
+
+  private long packetCount;
+  private long byteCount;
+
+  public TrafficStatistics(MeterRegistry meters) {
+    packets = meters.counter("chainfs.storage.packets");
+    receivedBytes = meters.counter("chainfs.storage.received.bytes");
+    corruptPackets = meters.counter("chainfs.storage.corrupt.packets");
+  }
+
+  void recordPacket(int payloadBytes) {
+    packetCount++;
+    byteCount += payloadBytes;
+  }
+
+  void recordCorruptPacket() {
+    corruptPackets.increment();
+  }
+
+  void recordFlushLatency(long nanos) {
+    flushLatencyMicros.recordValue(nanos / 1000);
+  }
+
+  /** Sets the traffic fields and starts a new interval. */
+  public void collectLoad(NodeLoad.Builder load) {
+    load.setPacketCount(packetCount)
+        .setWrittenBytes(byteCount)
+        .setFlushP50Micros(flushLatencyMicros.getValueAtPercentile(50))
+        .setFlushP99Micros(flushLatencyMicros.getValueAtPercentile(99));
+
+    packets.increment((double) packetCount);
+    receivedBytes.increment((double) byteCount);
+    packetCount = 0;
+    byteCount = 0;
+    flushLatencyMicros.reset();
+  }
+}

@@ -1,0 +1,275 @@
+package io.chainfs.storage.control;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.HeartbeatRequest;
+import io.chainfs.protocol.message.HeartbeatResponse;
+import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.storage.chain.AccessControl;
+import io.chainfs.storage.replica.ReplicaStore;
+import io.chainfs.storage.shard.ShardSet;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.rpc.MetadataChannel;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The node's life cycle toward the metadata leader: registration, heartbeats and draining. */
+final class Membership {
+  private static final Logger logger = LoggerFactory.getLogger(Membership.class);
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MIN_HEARTBEAT_INTERVAL = Duration.ofMillis(20);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+  private static final Duration WITNESS_RECORD_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration IDLE_REPORT_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
+  private final EventLoop loop;
+  private final MetadataChannel metadata;
+  private final Registration registration;
+  private final ReplicaStore store;
+  private final ShardSet shards;
+  private final AccessControl access;
+
+  private final Consumer<ChainFsException> fatalErrorHandler;
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
+
+  /** Null while a call is running. */
+  private EventLoop.@Nullable Timer heartbeatTimer;
+
+  private volatile boolean registered;
+  private volatile NodeLoad lastLoad = NodeLoad.getDefaultInstance();
+  private long bootId;
+  private long nextWitnessRecordNanos;
+  private long nextIdleReportNanos;
+  private boolean heartbeatRequested;
+  private boolean reportedIdle;
+  private boolean draining;
+  private boolean closed;
+
+  Membership(
+      EventLoop loop,
+      MetadataChannel metadata,
+      Registration registration,
+      ReplicaStore store,
+      ShardSet shards,
+      AccessControl access,
+      Consumer<ChainFsException> fatalErrorHandler) {
+    this.loop = loop;
+    this.metadata = metadata;
+    this.registration = registration;
+    this.store = store;
+    this.shards = shards;
+    this.access = access;
+
+    this.fatalErrorHandler = fatalErrorHandler;
+    nextWitnessRecordNanos = loop.nanoTime();
+    nextIdleReportNanos = loop.nanoTime() + IDLE_REPORT_INTERVAL.toNanos();
+  }
+
+  void start() {
+    startRegistration();
+  }
+
+  /** An idle node's heartbeats are rare, so it reports new work at once. */
+  void reportActivity() {
+    if (reportedIdle) {
+      requestHeartbeat();
+    }
+  }
+
+  /** Thread-safe. */
+  NodeLoad getLastLoad() {
+    return lastLoad;
+  }
+
+  /** Thread-safe. */
+  boolean isRegistered() {
+    return registered;
+  }
+
+  /** Completes when no stream is left, no stream can move, or the drain has timed out. */
+  CompletableFuture<Void> drain() {
+    draining = true;
+    loop.schedule(registered ? DRAIN_TIMEOUT : Duration.ZERO, () -> drained.complete(null));
+    requestHeartbeat();
+    return drained;
+  }
+
+  void close() {
+    closed = true;
+    stopServing(new ChainFsException(ErrorCode.UNAVAILABLE, "the storage node is stopping"));
+  }
+
+  private void stopServing(ChainFsException cause) {
+    registered = false;
+    access.stopServing();
+    shards.runOnAll(shard -> shard.getStreams().cancelStreams(cause));
+  }
+
+  private void startRegistration() {
+    bootId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+    registerNode();
+  }
+
+  private void registerNode() {
+    if (closed) {
+      return;
+    }
+    registration
+        .registerNode(bootId)
+        .whenComplete(
+            loop.guardCallback(
+                (response, error) -> {
+                  if (closed) {
+                    return;
+                  }
+                  if (error == null) {
+                    access.startServing(response.getTokenKeysList());
+                    registered = true;
+                    sendHeartbeat();
+                  } else {
+                    ChainFsException cause = ChainFsException.from(error);
+                    boolean superseded = cause.getCode() == ErrorCode.NOT_REGISTERED;
+                    retryCall(
+                        "Registration",
+                        cause,
+                        superseded ? this::startRegistration : this::registerNode);
+                  }
+                }));
+  }
+
+  void requestHeartbeat() {
+    if (!heartbeatRequested && heartbeatTimer != null) {
+      heartbeatTimer.cancel();
+      heartbeatTimer = loop.schedule(Duration.ZERO, this::sendHeartbeat);
+    }
+    heartbeatRequested = true;
+  }
+
+  private void sendHeartbeat() {
+    if (closed) {
+      return;
+    }
+    heartbeatTimer = null;
+    heartbeatRequested = false;
+    boolean idleReportDue = loop.nanoTime() - nextIdleReportNanos >= 0;
+    if (idleReportDue) {
+      nextIdleReportNanos = loop.nanoTime() + IDLE_REPORT_INTERVAL.toNanos();
+    }
+    shards
+        .queryAll(shard -> shard.collectReport(idleReportDue))
+        .whenComplete(loop.guardCallback((reports, error) -> sendReports(reports)));
+  }
+
+  private void sendReports(List<HeartbeatRequest> reports) {
+    if (closed) {
+      return;
+    }
+    lastLoad = NodeLoads.mergeLoads(reports.stream().map(HeartbeatRequest::getLoad).toList());
+    HeartbeatRequest request =
+        HeartbeatRequest.newBuilder()
+            .setClusterId(access.getCluster().name())
+            .setClusterUuid(access.getCluster().uuid())
+            .setStorageId(store.getStorageId())
+            .setBootId(bootId)
+            .setDurableSequence(store.getDurableSequence())
+            .setWitnessedLogIndex(access.getWitnessedLogIndex())
+            .setLoad(lastLoad)
+            .setDraining(draining)
+            .addAllDamagedReplicaIds(mergeIds(reports, HeartbeatRequest::getDamagedReplicaIdsList))
+            .addAllIdleOpenBlockIds(mergeIds(reports, HeartbeatRequest::getIdleOpenBlockIdsList))
+            .build();
+    reportedIdle =
+        request.getLoad().getStreamCount() == 0 && request.getLoad().getPacketCount() == 0;
+    metadata
+        .call(MembershipMethods.HEARTBEAT, request, HEARTBEAT_TIMEOUT)
+        .whenComplete(
+            loop.guardCallback(
+                (response, error) -> {
+                  if (closed) {
+                    return;
+                  }
+                  if (error == null) {
+                    applyResponse(request, response);
+                  } else {
+                    handleHeartbeatError(ChainFsException.from(error));
+                  }
+                }));
+  }
+
+  private static List<Long> mergeIds(
+      List<HeartbeatRequest> reports, Function<HeartbeatRequest, List<Long>> field) {
+    return reports.stream()
+        .map(field)
+        .flatMap(List::stream)
+        .limit(Limits.MAX_PAGE_ENTRIES)
+        .toList();
+  }
+
+  private void applyResponse(HeartbeatRequest request, HeartbeatResponse response) {
+
+    try {
+      AccessControl.checkFeatureLevel(response.getAuthority());
+    } catch (ChainFsException e) {
+      fatalErrorHandler.accept(e);
+      return;
+    }
+    if (response.getAuthority().getLogIndex() >= access.getWitnessedLogIndex()) {
+      access.startServing(response.getTokenKeysList());
+    }
+    witnessHistory(response.getAuthority());
+    shards.runOnAll(shard -> shard.applyResponse(request, response));
+    if (request.getDraining()
+        && (request.getLoad().getStreamCount() == 0 || !response.getLeavePipelines())) {
+      drained.complete(null);
+    }
+    boolean urgent =
+        heartbeatRequested || request.getDamagedReplicaIdsCount() == Limits.MAX_PAGE_ENTRIES;
+    long delayMillis =
+        Math.max(MIN_HEARTBEAT_INTERVAL.toMillis(), urgent ? 0 : response.getIntervalMillis());
+    heartbeatTimer = loop.schedule(Duration.ofMillis(delayMillis), this::sendHeartbeat);
+  }
+
+  private void witnessHistory(Authority authority) {
+    access.witnessHistory(authority);
+    long logIndex = authority.getLogIndex();
+    if (logIndex > store.getWitnessedLogIndex() && loop.nanoTime() - nextWitnessRecordNanos >= 0) {
+      nextWitnessRecordNanos = loop.nanoTime() + WITNESS_RECORD_INTERVAL.toNanos();
+      store.recordWitnessedLogIndex(logIndex, authority.getLogTerm());
+    }
+  }
+
+  private void handleHeartbeatError(ChainFsException error) {
+    if (draining) {
+      // Without the metadata service no writer can replace this node.
+      drained.complete(null);
+    }
+    if (error.getCode() == ErrorCode.NOT_REGISTERED) {
+      stopServing(error);
+      retryCall("Heartbeat", error, this::startRegistration);
+    } else {
+      retryCall("Heartbeat", error, this::sendHeartbeat);
+    }
+  }
+
+  private void retryCall(String callName, ChainFsException error, Runnable retry) {
+    if (error.getCode() == ErrorCode.WRONG_CLUSTER
+        || error.getCode() == ErrorCode.UNSUPPORTED_VERSION
+        || error.getCode() == ErrorCode.STORAGE_ID_IN_USE
+        || error.getCode() == ErrorCode.PERMISSION_DENIED) {
+      fatalErrorHandler.accept(error);
+    } else {
+      logger.warn("{} failed: {}", callName, error.getMessage());
+      loop.schedule(RETRY_DELAY, retry);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.chainfs.storage.control;
+
+import io.chainfs.config.Settings;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.protocol.message.RegisterNodeRequest;
+import io.chainfs.protocol.message.RegisterNodeResponse;
+import io.chainfs.protocol.message.ReplicaReport;
+import io.chainfs.protocol.message.UpdateReplicasRequest;
+import io.chainfs.storage.chain.AccessControl;
+import io.chainfs.storage.chain.ClusterReference;
+import io.chainfs.storage.replica.ReplicaStore;
+import io.chainfs.storage.shard.Shard;
+import io.chainfs.storage.shard.ShardSet;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.rpc.MetadataChannel;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Registers the node and reconciles its open replicas, which must precede all service. */
+final class Registration {
+  private static final Logger logger = LoggerFactory.getLogger(Registration.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final int REPLICAS_PER_PAGE = 4096;
+
+  private final MetadataChannel metadata;
+  private final ReplicaStore store;
+  private final ShardSet shards;
+  private final AccessControl access;
+  private final Settings settings;
+
+  Registration(
+      MetadataChannel metadata,
+      ReplicaStore store,
+      ShardSet shards,
+      AccessControl access,
+      Settings settings) {
+    this.metadata = metadata;
+    this.store = store;
+    this.shards = shards;
+    this.access = access;
+    this.settings = settings;
+  }
+
+  /** Completes with the merged responses once the reconciled state is durable. */
+  CompletableFuture<RegisterNodeResponse> registerNode(long bootId) {
+    return shards
+        .queryAll(Shard::collectLoad)
+        .thenCompose(
+            loads ->
+                shards
+                    .queryAll(shard -> shard.getCommands().listOpenReplicas())
+                    .thenCompose(
+                        reports -> registerNode(bootId, NodeLoads.mergeLoads(loads), reports)));
+  }
+
+  private CompletableFuture<RegisterNodeResponse> registerNode(
+      long bootId, NodeLoad load, List<List<ReplicaReport>> reportsByShard) {
+    String address = TransportSettings.getAdvertisedAddress(settings);
+    String host = settings.get(NodeSettings.HOST);
+    ClusterReference cluster = access.getCluster();
+    RegisterNodeRequest request =
+        RegisterNodeRequest.newBuilder()
+            .setClusterId(cluster.name())
+            .setClusterUuid(
+                cluster.uuid().isEmpty()
+                    ? settings.get(NodeSettings.UPGRADE_CLUSTER_UUID)
+                    : cluster.uuid())
+            .setStorageId(store.getStorageId())
+            .setBootId(bootId)
+            .setAddress(address)
+            .setHost(host.isEmpty() ? address.substring(0, address.lastIndexOf(':')) : host)
+            .setRack(settings.get(NodeSettings.RACK))
+            .setDurableSequence(store.getDurableSequence())
+            .setJournalLost(store.isJournalLost())
+            .setWitnessedLogIndex(access.getWitnessedLogIndex())
+            .setExpectedBootId(0)
+            .setLoad(load)
+            .setShardCount(shards.getShardCount())
+            .build();
+    // The first page has the highest ID, which shows whether the metadata history is too short.
+    List<ReplicaReport> reports =
+        reportsByShard.stream()
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingLong(ReplicaReport::getReplicaId).reversed())
+            .toList();
+    return sendPages(request, reports, 0, RegisterNodeResponse.newBuilder())
+        .thenCompose(response -> reconcileReplicas(response).thenApply(reconciled -> response));
+  }
+
+  private CompletableFuture<RegisterNodeResponse> sendPages(
+      RegisterNodeRequest request,
+      List<ReplicaReport> reports,
+      int startIndex,
+      RegisterNodeResponse.Builder merged) {
+    int endIndex = Math.min(reports.size(), startIndex + REPLICAS_PER_PAGE);
+    return metadata
+        .call(
+            MembershipMethods.REGISTER_NODE,
+            request.toBuilder().addAllOpenReplicas(reports.subList(startIndex, endIndex)).build(),
+            CALL_TIMEOUT)
+        .thenCompose(
+            response -> {
+              if (response.getRecordedBootId() != 0) {
+                return sendPages(
+                    request.toBuilder().setExpectedBootId(response.getRecordedBootId()).build(),
+                    reports,
+                    0,
+                    merged.clear());
+              }
+              merged.clearTokenKeys().mergeFrom(response);
+              return endIndex < reports.size()
+                  ? sendPages(request, reports, endIndex, merged)
+                  : CompletableFuture.completedFuture(merged.build());
+            });
+  }
+
+  private CompletableFuture<Void> reconcileReplicas(RegisterNodeResponse response) {
+    try {
+      access.checkCluster(response.getAuthority());
+      access.checkHistory(response.getAuthority());
+    } catch (ChainFsException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    logger.info(
+        "Registered storageId={}: obsoleteReplicas={} invalidReplicas={} sealedReplicas={}",
+        store.getStorageId(),
+        response.getObsoleteReplicaIdsCount(),
+        response.getInvalidReplicaIdsCount(),
+        response.getSealsCount());
+    shards.runOnAll(shard -> shard.getCommands().excludeReplicas(response));
+    UpdateReplicasRequest updates =
+        UpdateReplicasRequest.newBuilder()
+            .addAllDeletedReplicaIds(response.getObsoleteReplicaIdsList())
+            .addAllSeals(response.getSealsList())
+            .build();
+    String clusterId = ClusterReference.format(response.getAuthority());
+    long sequence = response.getMinimumSequence();
+    // The first store's sequence vouches for all stores, so it is raised last.
+    return shards
+        .updateReplicas(updates)
+        .thenCompose(
+            updated ->
+                shards.<Void>callAll(
+                    shard ->
+                        shard.getIndex() == 0
+                            ? CompletableFuture.completedFuture(null)
+                            : shard.getStore().completeRegistration(clusterId, sequence)))
+        .thenCompose(
+            completed -> {
+              access.joinCluster(response.getAuthority());
+              return store.completeRegistration(clusterId, sequence);
+            });
+  }
+}

@@ -1,0 +1,126 @@
+package io.chainfs.storage.shard;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ChecksumReplicaResponse;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.GetReplicaLengthRequest;
+import io.chainfs.protocol.message.ReadReplicaRequest;
+import io.chainfs.protocol.message.ReadReplicaResponse;
+import io.chainfs.protocol.message.ReplicaLength;
+import io.chainfs.storage.chain.AccessControl;
+import io.chainfs.storage.chain.ActiveReplica;
+import io.chainfs.storage.chain.ReplicaTable;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.rpc.RpcReply;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Serves replica data and visible lengths to readers and copying nodes. */
+public final class ReadService {
+  private final EventLoop loop;
+  private final AccessControl access;
+  private final ReplicaTable replicas;
+  private final Counter readBytes;
+
+  ReadService(EventLoop loop, AccessControl access, ReplicaTable replicas, MeterRegistry meters) {
+    this.loop = loop;
+    this.access = access;
+    this.replicas = replicas;
+    readBytes = meters.counter("chainfs.storage.served.bytes");
+  }
+
+  public CompletableFuture<RpcReply<ChecksumReplicaResponse>> computeChecksum(
+      PeerIdentity peer, ReadReplicaRequest request) throws ChainFsException {
+    return readReplica(peer, request)
+        .thenApply(chunks -> RangeChecksum.createReply(request, chunks));
+  }
+
+  public CompletableFuture<RpcReply<ReadReplicaResponse>> readReplica(
+      PeerIdentity peer, ReadReplicaRequest request) throws ChainFsException {
+    access.checkRead(peer, request.getBlockId(), request.getToken());
+    long offset = request.getOffset();
+    int length = request.getLength();
+    if (offset < 0 || length <= 0 || length > Limits.MAX_READ_BYTES) {
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT,
+          "offset=%d must not be negative, and length=%d must be in [1, %d]"
+              .formatted(offset, length, Limits.MAX_READ_BYTES));
+    }
+    Replica replica = getReplicaOfBlock(request.getReplicaId(), request.getBlockId());
+    if (!replica.isSealed()) {
+      // The intact chunks of a damaged sealed replica may be the last copy, so they stay readable.
+      replicas.getTrusted(request.getReplicaId(), request.getStamp());
+    }
+    if (offset > replica.getDurableLength() - length) {
+      throw new ChainFsException(
+          ErrorCode.STALE_REPLICA,
+          "offset=%d length=%d exceeds durableLength=%d of replicaId=%d"
+              .formatted(offset, length, replica.getDurableLength(), request.getReplicaId()));
+    }
+    readBytes.increment(length);
+    return replica.read(offset, length).thenApply(ReadService::createReply);
+  }
+
+  private static RpcReply<ReadReplicaResponse> createReply(Replica.Chunks chunks) {
+    ReadReplicaResponse.Builder response =
+        ReadReplicaResponse.newBuilder().setOffset(chunks.offset());
+    for (int checksum : chunks.checksums()) {
+      response.addChecksums(checksum);
+    }
+    return new RpcReply<>(response.build(), chunks.data());
+  }
+
+  public CompletableFuture<ReplicaLength> awaitLength(
+      PeerIdentity peer, GetReplicaLengthRequest request) throws ChainFsException {
+    access.checkRead(peer, request.getBlockId(), request.getToken());
+    ReplicaLength current = getLength(request);
+    if (current.getSealed()
+        || current.getLength() > request.getKnownLength()
+        || request.getWaitMillis() <= 0) {
+      return CompletableFuture.completedFuture(current);
+    }
+    return replicas
+        .activate(replicas.getExisting(request.getReplicaId()))
+        .awaitChange(
+            loop, Duration.ofMillis(Math.min(request.getWaitMillis(), Limits.MAX_WAIT_MILLIS)))
+        .thenApply(
+            changed -> {
+              try {
+                return getLength(request);
+              } catch (ChainFsException e) {
+                throw new CompletionException(e);
+              }
+            });
+  }
+
+  private ReplicaLength getLength(GetReplicaLengthRequest request) throws ChainFsException {
+    getReplicaOfBlock(request.getReplicaId(), request.getBlockId());
+    Replica replica = replicas.getTrusted(request.getReplicaId(), request.getStamp());
+    ReplicaLength.Builder response = ReplicaLength.newBuilder().setStamp(replica.getStamp());
+    if (replica.isSealed()) {
+      return response.setSealed(true).setReplicated(true).setLength(replica.getLength()).build();
+    }
+    ActiveReplica active = replicas.activate(replica);
+    response.setLength(active.getVisibleLength()).setRestarted(active.isRestarted());
+    return active.isReplicated(request.getStamp())
+        ? response.setReplicated(true).build()
+        : access.checkServing().signLength(request.getBlockId(), response.build());
+  }
+
+  /** A token names a block, so it must not open a replica of another block. */
+  private Replica getReplicaOfBlock(long replicaId, long blockId) throws ChainFsException {
+    Replica replica = replicas.getExisting(replicaId);
+    if (replica.getBlockId() != blockId) {
+      throw new ChainFsException(
+          ErrorCode.REPLICA_UNKNOWN,
+          "replicaId=%d is not a replica of blockId=%d".formatted(replicaId, blockId));
+    }
+    return replica;
+  }
+}

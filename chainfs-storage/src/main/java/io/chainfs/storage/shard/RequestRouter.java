@@ -1,0 +1,128 @@
+package io.chainfs.storage.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.FenceReplicaRequest;
+import io.chainfs.protocol.message.ListReplicasRequest;
+import io.chainfs.protocol.message.ListReplicasResponse;
+import io.chainfs.protocol.message.ReadReplicaRequest;
+import io.chainfs.protocol.message.ReplicaLength;
+import io.chainfs.protocol.message.ReplicaReport;
+import io.chainfs.protocol.message.UpdateReplicasRequest;
+import io.chainfs.storage.chain.AccessControl;
+import io.chainfs.transport.rpc.RpcServer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves the calls that arrive on one shard's connections, on the shards that they concern. A
+ * caller that connects to the block's shard avoids two thread handoffs.
+ */
+public final class RequestRouter {
+  private static final int MAX_INVENTORY_PAGE_ENTRIES = 50_000;
+
+  private final Shard localShard;
+  private final ShardSet shards;
+  private final AccessControl access;
+
+  public RequestRouter(Shard localShard, List<Shard> shards, AccessControl access) {
+    this.localShard = localShard;
+    this.shards = new ShardSet(localShard.getNetwork().getEventLoop(), shards);
+    this.access = access;
+  }
+
+  public void registerHandlers(RpcServer server) {
+    server.registerWithAttachment(
+        StorageMethods.READ_REPLICA,
+        ReadReplicaRequest::getLength,
+        (peer, request) ->
+            callShard(request.getBlockId(), shard -> shard.getReads().readReplica(peer, request)));
+    server.registerWithAttachment(
+        StorageMethods.CHECKSUM_REPLICA,
+        ReadReplicaRequest::getLength,
+        (peer, request) ->
+            callShard(
+                request.getBlockId(), shard -> shard.getReads().computeChecksum(peer, request)));
+    server.register(
+        StorageMethods.GET_REPLICA_LENGTH,
+        (peer, request) ->
+            callShard(request.getBlockId(), shard -> shard.getReads().awaitLength(peer, request)));
+    server.register(
+        StorageMethods.PRECOPY_REPLICA,
+        (peer, request) ->
+            callShard(
+                request.getPipeline().getBlockId(),
+                shard -> shard.getStreams().precopyReplica(peer, request)));
+    server.register(
+        StorageMethods.COPY_REPLICA,
+        (peer, request) ->
+            toEmpty(
+                callShard(
+                    request.getBlockId(), shard -> shard.getCommands().copyReplica(request))));
+    server.register(StorageMethods.FENCE_REPLICA, (peer, request) -> fenceReplica(request));
+    server.register(
+        StorageMethods.UPDATE_REPLICAS, (peer, request) -> toEmpty(updateReplicas(request)));
+    server.register(StorageMethods.LIST_REPLICAS, (peer, request) -> listReplicas(request));
+    server.register(
+        StorageMethods.GET_WITNESSED_HISTORY,
+        (peer, request) -> completedFuture(access.getWitnessedHistory()));
+    server.register(StorageMethods.PING, (peer, request) -> completedFuture(request));
+    server.register(
+        StorageMethods.CHECK_READY,
+        (peer, authority) -> {
+          access.checkCommand(authority);
+          return completedFuture(Empty.getDefaultInstance());
+        });
+  }
+
+  private <T> CompletableFuture<T> callShard(long blockId, ShardSet.Operation<T> operation) {
+    return shards.call(shards.getShardOfBlock(blockId), operation);
+  }
+
+  /** Any shard can refuse and report a replica that is absent. */
+  private CompletableFuture<ReplicaLength> fenceReplica(FenceReplicaRequest request) {
+    return shards
+        .findShardsOfReplicas(List.of(request.getReplicaId()))
+        .thenCompose(
+            owners ->
+                shards.call(
+                    owners.getOrDefault(request.getReplicaId(), localShard),
+                    shard -> shard.getCommands().fenceReplica(request)));
+  }
+
+  private CompletableFuture<Void> updateReplicas(UpdateReplicasRequest request)
+      throws ChainFsException {
+    access.checkCommand(request.getAuthority());
+    access.checkHistory(request.getAuthority());
+    return shards.updateReplicas(request);
+  }
+
+  private CompletableFuture<ListReplicasResponse> listReplicas(ListReplicasRequest request)
+      throws ChainFsException {
+    access.checkCommand(request.getAuthority());
+    int limit = Math.max(1, Math.min(request.getLimit(), MAX_INVENTORY_PAGE_ENTRIES));
+    return shards
+        .queryAll(
+            shard -> shard.getCommands().listReplicas(request.getStartAfterReplicaId(), limit + 1))
+        .thenApply(
+            pages -> {
+              List<ReplicaReport> reports =
+                  pages.stream()
+                      .flatMap(List::stream)
+                      .sorted(Comparator.comparingLong(ReplicaReport::getReplicaId))
+                      .toList();
+              return ListReplicasResponse.newBuilder()
+                  .addAllReplicas(reports.subList(0, Math.min(limit, reports.size())))
+                  .setHasMore(reports.size() > limit)
+                  .build();
+            });
+  }
+
+  private static CompletableFuture<Empty> toEmpty(CompletableFuture<Void> operation) {
+    return operation.thenApply(result -> Empty.getDefaultInstance());
+  }
+}

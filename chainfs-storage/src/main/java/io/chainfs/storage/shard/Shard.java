@@ -1,0 +1,167 @@
+package io.chainfs.storage.shard;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.HeartbeatRequest;
+import io.chainfs.protocol.message.HeartbeatResponse;
+import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.storage.chain.AccessControl;
+import io.chainfs.storage.chain.FlowControl;
+import io.chainfs.storage.chain.RepairPacer;
+import io.chainfs.storage.chain.ReplicaCopier;
+import io.chainfs.storage.chain.ReplicaTable;
+import io.chainfs.storage.chain.StreamService;
+import io.chainfs.storage.chain.TrafficStatistics;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.storage.replica.ReplicaStore;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.rpc.RpcClient;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/**
+ * The part of a storage node that one event loop owns: a store with its log, and the connections,
+ * streams and copies of its blocks. Any thread may construct it. It is then confined to its loop.
+ */
+public final class Shard {
+  /** Receives, on the shard's loop, the events that concern the whole node. */
+  public interface Listener {
+    void onReplicaDamaged();
+
+    void onFirstStream();
+
+    void onStoreFailed(ChainFsException cause);
+  }
+
+  /** What all shards of a node share. */
+  public record Environment(
+      int shardCount,
+      AccessControl access,
+      RepairPacer repairPacer,
+      long transferBufferBytes,
+      MeterRegistry meters) {}
+
+  private final int shardIndex;
+  private final Network network;
+  private final ReplicaStore store;
+  private final RpcClient rpc;
+  private final LinkMonitor links;
+  private final ReplicaTable replicas;
+  private final FlowControl flowControl;
+  private final StreamService streams;
+  private final ReadService reads;
+  private final CommandService commands;
+  private final LoadMonitor monitor;
+
+  public Shard(int shardIndex, Network network, ReplicaStore store, Environment environment) {
+    this.shardIndex = shardIndex;
+    this.network = network;
+    this.store = store;
+    EventLoop loop = network.getEventLoop();
+    AccessControl access = environment.access();
+    MeterRegistry meters = environment.meters();
+    rpc = new RpcClient(network);
+    links = new LinkMonitor(network);
+    replicas = new ReplicaTable(store);
+    flowControl = new FlowControl(environment.transferBufferBytes());
+    var copier =
+        new ReplicaCopier(
+            loop, rpc, environment.transferBufferBytes(), environment.repairPacer(), meters);
+    var statistics = new TrafficStatistics(meters);
+    streams =
+        new StreamService(
+            loop,
+            access,
+            replicas,
+            copier,
+            links.getLinks(),
+            flowControl,
+            statistics,
+            shardIndex,
+            environment.shardCount());
+    reads = new ReadService(loop, access, replicas, meters);
+    commands = new CommandService(access, store, replicas, copier);
+    monitor = new LoadMonitor(loop, store, streams, links, statistics);
+  }
+
+  public void start(Listener listener) {
+    store.listDamagedReplicas().forEach(replica -> replicas.reportDamage(replica.getReplicaId()));
+    replicas.setDamageListener(listener::onReplicaDamaged);
+    streams.setFirstStreamListener(listener::onFirstStream);
+    store.setListener(
+        new ReplicaStore.Listener() {
+          @Override
+          public void onReplicaDamaged(Replica replica) {
+            replicas.reportDamage(replica.getReplicaId());
+          }
+
+          @Override
+          public void onSaturationEnded() {
+            flowControl.resumeStreams();
+          }
+
+          @Override
+          public void onStoreFailed(ChainFsException cause) {
+            listener.onStoreFailed(cause);
+          }
+        });
+  }
+
+  /** Thread-safe. */
+  public Network getNetwork() {
+    return network;
+  }
+
+  public int getIndex() {
+    return shardIndex;
+  }
+
+  public ReplicaStore getStore() {
+    return store;
+  }
+
+  public StreamService getStreams() {
+    return streams;
+  }
+
+  public ReadService getReads() {
+    return reads;
+  }
+
+  public CommandService getCommands() {
+    return commands;
+  }
+
+  /** Returns the load since the previous call. */
+  public NodeLoad collectLoad() {
+    return monitor.collectLoad();
+  }
+
+  /** Returns this shard's part of a heartbeat. */
+  public HeartbeatRequest collectReport(boolean includeIdleBlocks) {
+    HeartbeatRequest.Builder report =
+        HeartbeatRequest.newBuilder()
+            .setLoad(collectLoad())
+            .addAllDamagedReplicaIds(replicas.listUnreportedDamage());
+    if (includeIdleBlocks) {
+      store.listOpenReplicas().stream()
+          .filter(replica -> !replica.isDamaged() && !streams.hasStream(replica.getStamp()))
+          .limit(Limits.MAX_PAGE_ENTRIES)
+          .forEach(replica -> report.addIdleOpenBlockIds(replica.getBlockId()));
+    }
+    return report.build();
+  }
+
+  public void applyResponse(HeartbeatRequest request, HeartbeatResponse response) {
+    replicas.confirmDamageReported(request.getDamagedReplicaIdsList());
+    streams.requestReplacements(response.getLeavePipelines(), response.getSlowPeerStorageIdsList());
+    monitor.applyInstructions(response);
+  }
+
+  /** Stops all network activity, but leaves the store open. */
+  public void close() {
+    monitor.close();
+    links.getLinks().close();
+    rpc.close();
+  }
+}
