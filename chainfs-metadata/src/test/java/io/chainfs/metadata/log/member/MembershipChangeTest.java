@@ -86,7 +86,9 @@ class MembershipChangeTest extends GroupTestBase {
 
   @Test
   void joinerIsNotReadyWhileTheOldVotersAreStillRequired() throws IOException {
+    group.setSetting("metadata.snapshot.log.size", "16KiB");
     group.start(3);
+    group.commitValues(500);
     List<TestMember> followers = group.getOthers(group.awaitLeader());
     followers.get(0).crash();
     // The joint configuration cannot commit without this member.
