@@ -4,24 +4,33 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.MessageLite;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.DurableFiles;
 import io.chainfs.metadata.kv.FileDamage;
 import io.chainfs.metadata.log.MemberAddresses;
 import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.log.member.TestGroup;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.UpgradeRequest;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.netty.Addresses;
 import io.chainfs.transport.netty.TlsContext;
@@ -237,23 +246,79 @@ class MetadataServerTest {
 
     String raftAddress =
         "127.0.0.1:" + (Addresses.parse(fixture.getAddresses().get(0)).getPort() + 1);
-    RpcClient client = new RpcClient(network);
+
     for (int methodId = 450; methodId <= 456; methodId++) {
       RpcMethod<Empty, Empty> method =
           new RpcMethod<>(methodId, "Raft", Role.USER, Empty.parser(), Empty.parser());
       assertThatThrownBy(
-              () ->
-                  Tasks.await(
-                      Tasks.startCall(
-                          network.getEventLoop(),
-                          () ->
-                              client.call(
-                                  raftAddress,
-                                  method,
-                                  Empty.getDefaultInstance(),
-                                  Duration.ofSeconds(60)))))
+              () -> callAddress(network, raftAddress, method, Empty.getDefaultInstance()))
           .hasMessageContaining("requires role=NODE");
     }
+  }
+
+  @Test
+  void relayedCallKeepsTheIdentityOfItsCertificate() throws Exception {
+    X509Bundle authority =
+        new CertificateBuilder()
+            .subject("CN=authority")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    fixture = new ServerFixture(directory, 3);
+    formatAndStart(issueCertificate("CN=metadata,OU=node", authority));
+    Network admin =
+        fixture.createNetwork(Settings.of(issueCertificate("CN=operator,OU=admin", authority)));
+    Network user =
+        fixture.createNetwork(Settings.of(issueCertificate("CN=alice,OU=user", authority)));
+    RpcMethod<Empty, Empty> relayCall =
+        new RpcMethod<>(470, "RelayCall", Role.USER, Empty.parser(), Empty.parser());
+
+    for (String address : fixture.getAddresses()) {
+      String path = "/" + fixture.getAddresses().indexOf(address);
+      TestGroup.awaitCondition()
+          .ignoreException(ChainFsException.class)
+          .untilAsserted(() -> relayCreateDirectory(admin, address, path));
+      FileInfo status =
+          callAddress(
+              user,
+              address,
+              NamespaceMethods.GET_STATUS.withRelayFlag(),
+              PathRequest.newBuilder().setPath(path).build());
+      assertThat(status.getOwner()).isEqualTo("operator");
+      assertThatThrownBy(() -> relayCreateDirectory(user, address, path + "/denied"))
+          .hasMessageContaining("alice");
+      assertThatThrownBy(
+              () ->
+                  callAddress(
+                      admin, address, relayCall.withRelayFlag(), Empty.getDefaultInstance()))
+          .hasMessageContaining("requires role=NODE");
+      assertThatThrownBy(
+              () ->
+                  callAddress(
+                      user,
+                      address,
+                      GroupMethods.UPGRADE.withRelayFlag(),
+                      UpgradeRequest.getDefaultInstance()))
+          .hasMessageContaining("requires role=ADMIN");
+    }
+  }
+
+  private static void relayCreateDirectory(Network network, String address, String path)
+      throws IOException {
+    CallId.Builder call =
+        CallId.newBuilder().setClientId(path).setSequence(1).setLowestPendingSequence(1);
+    callAddress(
+        network,
+        address,
+        NamespaceMethods.CREATE_DIRECTORIES.withRelayFlag(),
+        CreateDirectoriesRequest.newBuilder().setCall(call).setPath(path).build());
+  }
+
+  private static <Q extends MessageLite, R extends MessageLite> R callAddress(
+      Network network, String address, RpcMethod<Q, R> method, Q request) throws IOException {
+    return Tasks.await(
+        Tasks.startCall(
+            network.getEventLoop(),
+            () -> new RpcClient(network).call(address, method, request, Duration.ofSeconds(60))));
   }
 
   private void startGroup(int memberCount) throws IOException {
