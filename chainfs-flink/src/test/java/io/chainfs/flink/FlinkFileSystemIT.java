@@ -1,5 +1,10 @@
 package io.chainfs.flink;
 
+import java.net.URL;
+import java.util.List;
+import org.apache.flink.configuration.CoreOptions;
+import org.apache.flink.core.plugin.DefaultPluginManager;
+import org.apache.flink.core.plugin.PluginDescriptor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -123,6 +128,24 @@ class FlinkFileSystemIT {
     assertThatThrownBy(() -> production.delete(new Path("chainfs://backup" + path), true))
         .hasMessageContaining("outside the file system");
     assertThat(directory.getFileSystem().exists(directory)).isTrue();
+  }
+
+  @Test
+  void shadedJarWorksInAPluginClassLoader() throws Exception {
+    URL jar = FlinkFileSystemFactory.class.getProtectionDomain().getCodeSource().getLocation();
+    URL shadedJar = URI.create(jar.toString().replaceFirst("\\.jar$", "-shaded.jar")).toURL();
+    FileSystemFactory factory =
+        new DefaultPluginManager(
+                List.of(new PluginDescriptor("chainfs", new URL[] {shadedJar}, new String[0])),
+                CoreOptions.getPluginParentFirstLoaderPatterns(new Configuration()))
+            .load(FileSystemFactory.class)
+            .next();
+    RecoverableFsDataOutputStream output = factory.create(CLUSTER_URI).createRecoverableWriter().open(targetPath);
+    output.write(1);
+    output.closeForCommit().commit();
+
+    assertThat(factory).as("a class of the plugin's own loader").isNotInstanceOf(FlinkFileSystemFactory.class);
+    assertThat(directory.getFileSystem().getFileStatus(targetPath).getLen()).isEqualTo(1);
   }
 
   /** Each writer has its own client, as two task managers do. */

@@ -182,8 +182,6 @@ class ChainFileSystemIT {
   @Test
   void undeclaredLogicalNameMustBeTheClusterId() throws IOException {
     configuration.set("chainfs.metadata.addresses", fileSystem.getUri().getAuthority());
-    String clusterId =
-        SharedCluster.CLUSTER.getNode("metadata-0").getSettings().asMap().get("cluster.id");
     Path otherClusterPath = new Path("chainfs://backup" + path);
     fileSystem.mkdirs(path);
 
@@ -194,6 +192,8 @@ class ChainFileSystemIT {
     assertThatThrownBy(
             () -> FileContext.getFileContext(configuration).delete(otherClusterPath, true))
         .hasMessageContaining("WRONG_CLUSTER");
+    String clusterId =
+        SharedCluster.CLUSTER.getNode("metadata-0").getSettings().asMap().get("cluster.id");
     try (FileSystem named =
         FileSystem.newInstance(URI.create("chainfs://" + clusterId), configuration)) {
       assertThatThrownBy(() -> named.delete(otherClusterPath, true))
