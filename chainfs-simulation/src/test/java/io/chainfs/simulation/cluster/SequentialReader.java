@@ -1,5 +1,8 @@
 package io.chainfs.simulation.cluster;
 
+import java.util.zip.CRC32C;
+import io.chainfs.client.FileChecksum;
+import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.client.internal.read.FileReader;
 import io.chainfs.client.internal.read.ReadCursor;
 import io.netty.buffer.ByteBuf;
@@ -34,7 +37,7 @@ public final class SequentialReader {
 
   /** Continues to the current EOF, and completes with everything read since offset 0. */
   public CompletableFuture<byte[]> readToEnd() {
-    return advanceToEnd().thenApply(position -> getContent());
+    return advanceToEnd().thenCompose(position -> verifyChecksum(getContent()));
   }
 
   /** Continues to the current EOF, and completes with its offset. */
@@ -53,5 +56,21 @@ public final class SequentialReader {
   public void close() {
     file.close();
     cursor.reset();
+  }
+
+  /** Compares about a quarter of the reads with the checksum that the storage nodes compute. */
+  private CompletableFuture<byte[]> verifyChecksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    FileChecksum expected = new FileChecksum(bytes.length, (int) crc.getValue());
+    if (expected.crc32c() % 4 != 0) {
+      return CompletableFuture.completedFuture(bytes);
+    }
+    return file.computeChecksum(bytes.length)
+        .thenApply(
+            actual -> {
+              assertThat(actual).as("checksum of %s", file.getFile().getPath()).isEqualTo(expected);
+              return bytes;
+            });
   }
 }
