@@ -1,10 +1,5 @@
 package io.chainfs.flink;
 
-import java.net.URL;
-import java.util.List;
-import org.apache.flink.configuration.CoreOptions;
-import org.apache.flink.core.plugin.DefaultPluginManager;
-import org.apache.flink.core.plugin.PluginDescriptor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,18 +9,24 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.URL;
 import java.nio.file.Paths;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.CoreOptions;
 import org.apache.flink.core.fs.AbstractRecoverableWriterTest;
 import org.apache.flink.core.fs.FileStatus;
 import org.apache.flink.core.fs.FileSystem;
 import org.apache.flink.core.fs.FileSystemBehaviorTestSuite;
+import org.apache.flink.core.fs.FileSystemFactory;
 import org.apache.flink.core.fs.FileSystemKind;
 import org.apache.flink.core.fs.Path;
 import org.apache.flink.core.fs.RecoverableFsDataOutputStream;
 import org.apache.flink.core.fs.RecoverableWriter;
+import org.apache.flink.core.plugin.DefaultPluginManager;
+import org.apache.flink.core.plugin.PluginDescriptor;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -140,11 +141,14 @@ class FlinkFileSystemIT {
                 CoreOptions.getPluginParentFirstLoaderPatterns(new Configuration()))
             .load(FileSystemFactory.class)
             .next();
-    RecoverableFsDataOutputStream output = factory.create(CLUSTER_URI).createRecoverableWriter().open(targetPath);
+    RecoverableFsDataOutputStream output =
+        factory.create(CLUSTER_URI).createRecoverableWriter().open(targetPath);
     output.write(1);
     output.closeForCommit().commit();
 
-    assertThat(factory).as("a class of the plugin's own loader").isNotInstanceOf(FlinkFileSystemFactory.class);
+    assertThat(factory)
+        .as("a class of the plugin's own loader")
+        .isNotInstanceOf(FlinkFileSystemFactory.class);
     assertThat(directory.getFileSystem().getFileStatus(targetPath).getLen()).isEqualTo(1);
   }
 

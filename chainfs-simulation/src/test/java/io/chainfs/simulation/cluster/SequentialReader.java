@@ -1,14 +1,15 @@
 package io.chainfs.simulation.cluster;
 
-import java.util.zip.CRC32C;
-import io.chainfs.client.FileChecksum;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.client.FileChecksum;
 import io.chainfs.client.internal.read.FileReader;
 import io.chainfs.client.internal.read.ReadCursor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
 
 /** Reads a file from its start and keeps what it has read. */
 public final class SequentialReader {
