@@ -24,3 +24,6 @@ compared by counting work; only the chosen ones were built.
 - Cutting a block's capacity made `put` hang, because the writer assumed that every block has the file's block size.
 - The simulator's first run failed 4 of 600 seeds with vanished files. The workload had restored expired files
   into a tree with a retention policy, where their old modification time expired them again. The manual now says so.
+- The space reserve for logs first relied on heartbeats alone. On simulated 64 MiB disks, one batch writer used the
+  whole reserve, and a new log waited 300 s and failed. Placement now charges recent blocks too, and requires
+  the reserve to remain after the block.

@@ -148,6 +148,7 @@ final class ClusterLeader implements Leader {
 
   @Override
   public void onBlockSealed(BlockRecord block) {
+    planner.recordSeal(block);
     copyBudget.recordCommit(block);
     if (recoveries.isRecovering(block.getFileId())) {
       recoveryLog.discardRecovery(block);

@@ -160,7 +160,7 @@ class PlacementTest {
   @Test
   void onlyFlushedLogsUseTheReserve() {
     LeaderFixture cluster = new LeaderFixture(0, Map.of("placement.reserve.percent", "50"));
-    cluster.addNodes(3, node -> node.capacityBytes = 3 * LeaderFixture.BLOCK_SIZE);
+    cluster.addNodes(3, node -> node.capacityBytes = 4 * LeaderFixture.BLOCK_SIZE);
     cluster.writeClosedFiles(2);
     cluster.runForSeconds(2);
     OpenWriterResponse writer = cluster.createFile("/log");
@@ -172,6 +172,17 @@ class PlacementTest {
                 .await(cluster.allocatePipeline(createRequest(writer).setFlushing(true)))
                 .getMembersList())
         .hasSize(3);
+  }
+
+  @Test
+  void singleBlockFilesCannotUseTheReserveBetweenHeartbeats() {
+    LeaderFixture cluster = new LeaderFixture(0, Map.of("placement.reserve.percent", "50"));
+    cluster.addNodes(3, node -> node.capacityBytes = 4 * LeaderFixture.BLOCK_SIZE);
+    cluster.runForSeconds(2);
+
+    cluster.writeClosedFiles(2);
+
+    assertThat(cluster.createFile("/third").hasPipeline()).isFalse();
   }
 
   @Test
@@ -290,7 +301,7 @@ class PlacementTest {
   @Test
   void fullClusterReportsNoSpaceUntilFilesAreDeleted() {
     LeaderFixture cluster = new LeaderFixture(0);
-    cluster.addNodes(3, node -> node.capacityBytes = LeaderFixture.BLOCK_SIZE);
+    cluster.addNodes(3, node -> node.capacityBytes = 3 * LeaderFixture.BLOCK_SIZE / 2);
     cluster.writeClosedFile("/large");
     cluster.runForSeconds(2);
     assertThat(failAllocation(cluster, cluster.createFile("/refused"), 0).getCode())

@@ -59,6 +59,10 @@ public final class Node {
   // Placements that load.stream_count may not include yet. Each heartbeat halves them.
   private int recentPlacementCount;
   private int recentHeadCount;
+
+  /** Bytes that load.available_bytes may not reflect yet. Each heartbeat halves them. */
+  private long recentBytes;
+
   private long recoveryCopyEndMillis = Long.MIN_VALUE;
 
   Node(NodeRecord record, LongSupplier clockMillis) {
@@ -193,6 +197,14 @@ public final class Node {
     recentHeadCount += head ? 1 : 0;
   }
 
+  public long getRecentBytes() {
+    return recentBytes;
+  }
+
+  public void recordBytes(long byteCount) {
+    recentBytes += byteCount;
+  }
+
   public void recordRecoveryCopy(long expectedMillis) {
     recoveryCopyEndMillis = clockMillis.getAsLong() + expectedMillis;
   }
@@ -212,6 +224,7 @@ public final class Node {
     heartbeatMillis = clockMillis.getAsLong();
     recentPlacementCount /= 2;
     recentHeadCount /= 2;
+    recentBytes /= 2;
   }
 
   @Override

@@ -88,6 +88,14 @@ public final class ChainPlanner {
     reservePercent = settings.get(LeaderSettings.PLACEMENT_RESERVE_PERCENT);
   }
 
+  public void recordSeal(BlockRecord block) {
+    if (block.getBlockIndex() == 0) {
+      block
+          .getReplicasList()
+          .forEach(replica -> registry.getNode(replica).recordBytes(block.getLength()));
+    }
+  }
+
   /** Chooses a writer's next pipeline. {@code block} is null for a new block. */
   public List<Node> choosePipeline(
       @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
@@ -105,15 +113,17 @@ public final class ChainPlanner {
     Set<Long> avoidedHeadIds = recordSuspectLinks(request);
     // Only logs and rebuilds may use the reserve, so a batch job that fills the cluster stops no
     // log.
-    int reservedPercent = block != null || request.getFlushing() ? 0 : reservePercent;
+    boolean mayUseReserve = block != null || request.getFlushing() || reservePercent == 0;
     Predicate<Node> spaceTest =
-        node ->
-            node.hasSpace(
-                Math.max(blockSize, node.getLoad().getCapacityBytes() / 100 * reservedPercent));
+        node -> node.hasSpace(blockSize + (mayUseReserve ? 0 : getReservedBytes(node)));
     try {
       List<Node> holders = block == null ? List.of() : listHolders(block, request.getAckedLength());
       List<Node> chain =
           chooseChain(new Constraints(holders, List.of(), suspects, spaceTest), request.getBulk());
+      // Most first blocks stay nearly empty, so recordSeal charges those.
+      if (block == null && request.getBlockIndex() > 0) {
+        chain.forEach(node -> node.recordBytes(blockSize));
+      }
       return recordPlacements(orderChain(chain, avoidedHeadIds), holders);
     } catch (ChainFsException e) {
       runtime.countEvent(LeaderEvent.PLACEMENT_REFUSED);
@@ -393,5 +403,12 @@ public final class ChainPlanner {
                 missingAddresses.isEmpty()
                     ? ""
                     : "; unavailable nodes include " + String.join(", ", missingAddresses)));
+  }
+
+  /**
+   * Includes recent writes, because a batch job can fill a small reserve between two heartbeats.
+   */
+  private long getReservedBytes(Node node) {
+    return node.getLoad().getCapacityBytes() / 100 * reservePercent + node.getRecentBytes();
   }
 }
