@@ -111,6 +111,8 @@ class NamespaceCommandsIT {
       assertThat(runner.expectSuccess("trash", "list", "/removed"))
           .hasLineCount(1)
           .contains("deleted");
+      assertThat(runner.expectError(1, "trash", "restore", "/removed/log"))
+          .contains("ancestor /removed");
       runner.expectSuccess("trash", "restore", "/removed");
       assertThat(readFile("/removed/log")).containsExactly(1, 2);
     }
@@ -143,6 +145,8 @@ class NamespaceCommandsIT {
         .isInstanceOf(QuotaExceededException.class);
     assertThat(runner.expectJson("quota", "get", "/batch").get("used_bytes").asLong())
         .isEqualTo(150_000);
+    assertThat(runner.expectError(1, "append", tooLarge, "/batch/exact")).contains("quota");
+    assertThat(client.getStatus("/batch/exact").open()).isFalse();
     runner.expectSuccess("quota", "clear", "/batch");
     runner.expectSuccess("put", tooLarge, "/batch");
   }

@@ -6,6 +6,7 @@ import io.chainfs.cli.client.RemotePath;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.client.error.QuotaExceededException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -43,12 +44,17 @@ public final class AppendCommand extends ClientCommand {
         throw new IOException(source + " is not a readable file");
       }
     }
-    ChainFsOutputStream output = openOrCreate(parsePath(arguments.get(sourceCount)));
+    RemotePath file = parsePath(arguments.get(sourceCount));
+    ChainFsOutputStream output = openOrCreate(file);
     // Closing after a signal releases the lease for the next writer.
     try (Cleanup unused = Cleanup.register(output)) {
       for (String source : sources) {
         appendSource(source, output);
       }
+    } catch (QuotaExceededException e) {
+      // A failed stream keeps its lease until that expires.
+      file.client().recoverLease(file.path());
+      throw e;
     }
   }
 

@@ -112,6 +112,17 @@ class UpgradeIT {
       verifyFiles(client, "/sealed");
       client.recoverLease("/open/bulk");
       verifyFile(client, "/open/bulk");
+
+      assertThat(client.getUsage("/sealed").length())
+          .isEqualTo(client.listDirectory("/sealed").stream().mapToLong(FileStatus::length).sum());
+      byte[] content = Files.readAllBytes(getExpectedFile("/open/bulk"));
+      client.truncate("/open/bulk", content.length - 1);
+      client.concat("/sealed/small", List.of("/open/bulk"));
+      Files.write(
+          getExpectedFile("/sealed/small"),
+          Arrays.copyOf(content, content.length - 1),
+          StandardOpenOption.APPEND);
+      verifyFile(client, "/sealed/small");
     }
   }
 

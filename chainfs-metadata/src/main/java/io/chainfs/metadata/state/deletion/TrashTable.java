@@ -16,6 +16,7 @@ import io.chainfs.protocol.message.TrashSelection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deleted entries that can be restored. Each is indexed by path twice, for its user and for
@@ -76,19 +77,19 @@ public final class TrashTable {
   /** A {@code trashId} of 0 selects the newest entry. */
   public TrashRecord requireEntry(Caller caller, FilePath path, long trashId)
       throws ChainFsException {
-    Key prefix = createPrefix(getScope(caller), path + "\0");
-    List<RecordStore.Row<TrashRecord>> rows =
-        records.scan(
-            Table.TRASH_INDEX,
-            trashId == 0 ? prefix : appendTrashId(prefix, trashId),
-            prefix.getPrefixEnd(),
-            1);
-    if (rows.isEmpty() || (trashId != 0 && rows.get(0).value().getInfo().getTrashId() != trashId)) {
-      throw new ChainFsException(
-          FILE_NOT_FOUND,
-          "not in the trash: " + path + (trashId == 0 ? "" : " with trashId=" + trashId));
+    TrashRecord entry = findEntry(caller, path, trashId);
+    if (entry != null) {
+      return entry;
     }
-    return rows.get(0).value();
+    String message = "not in the trash: " + path + (trashId == 0 ? "" : " with trashId=" + trashId);
+    for (int depth = path.getDepth() - 1; depth > 0; depth--) {
+      FilePath ancestor = new FilePath(path.names().subList(0, depth));
+      if (findEntry(caller, ancestor, 0) != null) {
+        throw new ChainFsException(
+            FILE_NOT_FOUND, message + "; its ancestor " + ancestor + " can be restored as a whole");
+      }
+    }
+    throw new ChainFsException(FILE_NOT_FOUND, message);
   }
 
   public Page listEntries(Caller caller, TrashSelection selection) throws ChainFsException {
@@ -107,6 +108,16 @@ public final class TrashTable {
         rows.size() < PAGE_SIZE
             ? ByteString.EMPTY
             : ByteString.copyFrom(rows.get(PAGE_SIZE - 1).key().getSuccessor().getBytes()));
+  }
+
+  private @Nullable TrashRecord findEntry(Caller caller, FilePath path, long trashId) {
+    Key prefix = createPrefix(getScope(caller), path + "\0");
+    if (trashId != 0) {
+      return records.get(Table.TRASH_INDEX, appendTrashId(prefix, trashId));
+    }
+    List<RecordStore.Row<TrashRecord>> rows =
+        records.scan(Table.TRASH_INDEX, prefix, prefix.getPrefixEnd(), 1);
+    return rows.isEmpty() ? null : rows.get(0).value();
   }
 
   private static String getScope(Caller caller) {
