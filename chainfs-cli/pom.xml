@@ -150,5 +150,20 @@
         </plugins>
       </build>
     </profile>
+    <profile>
+      <id>promtool</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <chainfs.promtool>promtool</chainfs.promtool>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
   </profiles>
 </project>

@@ -27,6 +27,7 @@
       <outputDirectory/>
       <includes>
         <include>conf/**</include>
+        <include>monitoring/**</include>
         <include>systemd/**</include>
       </includes>
     </fileSet>

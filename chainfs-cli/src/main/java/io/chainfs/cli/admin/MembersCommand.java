@@ -26,7 +26,7 @@ import picocli.CommandLine.Mixin;
 final class MembersCommand extends ClientCommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  record Member(String address, String role, long term, long appliedLogIndex, String error) {}
+  record Member(String address, String role, long term, long appliedLogIndex, String statusUrl, String error) {}
 
   @Mixin OutputOptions output;
 
@@ -50,20 +50,20 @@ final class MembersCommand extends ClientCommand {
                 status.getAddress(),
                 getRole(status),
                 status.getTerm(),
-                status.getAppliedLogIndex(),
+                status.getAppliedLogIndex(), status.getStatusUrl(),
                 ""));
       } catch (UnavailableException e) {
         members.put(
-            address, new Member(address, "unreachable", 0, 0, ErrorReporter.describeError(e)));
+            address, new Member(address, "unreachable", 0, 0, "", ErrorReporter.describeError(e)));
       }
     }
     if (members.values().stream().noneMatch(member -> member.error().isEmpty())) {
       markFailed();
     }
-    Table table = new Table("ADDRESS", "ROLE", "TERM", "APPLIED_INDEX", "ERROR");
+    Table table = new Table("ADDRESS", "ROLE", "TERM", "APPLIED_INDEX", "STATUS_PAGE", "ERROR");
     for (Member member : members.values()) {
       table.addRow(
-          member.address(), member.role(), member.term(), member.appliedLogIndex(), member.error());
+          member.address(), member.role(), member.term(), member.appliedLogIndex(), member.statusUrl().isEmpty() ? "-" : member.statusUrl(), member.error());
     }
     output.printReport(Map.of("members", members.values()), table::print);
   }

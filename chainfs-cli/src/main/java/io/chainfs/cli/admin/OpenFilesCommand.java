@@ -1,5 +1,7 @@
 package io.chainfs.cli.admin;
 
+import java.util.Comparator;
+import java.util.Locale;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.cli.support.Table;
@@ -13,22 +15,29 @@ import picocli.CommandLine.Mixin;
 /** The {@code admin open-files} command. */
 @Command(
     name = "open-files",
-    description = "List open files with their writers.",
+    description = "List open files with their writers, the longest recent flush first.",
     footer = "  chainfs admin open-files --json")
 final class OpenFilesCommand extends ClientCommand {
   @Mixin OutputOptions output;
 
   @Override
   protected void runCommand() throws IOException {
-    List<OpenFileInfo> files = getClient().getAdmin().listOpenFiles(/* onlyRecovering= */ false);
-    Table table = new Table("CLIENT", "LEASE_AGE", "STATE", "PATH");
+    List<OpenFileInfo> files = getClient().getAdmin().listOpenFiles(/* onlyRecovering= */ false).stream().sorted(Comparator.comparingLong(OpenFileInfo::getMaxFlushMicros).reversed()).toList();
+    Table table = new Table("HOST", "USER", "LEASE_AGE", "STATE", "FLUSHES/S", "MEAN_MS", "MAX_MS", "CHAIN", "PATH");
     for (OpenFileInfo file : files) {
       table.addRow(
-          file.getClientId(),
+          file.getHost().isEmpty() ? "-" : file.getHost(),
+          file.getUser(),
           file.getLeaseAgeMillis() / 1000 + "s",
           file.getRecovering() ? "recovering" : "writing",
+          formatDecimal(file.getFlushesPerSecond()),
+          formatDecimal(file.getMeanFlushMicros() / 1e3),
+          formatDecimal(file.getMaxFlushMicros() / 1e3),
+          file.getChainAddressesCount() == 0 ? "-" : String.join(",", file.getChainAddressesList()),
           file.getPath());
     }
     output.printReport(Map.of("files", files), table::print);
   }
+
+private static String formatDecimal(double value) { return String.format(Locale.ROOT, "%.1f", value); }
 }

@@ -26,7 +26,7 @@ record Browser(Path executable) {
   }
 
   /** Loads a page from 127.0.0.1, saves a screenshot, and returns the serialized DOM. */
-  String renderPage(String url, Path screenshotFile, Path workDirectory)
+  String renderPage(String url, int widthPixels, Path screenshotFile, Path workDirectory)
       throws IOException, InterruptedException {
     Path documentFile = workDirectory.resolve("document.html");
     Path logFile = workDirectory.resolve("browser.log");
@@ -41,7 +41,7 @@ record Browser(Path executable) {
                 "--disable-dev-shm-usage",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
                 "--user-data-dir=" + workDirectory.resolve("profile"),
-                "--window-size=1280,900",
+                "--window-size=" + widthPixels + "," + (widthPixels < 900 ? 2400 : 1100),
                 "--screenshot=" + screenshotFile.toAbsolutePath(),
                 "--dump-dom",
                 url)

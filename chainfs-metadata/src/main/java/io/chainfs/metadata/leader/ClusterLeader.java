@@ -1,11 +1,12 @@
 package io.chainfs.metadata.leader;
 
+import io.chainfs.metadata.leader.admin.StatusReporter;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.admin.AdminService;
 import io.chainfs.metadata.leader.admin.ClusterReporter;
 import io.chainfs.metadata.leader.admin.PipelineRecoveryLog;
 import io.chainfs.metadata.leader.admin.QuarantineService;
-import io.chainfs.metadata.leader.admin.StatusPage;
+
 import io.chainfs.metadata.leader.health.HealthMonitor;
 import io.chainfs.metadata.leader.health.LinkGraph;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
@@ -50,7 +51,7 @@ final class ClusterLeader implements Leader {
   private final ReplicaUpdateSender updateSender;
   private final ReplicationManager replication;
   private final PipelineRecoveryLog recoveryLog;
-  private final StatusPage statusPage;
+  
 
   ClusterLeader(LeaderContext context, Settings settings, LeaderMetrics metrics) {
     leaseTimeout = settings.get(LeaderSettings.LEASE_TIMEOUT);
@@ -71,7 +72,7 @@ final class ClusterLeader implements Leader {
         new ReplicationManager(runtime, registry, nodeClient, selector, updateSender, settings);
     recoveryLog = new PipelineRecoveryLog(runtime);
     ClusterReporter reporter = new ClusterReporter(runtime, registry, leases, recoveries, settings);
-    statusPage = new StatusPage(reporter, recoveryLog);
+    new StatusReporter(runtime, registry, reporter, recoveryLog).registerHandlers();
 
     HealthMonitor health = new HealthMonitor(runtime, registry, graph, settings);
     new MembershipService(runtime, registry, liveness, health, settings).registerHandlers();
@@ -113,10 +114,7 @@ final class ClusterLeader implements Leader {
     return leaseTimeout;
   }
 
-  @Override
-  public String renderStatusPage() {
-    return statusPage.renderPage();
-  }
+  
 
   @Override
   public void close() {

@@ -31,7 +31,7 @@ public final class LeaderFactory implements Leader.Factory {
         NamespaceMethods.AWAIT_RECOVERY,
         NamespaceMethods.REPORT_CORRUPT_REPLICA,
         AdminMethods.GET_CLUSTER_SUMMARY,
-        AdminMethods.LIST_NODES,
+        AdminMethods.LIST_NODES, AdminMethods.GET_STATUS_REPORT,
         AdminMethods.ROTATE_TOKEN_KEY,
         AdminMethods.LIST_OPEN_FILES,
         AdminMethods.DECOMMISSION_NODE,

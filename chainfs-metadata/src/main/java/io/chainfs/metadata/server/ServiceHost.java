@@ -1,5 +1,6 @@
 package io.chainfs.metadata.server;
 
+import io.chainfs.metadata.status.StatusMonitor;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.config.Settings;
@@ -47,6 +48,7 @@ final class ServiceHost implements GroupMember.Service {
 
   @Override
   public void start(GroupMember member, String clusterId) throws IOException {
+    String statusUrl = StatusMonitor.getStatusUrl(settings);
     RpcServer rpcServer = new RpcServer(loop);
     rpcServer.setCallObserver(AuditLog.createCallObserver(loop));
 
@@ -72,16 +74,21 @@ final class ServiceHost implements GroupMember.Service {
         (peer, request) ->
             CompletableFuture.completedFuture(
                 member.getStatus().toBuilder()
-                    .setClusterId(clusterId)
+                    .setClusterId(clusterId).setStatusUrl(statusUrl)
                     .setClusterUuid(newService.getClusterUuid())
                     .build()));
 
     Gauge.builder("chainfs.raft.term", () -> member.getStatus().getTerm()).register(registry);
     Gauge.builder("chainfs.raft.applied.index", () -> member.getStatus().getAppliedLogIndex())
         .register(registry);
-    Gauge.builder("chainfs.raft.voting", () -> member.getStatus().getVoting() ? 1 : 0)
+    Gauge.builder("chainfs.raft.leader", () -> member.getStatus().getLeader() ? 1 : 0).register(registry);
+Gauge.builder("chainfs.raft.voting", () -> member.getStatus().getVoting() ? 1 : 0)
         .register(registry);
-    httpEndpoint.addPage("/", () -> Tasks.startCall(loop, newService::renderStatusPage));
+    if (!statusUrl.isEmpty()) {
+      StatusMonitor monitor = new StatusMonitor(network, member.getLog()::getMemberAddresses);
+      closeActions.push(monitor::close);
+      httpEndpoint.addPage("/", () -> Tasks.submit(loop, monitor::renderPage));
+    }
     closeActions.push(
         network.listen(settings.get(TransportSettings.LISTEN_ADDRESS), rpcServer::accept)::close);
   }

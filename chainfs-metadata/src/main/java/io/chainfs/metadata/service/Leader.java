@@ -45,8 +45,6 @@ public interface Leader extends StateListener {
 
   Duration getLeaseTimeout();
 
-  /** Returns a complete HTML page. */
-  String renderStatusPage();
 
   /** Cancels all timers. No other call follows. */
   void close();

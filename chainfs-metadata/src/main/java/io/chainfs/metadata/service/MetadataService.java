@@ -158,26 +158,7 @@ public final class MetadataService {
     return ClusterIdentity.isOwnNode(getState(), history.getStorageId(), history.getClusterUuid());
   }
 
-  /** May be called from any thread. */
-  public CompletableFuture<String> renderStatusPage() {
-    CompletableFuture<String> page = new CompletableFuture<>();
-    dependencies
-        .network()
-        .getEventLoop()
-        .execute(
-            () ->
-                page.complete(
-                    leadership == null
-                        ? renderFollowerPage()
-                        : leadership.getLeader().renderStatusPage()));
-    return page;
-  }
 
-  private String renderFollowerPage() {
-    String hint = dependencies.createNotLeaderError().toResponse().getMessage();
-    return "<!DOCTYPE html><meta charset=\"utf-8\"><title>ChainFS</title><p>Only the leader shows the cluster status; %s.</p>"
-        .formatted(hint.replace("&", "&amp;").replace("<", "&lt;"));
-  }
 
   private <Q extends MessageLite, R extends MessageLite> void registerMethod(
       RpcServer rpcServer, RpcMethod<Q, R> method) {

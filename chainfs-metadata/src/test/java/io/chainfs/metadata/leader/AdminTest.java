@@ -147,7 +147,7 @@ class AdminTest {
             "/&lt;img src=x onerror=&#39;alert(1)&#39;&gt;{}&amp;",
             "&quot;&gt;&lt;i&gt;rack",
             "reset by &lt;" + blamed.address,
-            "<td>" + blamed.address + "</td>",
+            ">" + blamed.address + "</td>",
             "needs an answer from",
             "3 unreachable")
         .doesNotContain("<img", "<i>", "<script", "http://", "https://");

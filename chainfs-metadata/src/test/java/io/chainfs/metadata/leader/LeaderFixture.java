@@ -1,5 +1,8 @@
 package io.chainfs.metadata.leader;
 
+import io.chainfs.metadata.status.StatusMonitor;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.message.MemberStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -63,7 +66,7 @@ final class LeaderFixture {
   final MetadataChannel channel = createChannel(clientProcess);
 
   private final SimulatedLogGroup group = new SimulatedLogGroup(simulation, ADDRESSES);
-  private final List<MetadataService> services = new ArrayList<>();
+  
   private final List<MeterRegistry> registries = new ArrayList<>();
 
   LeaderFixture(int nodeCount) {
@@ -82,13 +85,14 @@ final class LeaderFixture {
     for (String address : ADDRESSES) {
       SimulatedProcess process = startProcess(address);
       MeterRegistry registry = new SimpleMeterRegistry();
-      MetadataService service =
+      RpcServer server = startServer(process, address);
+server.register(GroupMethods.GET_MEMBER_STATUS, (peer, request) -> CompletableFuture.completedFuture(MemberStatus.newBuilder().setAddress(address).setVoting(true).setLeader(address.equals(getLeaderAddress())).build()));
+MetadataService service =
           new MetadataService(
               process,
               group.startMember(address, process),
               group.getStore(address),
-              startServer(process, address),
-              settings,
+              server, settings,
               CLUSTER_ID,
               registry,
               new LeaderFactory(settings, registry),
@@ -96,7 +100,7 @@ final class LeaderFixture {
       service.start();
       metadataProcesses.add(process);
       registries.add(registry);
-      services.add(service);
+      
     }
     addNodes(nodeCount, node -> {});
   }
@@ -169,7 +173,10 @@ final class LeaderFixture {
   }
 
   String renderStatusPage() {
-    return simulation.await(services.get(ADDRESSES.indexOf(getLeaderAddress())).renderStatusPage());
+    StatusMonitor monitor = new StatusMonitor(clientProcess, () -> ADDRESSES);
+    runForSeconds(3);
+    monitor.close();
+    return monitor.renderPage();
   }
 
   /** Returns the sum over all members. */

@@ -52,10 +52,6 @@ final class FixedPlacementLeader implements Leader {
     return Duration.ofMinutes(1);
   }
 
-  @Override
-  public String renderStatusPage() {
-    return "";
-  }
 
   @Override
   public void close() {}

@@ -9,6 +9,7 @@ import org.HdrHistogram.Histogram;
 public final class TrafficStatistics {
   private final Histogram flushLatencyMicros = new Histogram(2);
   private final Counter packets;
+private final Counter flushes;
   private final Counter receivedBytes;
   private final Counter corruptPackets;
 
@@ -16,7 +17,8 @@ public final class TrafficStatistics {
   private long byteCount;
 
   public TrafficStatistics(MeterRegistry meters) {
-    packets = meters.counter("chainfs.storage.packets");
+    flushes = meters.counter("chainfs.storage.flushes");
+packets = meters.counter("chainfs.storage.packets");
     receivedBytes = meters.counter("chainfs.storage.received.bytes");
     corruptPackets = meters.counter("chainfs.storage.corrupt.packets");
   }
@@ -38,10 +40,10 @@ public final class TrafficStatistics {
   public void collectLoad(NodeLoad.Builder load) {
     load.setPacketCount(packetCount)
         .setWrittenBytes(byteCount)
-        .setFlushP50Micros(flushLatencyMicros.getValueAtPercentile(50))
+        .setFlushCount((int) flushLatencyMicros.getTotalCount()).setFlushP50Micros(flushLatencyMicros.getValueAtPercentile(50))
         .setFlushP99Micros(flushLatencyMicros.getValueAtPercentile(99));
-
-    packets.increment((double) packetCount);
+    flushes.increment(load.getFlushCount());
+packets.increment((double) packetCount);
     receivedBytes.increment((double) byteCount);
     packetCount = 0;
     byteCount = 0;

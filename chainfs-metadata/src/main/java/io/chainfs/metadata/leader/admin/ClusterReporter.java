@@ -1,5 +1,8 @@
 package io.chainfs.metadata.leader.admin;
 
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.ReplicaState;
+import java.util.ArrayList;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
@@ -93,12 +96,16 @@ public final class ClusterReporter {
     return counts;
   }
 
-  /** Returns the nodes ordered by rack and address. */
-  List<NodeInfo> listNodes() {
-    return registry.getNodes().stream()
-        .map(registry::describeNode)
-        .sorted(Comparator.comparing(NodeInfo::getRack).thenComparing(NodeInfo::getAddress))
-        .toList();
+  List<OpenFileInfo> listSlowestWriters(int limit) {
+    List<OpenFileInfo> files = new ArrayList<>();
+    for (long fileId : leases.getReports().listSlowestFileIds(limit)) {
+      OpenFile file = runtime.getView().getOpenFiles().get(fileId);
+      String path = file == null ? null : findPath(fileId);
+      if (file != null && path != null) {
+        files.add(describeFile(file, path));
+      }
+    }
+    return files;
   }
 
   ListOpenFilesResponse listOpenFiles(ListOpenFilesRequest request, int limit) {
@@ -113,20 +120,34 @@ public final class ClusterReporter {
       if (response.getFilesCount() == limit) {
         return response.setHasMore(true).build();
       }
-      response.addFiles(
-          OpenFileInfo.newBuilder()
-              .setFileId(file.getFileId())
-              .setPath(path)
-              .setClientId(file.getClientId())
-              .setLeaseAgeMillis(leases.getLeaseAgeMillis(file.getFileId()))
-              .setRecovering(recovering)
-              .setPendingReason(recoveries.getPendingReason(file.getFileId())));
+      response.addFiles(describeFile(file, path));
     }
     return response.build();
   }
 
+  private OpenFileInfo describeFile(OpenFile file, String path) {
+    return leases.getReports().describeWriter(file.getFileId())
+        .setFileId(file.getFileId())
+        .setPath(path)
+        .setClientId(file.getClientId())
+        .setUser(file.getUser())
+        .addAllChainAddresses(listChainAddresses(file))
+        .setLeaseAgeMillis(leases.getLeaseAgeMillis(file.getFileId()))
+        .setRecovering(file.getRecoveryStamp() != 0)
+        .setPendingReason(recoveries.getPendingReason(file.getFileId()))
+        .build();
+  }
+
+  /** Later open blocks are usually prepared, not written. */
+  private List<String> listChainAddresses(OpenFile file) {
+    BlockRecord block = file.getBlockIdsCount() == 0 ? null : runtime.getView().getBlock(file.getBlockIds(0));
+    return block == null ? List.of() : block.getReplicasList().stream()
+        .filter(replica -> replica.getState() == ReplicaState.REPLICA_VALID)
+        .map(replica -> runtime.getView().getLocation(replica).getAddress()).toList();
+  }
+
   /** Returns null for a deleted file. */
-  @Nullable String findPath(long fileId) {
+  private @Nullable String findPath(long fileId) {
     return runtime.getView().getPath(fileId);
   }
 }

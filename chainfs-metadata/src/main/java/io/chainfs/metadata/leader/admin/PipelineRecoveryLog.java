@@ -1,5 +1,7 @@
 package io.chainfs.metadata.leader.admin;
 
+import io.chainfs.protocol.message.PipelineRecoveryInfo;
+import java.util.Objects;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
@@ -17,18 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /** Logs each pipeline recovery, timed from the writer's first allocation to its commit. */
 public final class PipelineRecoveryLog {
-  /** A finished recovery. */
-  record Recovery(
-      Instant time,
-      long fileId,
-      long blockId,
-      long oldStamp,
-      long newStamp,
-      String blamedAddress,
-      String cause,
-      long durationMillis) {}
-
-  private record Start(long timeMillis, long oldStamp, String blamedAddress, String cause) {}
+  private record Start(long timeMillis, long oldStamp, String suspectAddress, String cause) {}
 
   private static final Logger logger = LoggerFactory.getLogger(PipelineRecoveryLog.class);
   private static final int RETAINED_RECOVERY_COUNT = 50;
@@ -37,7 +28,7 @@ public final class PipelineRecoveryLog {
 
   private final LeaderRuntime runtime;
   private final Map<Long, Start> startsByBlockId = new HashMap<>();
-  private final Deque<Recovery> recentRecoveries = new ArrayDeque<>();
+  private final Deque<PipelineRecoveryInfo> recentRecoveries = new ArrayDeque<>();
 
   public PipelineRecoveryLog(LeaderRuntime runtime) {
     this.runtime = runtime;
@@ -60,11 +51,9 @@ public final class PipelineRecoveryLog {
         new Start(
             runtime.getTimeMillis(),
             block.getStamp() == 0 ? block.getPendingStamp() : block.getStamp(),
-            findBlamedAddress(block, request),
-            cause
-                .substring(0, Math.min(cause.length(), MAX_CAUSE_LENGTH))
-                .replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", " ")));
-  }
+            findSuspectAddress(block, request),
+replaceControlCharacters(cause.substring(0, Math.min(cause.length(), MAX_CAUSE_LENGTH)))));
+}
 
   /** Takes a block whose pipeline was committed or that was sealed. */
   public void recordCommit(BlockRecord block) {
@@ -73,25 +62,17 @@ public final class PipelineRecoveryLog {
       return;
     }
     long durationMillis = runtime.getTimeMillis() - start.timeMillis();
-    logger.info(
-        "Recovered the pipeline of blockId={}: oldStamp={} newStamp={} blamedNode={} durationMillis={} cause={}",
-        block.getBlockId(),
-        start.oldStamp(),
+    String path = Objects.requireNonNullElse(runtime.getView().getPath(block.getFileId()), "(deleted)");
+logger.info(
+        "Recovered the pipeline of blockId={} path={}: oldStamp={} newStamp={} suspect={} durationMillis={} cause={}",
+        block.getBlockId(), replaceControlCharacters(path), start.oldStamp(),
         block.getStamp(),
-        start.blamedAddress(),
+        start.suspectAddress(),
         durationMillis,
         start.cause());
     runtime.countEvent(LeaderEvent.PIPELINE_RECOVERED);
     recentRecoveries.addFirst(
-        new Recovery(
-            Instant.ofEpochMilli(runtime.getContext().getEventLoop().currentTimeMillis()),
-            block.getFileId(),
-            block.getBlockId(),
-            start.oldStamp(),
-            block.getStamp(),
-            start.blamedAddress(),
-            start.cause(),
-            durationMillis));
+        PipelineRecoveryInfo.newBuilder().setTimeMillis(runtime.getContext().getEventLoop().currentTimeMillis()).setPath(path).setBlockId(block.getBlockId()).setSuspectAddress(start.suspectAddress()).setCause(start.cause()).setDurationMillis(durationMillis).build());
     if (recentRecoveries.size() > RETAINED_RECOVERY_COUNT) {
       recentRecoveries.removeLast();
     }
@@ -103,12 +84,12 @@ public final class PipelineRecoveryLog {
   }
 
   /** Returns the latest recoveries, newest first. */
-  List<Recovery> listRecentRecoveries() {
+  List<PipelineRecoveryInfo> listRecentRecoveries() {
     return List.copyOf(recentRecoveries);
   }
 
   /** Returns the most recently suspected member of the block. */
-  private String findBlamedAddress(BlockRecord block, AllocatePipelineRequest request) {
+  private String findSuspectAddress(BlockRecord block, AllocatePipelineRequest request) {
     List<Long> suspectIds = request.getSuspectStorageIdsList();
     return block.getReplicasList().stream()
         .filter(replica -> suspectIds.contains(replica.getStorageId()))
@@ -116,4 +97,6 @@ public final class PipelineRecoveryLog {
         .map(replica -> runtime.getView().getLocation(replica).getAddress())
         .orElse("none");
   }
+
+private static String replaceControlCharacters(String text) { return text.replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", " "); }
 }

@@ -154,7 +154,8 @@ public final class MembershipService {
     node.applyHeartbeat(request);
     sequences.recordSequence(node.record, request.getDurableSequence());
 
-    if (diskFailed) {
+    registry.notifyListeners(listener -> listener.onLoadReported(request.getLoad()));
+if (diskFailed) {
       registry.notifyListeners(listener -> listener.onDiskFailed(node));
     }
     if (request.getIdleOpenBlockIdsCount() > 0) {

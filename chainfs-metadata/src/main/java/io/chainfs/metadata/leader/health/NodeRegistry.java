@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader.health;
 
+import io.chainfs.protocol.message.NodeLoad;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
@@ -33,7 +34,9 @@ public final class NodeRegistry {
     /** The node's record changed, or it became unreachable, dead or reachable. */
     default void onNodeUpdated(Node node) {}
 
-    default void onDiskFailed(Node node) {}
+    default void onLoadReported(NodeLoad load) {}
+
+default void onDiskFailed(Node node) {}
 
     /** The node has open replicas of these blocks, and no stream writes to them. */
     default void onIdleOpenBlocks(Node node, List<Long> blockIds) {}
@@ -122,7 +125,7 @@ public final class NodeRegistry {
             .setAddress(node.getAddress())
             .setHost(node.getHost())
             .setRack(node.record.getRack())
-            .setHeartbeatAgeMillis(runtime.getTimeMillis() - node.heartbeatMillis)
+            .setHeartbeatAgeMillis(!node.hasSentHeartbeat() ? -1 : runtime.getTimeMillis() - node.heartbeatMillis)
             .setLoad(node.load.toBuilder().clearLinks());
     boolean decommissioning = node.record.getDecommissioning();
     long replicaCount =

@@ -32,6 +32,7 @@ public final class LeaseMonitor {
 
   private final LeaderRuntime runtime;
   private final long timeoutMillis;
+private final WriterReports reports = new WriterReports();
 
   /** The time of the last renewal by file ID, oldest first. */
   private final Map<Long, Long> renewalMillis = new LinkedHashMap<>();
@@ -56,7 +57,9 @@ public final class LeaseMonitor {
     renewalMillis.put(fileId, runtime.getTimeMillis());
   }
 
-  public void cancelTimer(long fileId) {
+  public WriterReports getReports() { return reports; }
+
+public void cancelTimer(long fileId) { reports.removeFile(fileId);
     renewalMillis.remove(fileId);
   }
 
@@ -69,6 +72,7 @@ public final class LeaseMonitor {
   private CompletableFuture<RenewLeasesResponse> handleRenewal(
       PeerIdentity peer, RenewLeasesRequest request) {
     Caller caller = Permissions.createCaller(peer);
+reports.recordRenewal(request, handle -> { OpenFile file = findLeasedFile(handle.getFileId()); return file != null && file.getLeaseEpoch() == handle.getLeaseEpoch() && Permissions.mayUseLease(caller, file); });
     RenewLeasesResponse response = renewLeases(caller, request.getHandlesList());
     if (response.getLostHandlesCount() == 0) {
       return CompletableFuture.completedFuture(response);

@@ -34,7 +34,8 @@ public final class LeaderMetrics {
     registerGauge(registry, "capacity.bytes", ClusterSummary::getCapacityBytes);
     registerGauge(registry, "available.bytes", ClusterSummary::getAvailableBytes);
     registerGauge(registry, "used.bytes", ClusterSummary::getUsedBytes);
-    registerGauge(registry, "files", ClusterSummary::getFileCount);
+    registerGauge(registry, "writable.nodes", ClusterSummary::getWritableNodeCount);
+registerGauge(registry, "files", ClusterSummary::getFileCount);
     registerGauge(registry, "blocks", ClusterSummary::getBlockCount);
     registerGauge(registry, "open.files", ClusterSummary::getOpenFileCount);
     registerGauge(registry, "repair.backlog", ClusterSummary::getRepairBacklog);

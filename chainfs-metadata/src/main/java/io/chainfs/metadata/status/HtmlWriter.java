@@ -1,10 +1,13 @@
-package io.chainfs.metadata.leader.admin;
+package io.chainfs.metadata.status;
 
 import java.util.List;
 
 /** Builds an HTML document in which every value is escaped. */
 final class HtmlWriter {
-  private final StringBuilder html = new StringBuilder();
+  /** A table cell. */
+record Link(String text, String url) {}
+
+private final StringBuilder html = new StringBuilder();
 
   /** Appends trusted markup, with each {@code {}} replaced by the next value as text. */
   void appendMarkup(String template, Object... values) {
@@ -24,11 +27,18 @@ final class HtmlWriter {
       appendMarkup("<p class=\"muted\">None.</p>");
       return;
     }
-    appendMarkup("<table><tr>");
+    appendMarkup("<table><tr class=\"headings\">");
     headings.forEach(heading -> appendMarkup("<th>{}</th>", heading));
     for (List<Object> row : rows) {
       appendMarkup("</tr>\n<tr>");
-      row.forEach(cell -> appendMarkup("<td>{}</td>", cell));
+      for (int index = 0; index < row.size(); index++) {
+        appendMarkup("<td data-heading=\"{}\">", headings.get(index));
+        if (row.get(index) instanceof Link link) {
+          appendMarkup("<a href=\"{}\">{}</a></td>", link.url(), link.text());
+        } else {
+          appendMarkup("{}</td>", row.get(index));
+        }
+      }
     }
     appendMarkup("</tr></table>\n");
   }

@@ -1,0 +1,56 @@
+package io.chainfs.metadata.leader.admin;
+
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.service.LeaderContext;
+import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.message.ClusterSummary;
+import io.chainfs.protocol.message.ListOpenFilesRequest;
+import io.chainfs.protocol.message.NodeState;
+import io.chainfs.protocol.message.StatusReport;
+import java.util.Comparator;
+
+/** Serves {@link AdminMethods#GET_STATUS_REPORT}. */
+public final class StatusReporter {
+  private static final int MAX_NODE_COUNT = 2000;
+  private static final int MAX_WRITER_COUNT = 10;
+  private static final int MAX_RECOVERING_FILE_COUNT = 100;
+
+  private final LeaderRuntime runtime;
+  private final NodeRegistry registry;
+  private final ClusterReporter reporter;
+  private final PipelineRecoveryLog recoveryLog;
+  private final FlushMeter flushes;
+
+  public StatusReporter(LeaderRuntime runtime, NodeRegistry registry, ClusterReporter reporter, PipelineRecoveryLog recoveryLog) {
+    this.runtime = runtime;
+    this.registry = registry;
+    this.reporter = reporter;
+    this.recoveryLog = recoveryLog;
+    flushes = new FlushMeter(runtime);
+    registry.addListener(flushes);
+  }
+
+  public void registerHandlers() {
+    LeaderContext context = runtime.getContext();
+    context.register(AdminMethods.GET_STATUS_REPORT, (peer, request) -> context.awaitReadBarrier(RequestClass.MEMBERSHIP).thenApply(confirmed -> createReport()));
+  }
+
+  private StatusReport createReport() {
+    ClusterSummary summary = reporter.summarizeCluster();
+    ListOpenFilesRequest recovering = ListOpenFilesRequest.newBuilder().setOnlyRecovering(true).build();
+    return StatusReport.newBuilder()
+        .setSummary(summary)
+        .setWritable(registry.canFormChain(node -> node.isServing() && node.hasSpace(summary.getDefaultBlockSize())))
+        .addAllNodes(
+            registry.getNodes().stream().map(registry::describeNode)
+                .sorted(Comparator.comparing(node -> node.getState() == NodeState.NODE_HEALTHY && node.getLoad().getFailedDiskCount() == 0))
+                .limit(MAX_NODE_COUNT).toList())
+        .setFlushes(flushes.summarizeFlushes())
+        .addAllSlowestWriters(reporter.listSlowestWriters(MAX_WRITER_COUNT))
+        .addAllRecoveringFiles(reporter.listOpenFiles(recovering, MAX_RECOVERING_FILE_COUNT).getFilesList())
+        .addAllPipelineRecoveries(recoveryLog.listRecentRecoveries())
+        .build();
+  }
+}
