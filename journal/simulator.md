@@ -85,3 +85,14 @@ times, so `DiscardedBytesScenarioTest` scripts it for 100 seeds. No random fault
 Seeds 4,000,000 to 4,199,999 on `b6b6f02` had one failure, 4108257: bit flips in transit for 6 s corrupted ten of a
 writer's attempts, and it gave up. The attempts must now be consecutive and span 20 s. Seeds 5,000,000 to 5,199,999
 passed on `96ef658`, and 6,000,000 to 6,199,999 on `c83384d`.
+
+## Checkers that excused too much
+
+- `MonotonicLength` failed 13 of 1,000 seeds before lengths were recorded in metadata, and none of 10,000 afterward. It asks the
+  newest member's state whether the lease is live. The clients' view alone would excuse everything after a 4 s lease timeout.
+- `NoUnexplainedExits` first failed 17 of 1,000 seeds, all by its own mistakes. A full disk may prevent a start, mixed disks are
+  refused with another error code, and each revert of a fault has its own random delay, so the excuse could end before the fault.
+- Unrecorded losses now meet long outages in an extra burst that hits only the two damageable hosts. Injecting everything and
+  excusing the documented exception afterward was rejected, because that excuse would be the hardest code to get right.
+- With a 3 s bound on stalls, the storage split and both partitions of the leader failed on all three seeds of the earlier failure
+  handling. One broken link, and a client cut off from two members of its chain, passed.

@@ -1,5 +1,7 @@
 package io.chainfs.metadata.server;
 
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -71,6 +73,7 @@ class MetadataServerTest {
       Stream.generate(MemberAddresses::findFreeAddress).limit(3).toList();
   private ServerFixture fixture;
   private long witnessedIndex;
+private volatile long registeringStorageId;
   private Authority authority = Authority.getDefaultInstance();
 
   @AfterEach
@@ -331,7 +334,7 @@ class MetadataServerTest {
     RpcServer storageServer = new RpcServer(storageNetwork.getEventLoop());
     storageServer.register(
         StorageMethods.CHECK_READY,
-        (peer, request) -> CompletableFuture.completedFuture(Empty.getDefaultInstance()));
+        (peer, request) -> request.getStorageId() == registeringStorageId ? CompletableFuture.failedFuture(new ChainFsException(ErrorCode.UNAVAILABLE, "not registered")) : CompletableFuture.completedFuture(Empty.getDefaultInstance()));
     for (String address : storageAddresses) {
       storageNetwork.listen(address, storageServer::accept);
     }
@@ -376,12 +379,13 @@ class MetadataServerTest {
 
   /** Registers three storage nodes, and returns the first pipeline of a new file. */
   private Pipeline createFile(String path) throws IOException {
-    for (int index = 0; index < storageAddresses.size(); index++) {
+    for (int index = 0; index < storageAddresses.size(); index++) { registeringStorageId = index + 1L;
       authority =
           fixture
               .callLeader(MembershipMethods.REGISTER_NODE, createRegistration(index))
               .getAuthority();
-      long logIndex = authority.getLogIndex();
+      registeringStorageId = 0;
+long logIndex = authority.getLogIndex();
       assertThat(logIndex).isGreaterThanOrEqualTo(witnessedIndex);
       witnessedIndex = logIndex;
       fixture.callLeader(
