@@ -1,6 +1,5 @@
 package io.chainfs.protocol;
 
-import io.chainfs.protocol.message.StatusReport;
 import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CheckFileResponse;
 import io.chainfs.protocol.message.ClusterSummary;
@@ -17,6 +16,7 @@ import io.chainfs.protocol.message.PurgeQuarantineRequest;
 import io.chainfs.protocol.message.PurgeQuarantineResponse;
 import io.chainfs.protocol.message.ReloadResponse;
 import io.chainfs.protocol.message.SetMaintenanceRequest;
+import io.chainfs.protocol.message.StatusReport;
 
 /** Operators' calls to the metadata leader. */
 public final class AdminMethods {
@@ -34,8 +34,9 @@ public final class AdminMethods {
           ListOpenFilesResponse.parser());
   public static final RpcMethod<Empty, Empty> ROTATE_TOKEN_KEY =
       new RpcMethod<>(361, "RotateTokenKey", Role.ADMIN, Empty.parser(), Empty.parser());
-  public static final RpcMethod<Empty, StatusReport> GET_STATUS_REPORT = new RpcMethod<>(362, "GetStatusReport", Role.ADMIN, Empty.parser(), StatusReport.parser());
-public static final RpcMethod<DecommissionNodeRequest, NodeInfo> DECOMMISSION_NODE =
+  public static final RpcMethod<Empty, StatusReport> GET_STATUS_REPORT =
+      new RpcMethod<>(362, "GetStatusReport", Role.ADMIN, Empty.parser(), StatusReport.parser());
+  public static final RpcMethod<DecommissionNodeRequest, NodeInfo> DECOMMISSION_NODE =
       new RpcMethod<>(
           303, "DecommissionNode", Role.ADMIN, DecommissionNodeRequest.parser(), NodeInfo.parser());
 

@@ -26,7 +26,13 @@ import picocli.CommandLine.Mixin;
 final class MembersCommand extends ClientCommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  record Member(String address, String role, long term, long appliedLogIndex, String statusUrl, String error) {}
+  record Member(
+      String address,
+      String role,
+      long term,
+      long appliedLogIndex,
+      String statusUrl,
+      String error) {}
 
   @Mixin OutputOptions output;
 
@@ -50,7 +56,8 @@ final class MembersCommand extends ClientCommand {
                 status.getAddress(),
                 getRole(status),
                 status.getTerm(),
-                status.getAppliedLogIndex(), status.getStatusUrl(),
+                status.getAppliedLogIndex(),
+                status.getStatusUrl(),
                 ""));
       } catch (UnavailableException e) {
         members.put(
@@ -63,7 +70,12 @@ final class MembersCommand extends ClientCommand {
     Table table = new Table("ADDRESS", "ROLE", "TERM", "APPLIED_INDEX", "STATUS_PAGE", "ERROR");
     for (Member member : members.values()) {
       table.addRow(
-          member.address(), member.role(), member.term(), member.appliedLogIndex(), member.statusUrl().isEmpty() ? "-" : member.statusUrl(), member.error());
+          member.address(),
+          member.role(),
+          member.term(),
+          member.appliedLogIndex(),
+          member.statusUrl().isEmpty() ? "-" : member.statusUrl(),
+          member.error());
     }
     output.printReport(Map.of("members", members.values()), table::print);
   }

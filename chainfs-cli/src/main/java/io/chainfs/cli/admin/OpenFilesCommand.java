@@ -1,13 +1,13 @@
 package io.chainfs.cli.admin;
 
-import java.util.Comparator;
-import java.util.Locale;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.cli.support.Table;
 import io.chainfs.protocol.message.OpenFileInfo;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,8 +22,21 @@ final class OpenFilesCommand extends ClientCommand {
 
   @Override
   protected void runCommand() throws IOException {
-    List<OpenFileInfo> files = getClient().getAdmin().listOpenFiles(/* onlyRecovering= */ false).stream().sorted(Comparator.comparingLong(OpenFileInfo::getMaxFlushMicros).reversed()).toList();
-    Table table = new Table("HOST", "USER", "LEASE_AGE", "STATE", "FLUSHES/S", "MEAN_MS", "MAX_MS", "CHAIN", "PATH");
+    List<OpenFileInfo> files =
+        getClient().getAdmin().listOpenFiles(/* onlyRecovering= */ false).stream()
+            .sorted(Comparator.comparingLong(OpenFileInfo::getMaxFlushMicros).reversed())
+            .toList();
+    Table table =
+        new Table(
+            "HOST",
+            "USER",
+            "LEASE_AGE",
+            "STATE",
+            "FLUSHES/S",
+            "MEAN_MS",
+            "MAX_MS",
+            "CHAIN",
+            "PATH");
     for (OpenFileInfo file : files) {
       table.addRow(
           file.getHost().isEmpty() ? "-" : file.getHost(),
@@ -39,5 +52,7 @@ final class OpenFilesCommand extends ClientCommand {
     output.printReport(Map.of("files", files), table::print);
   }
 
-private static String formatDecimal(double value) { return String.format(Locale.ROOT, "%.1f", value); }
+  private static String formatDecimal(double value) {
+    return String.format(Locale.ROOT, "%.1f", value);
+  }
 }

@@ -1,18 +1,15 @@
 package io.chainfs.cli.monitoring;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.chainfs.cli.server.ServerRole;
-import io.chainfs.client.ChainFsOutputStream;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.chainfs.cli.cluster.LocalCluster;
 import io.chainfs.cli.cluster.LocalNode;
+import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.support.Polling;
 import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -27,10 +24,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The HTTP endpoints of real servers. */
 @Timeout(180)
@@ -64,8 +64,13 @@ class MonitoringIT {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"../docs/runbook.md", "src/distribution/monitoring/alerts.yml", "src/distribution/monitoring/grafana-dashboard.json"})
-void fileNamesOnlyExportedMetrics(Path file) throws IOException {
+  @ValueSource(
+      strings = {
+        "../docs/runbook.md",
+        "src/distribution/monitoring/alerts.yml",
+        "src/distribution/monitoring/grafana-dashboard.json"
+      })
+  void fileNamesOnlyExportedMetrics(Path file) throws IOException {
     String exported =
         fetchPage(cluster.findLeader().orElseThrow(), "/metrics").body()
             + fetchPage(cluster.getNode("storage-0"), "/metrics").body();
@@ -121,13 +126,16 @@ void fileNamesOnlyExportedMetrics(Path file) throws IOException {
     LocalNode leader = cluster.findLeader().orElseThrow();
     awaitCondition(
         "an unreachable node",
-        () -> readMetric(leader, "chainfs_leader_nodes{state=\"unreachable\"}") == 1 && fetchPage(leader, "/").body().contains("1 unreachable storage node"));
+        () ->
+            readMetric(leader, "chainfs_leader_nodes{state=\"unreachable\"}") == 1
+                && fetchPage(leader, "/").body().contains("1 unreachable storage node"));
 
     String document =
         browser
             .orElseThrow()
             .renderPage(
-                "http://" + leader.getHttpAddress(), 1280,
+                "http://" + leader.getHttpAddress(),
+                1280,
                 Path.of("target/status-page.png"),
                 workDirectory);
 
@@ -143,50 +151,89 @@ void fileNamesOnlyExportedMetrics(Path file) throws IOException {
   @Test
   void followerShowsWritersAndHealthAcrossAFailover(@TempDir Path workDirectory) throws Exception {
     LocalNode leader = cluster.findLeader().orElseThrow();
-    List<LocalNode> followers = cluster.getNodes(ServerRole.METADATA).stream().filter(node -> !node.equals(leader)).toList();
+    List<LocalNode> followers =
+        cluster.getNodes(ServerRole.METADATA).stream()
+            .filter(node -> !node.equals(leader))
+            .toList();
     LocalNode observer = followers.get(0);
     String path = "/" + "long-name-".repeat(8) + ".log";
     try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri())) {
       ChainFsOutputStream output = client.create(path);
-      awaitCondition("a reported writer", () -> {
+      awaitCondition(
+          "a reported writer",
+          () -> {
             output.write(1);
             output.flush();
             String page = fetchPage(observer, "/").body();
-            return page.contains(path) && page.contains("Longest flush") && !page.contains("<dd>0.0/s</dd>") && !page.contains("metadata member");
+            return page.contains(path)
+                && page.contains("Longest flush")
+                && !page.contains("<dd>0.0/s</dd>")
+                && !page.contains("metadata member");
           });
       List<String> chain = client.getBlockLocations(path).get(0).addresses();
       assertThat(client.getAdmin().listOpenFiles(/* onlyRecovering= */ false))
-          .filteredOn(file -> file.getPath().equals(path)).singleElement()
-          .satisfies(file -> {
+          .filteredOn(file -> file.getPath().equals(path))
+          .singleElement()
+          .satisfies(
+              file -> {
                 assertThat(file.getHost()).isNotEmpty();
                 assertThat(file.getUser()).isEqualTo(System.getProperty("user.name"));
                 assertThat(file.getChainAddressesList()).containsExactlyInAnyOrderElementsOf(chain);
               });
-      assertPageShows(observer, workDirectory, "writing", "href=\"http://" + leader.getHttpAddress());
+      assertPageShows(
+          observer, workDirectory, "writing", "href=\"http://" + leader.getHttpAddress());
 
       leader.pause();
       CLUSTER.getNodeByAddress(chain.get(0)).kill();
-      assertPageShows(observer, workDirectory, "failover", "Degraded:", "1 unreachable metadata member", "1 unreachable storage node");
+      assertPageShows(
+          observer,
+          workDirectory,
+          "failover",
+          "Degraded:",
+          "1 unreachable metadata member",
+          "1 unreachable storage node");
 
       output.abort();
       for (LocalNode node : cluster.getNodes(ServerRole.STORAGE)) {
         node.kill();
       }
-      assertPageShows(observer, workDirectory, "missing", "Critical:", "writes are impossible", " missing block");
+      assertPageShows(
+          observer,
+          workDirectory,
+          "missing",
+          "Critical:",
+          "writes are impossible",
+          " missing block");
 
       followers.get(1).kill();
-      assertPageShows(observer, workDirectory, "outdated", "no metadata leader answers", "2 unreachable metadata members", "Outdated figures");
+      assertPageShows(
+          observer,
+          workDirectory,
+          "outdated",
+          "no metadata leader answers",
+          "2 unreachable metadata members",
+          "Outdated figures");
     }
   }
 
-  /** If there is a browser, also checks what it renders, and saves screenshots in {@code target}. */
-  private void assertPageShows(LocalNode member, Path workDirectory, String name, String... expectedTexts) throws Exception {
-    Polling.waitUntil(TIMEOUT, () -> Stream.of(expectedTexts).allMatch(fetchPage(member, "/").body()::contains));
+  /**
+   * If there is a browser, also checks what it renders, and saves screenshots in {@code target}.
+   */
+  private void assertPageShows(
+      LocalNode member, Path workDirectory, String name, String... expectedTexts) throws Exception {
+    Polling.waitUntil(
+        TIMEOUT, () -> Stream.of(expectedTexts).allMatch(fetchPage(member, "/").body()::contains));
     assertThat(fetchPage(member, "/").body()).contains(expectedTexts);
     for (Browser browser : Browser.find().stream().toList()) {
       for (int widthPixels : List.of(1280, 400)) {
         Path screenshotFile = Path.of("target/status-%s-%d.png".formatted(name, widthPixels));
-        assertThat(browser.renderPage("http://" + member.getHttpAddress(), widthPixels, screenshotFile, workDirectory)).contains(expectedTexts);
+        assertThat(
+                browser.renderPage(
+                    "http://" + member.getHttpAddress(),
+                    widthPixels,
+                    screenshotFile,
+                    workDirectory))
+            .contains(expectedTexts);
       }
     }
   }

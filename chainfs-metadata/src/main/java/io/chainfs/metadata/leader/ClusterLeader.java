@@ -1,12 +1,11 @@
 package io.chainfs.metadata.leader;
 
-import io.chainfs.metadata.leader.admin.StatusReporter;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.admin.AdminService;
 import io.chainfs.metadata.leader.admin.ClusterReporter;
 import io.chainfs.metadata.leader.admin.PipelineRecoveryLog;
 import io.chainfs.metadata.leader.admin.QuarantineService;
-
+import io.chainfs.metadata.leader.admin.StatusReporter;
 import io.chainfs.metadata.leader.health.HealthMonitor;
 import io.chainfs.metadata.leader.health.LinkGraph;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
@@ -51,7 +50,6 @@ final class ClusterLeader implements Leader {
   private final ReplicaUpdateSender updateSender;
   private final ReplicationManager replication;
   private final PipelineRecoveryLog recoveryLog;
-  
 
   ClusterLeader(LeaderContext context, Settings settings, LeaderMetrics metrics) {
     leaseTimeout = settings.get(LeaderSettings.LEASE_TIMEOUT);
@@ -113,8 +111,6 @@ final class ClusterLeader implements Leader {
   public Duration getLeaseTimeout() {
     return leaseTimeout;
   }
-
-  
 
   @Override
   public void close() {

@@ -1,6 +1,5 @@
 package io.chainfs.metadata.server;
 
-import io.chainfs.metadata.status.StatusMonitor;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.config.Settings;
@@ -10,6 +9,7 @@ import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.member.GroupMember;
 import io.chainfs.metadata.service.MetadataService;
+import io.chainfs.metadata.status.StatusMonitor;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.Authority;
@@ -74,15 +74,17 @@ final class ServiceHost implements GroupMember.Service {
         (peer, request) ->
             CompletableFuture.completedFuture(
                 member.getStatus().toBuilder()
-                    .setClusterId(clusterId).setStatusUrl(statusUrl)
+                    .setClusterId(clusterId)
+                    .setStatusUrl(statusUrl)
                     .setClusterUuid(newService.getClusterUuid())
                     .build()));
 
     Gauge.builder("chainfs.raft.term", () -> member.getStatus().getTerm()).register(registry);
     Gauge.builder("chainfs.raft.applied.index", () -> member.getStatus().getAppliedLogIndex())
         .register(registry);
-    Gauge.builder("chainfs.raft.leader", () -> member.getStatus().getLeader() ? 1 : 0).register(registry);
-Gauge.builder("chainfs.raft.voting", () -> member.getStatus().getVoting() ? 1 : 0)
+    Gauge.builder("chainfs.raft.leader", () -> member.getStatus().getLeader() ? 1 : 0)
+        .register(registry);
+    Gauge.builder("chainfs.raft.voting", () -> member.getStatus().getVoting() ? 1 : 0)
         .register(registry);
     if (!statusUrl.isEmpty()) {
       StatusMonitor monitor = new StatusMonitor(network, member.getLog()::getMemberAddresses);

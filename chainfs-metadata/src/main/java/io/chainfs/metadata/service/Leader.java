@@ -45,7 +45,6 @@ public interface Leader extends StateListener {
 
   Duration getLeaseTimeout();
 
-
   /** Cancels all timers. No other call follows. */
   void close();
 }

@@ -158,8 +158,6 @@ public final class MetadataService {
     return ClusterIdentity.isOwnNode(getState(), history.getStorageId(), history.getClusterUuid());
   }
 
-
-
   private <Q extends MessageLite, R extends MessageLite> void registerMethod(
       RpcServer rpcServer, RpcMethod<Q, R> method) {
     RpcServer.Handler<Q, R> handler =

@@ -17,4 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param current whether {@code report} is recent
  * @param flushHistory by Unix time in milliseconds
  */
-record ClusterView(long timeMillis, Map<String, Optional<MemberStatus>> members, @Nullable StatusReport report, Duration reportAge, boolean current, NavigableMap<Long, FlushSummary> flushHistory) {}
+record ClusterView(
+    long timeMillis,
+    Map<String, Optional<MemberStatus>> members,
+    @Nullable StatusReport report,
+    Duration reportAge,
+    boolean current,
+    NavigableMap<Long, FlushSummary> flushHistory) {}

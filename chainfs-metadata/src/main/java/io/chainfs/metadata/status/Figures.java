@@ -1,13 +1,15 @@
 package io.chainfs.metadata.status;
 
 import java.time.Instant;
-import java.util.Locale;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 
 /** The number formats of the status page. */
 final class Figures {
-  private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss 'UTC'", Locale.ROOT).withZone(ZoneOffset.UTC);
+  private static final DateTimeFormatter TIME_FORMAT =
+      DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss 'UTC'", Locale.ROOT)
+          .withZone(ZoneOffset.UTC);
 
   private Figures() {}
 
@@ -20,7 +22,9 @@ final class Figures {
   }
 
   static String formatLatency(long micros) {
-    return micros == 0 ? "-" : String.format(Locale.ROOT, micros < 10_000 ? "%.2f ms" : "%,.0f ms", micros / 1e3);
+    return micros == 0
+        ? "-"
+        : String.format(Locale.ROOT, micros < 10_000 ? "%.2f ms" : "%,.0f ms", micros / 1e3);
   }
 
   static String formatTime(long timeMillis) {

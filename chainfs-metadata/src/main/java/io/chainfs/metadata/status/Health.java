@@ -1,5 +1,7 @@
 package io.chainfs.metadata.status;
 
+import static java.util.stream.Collectors.joining;
+
 import io.chainfs.metadata.leader.runtime.LeaderMetrics;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.MemberStatus;
@@ -10,7 +12,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import static java.util.stream.Collectors.joining;
 
 /**
  * The overall state of a cluster.
@@ -20,13 +21,24 @@ import static java.util.stream.Collectors.joining;
  */
 record Health(List<String> outages, List<String> warnings) {
   private static final int MIN_AVAILABLE_PERCENT = 15;
-  private static final List<NodeState> FAULT_STATES = List.of(NodeState.NODE_DEAD, NodeState.NODE_UNREACHABLE, NodeState.NODE_SLOW, NodeState.NODE_FULL);
+  private static final List<NodeState> FAULT_STATES =
+      List.of(
+          NodeState.NODE_DEAD,
+          NodeState.NODE_UNREACHABLE,
+          NodeState.NODE_SLOW,
+          NodeState.NODE_FULL);
 
   static Health assessCluster(ClusterView view) {
     Health health = new Health(new ArrayList<>(), new ArrayList<>());
     Collection<Optional<MemberStatus>> members = view.members().values();
-    addCount(health.warnings, members.stream().filter(Optional::isEmpty).count(), "unreachable metadata member");
-    addCount(health.warnings, members.stream().flatMap(Optional::stream).filter(member -> !member.getVoting()).count(), "non-voting metadata member");
+    addCount(
+        health.warnings,
+        members.stream().filter(Optional::isEmpty).count(),
+        "unreachable metadata member");
+    addCount(
+        health.warnings,
+        members.stream().flatMap(Optional::stream).filter(member -> !member.getVoting()).count(),
+        "non-voting metadata member");
     StatusReport report = view.report();
     if (report != null && view.current()) {
       health.assessReport(report);
@@ -51,14 +63,21 @@ record Health(List<String> outages, List<String> warnings) {
   private void assessReport(StatusReport report) {
     ClusterSummary summary = report.getSummary();
     if (!report.getWritable()) {
-      outages.add("writes are impossible, because fewer than 3 storage hosts are up with free space");
+      outages.add(
+          "writes are impossible, because fewer than 3 storage hosts are up with free space");
     }
     addCount(outages, summary.getMissingBlockCount(), "missing block");
     addCount(warnings, summary.getUnderReplicatedBlockCount(), "under-replicated block");
     for (NodeState state : FAULT_STATES) {
-      addCount(warnings, report.getNodesList().stream().filter(node -> node.getState() == state).count(), LeaderMetrics.formatState(state) + " storage node");
+      addCount(
+          warnings,
+          report.getNodesList().stream().filter(node -> node.getState() == state).count(),
+          LeaderMetrics.formatState(state) + " storage node");
     }
-    addCount(warnings, report.getNodesList().stream().mapToLong(node -> node.getLoad().getFailedDiskCount()).sum(), "failed disk");
+    addCount(
+        warnings,
+        report.getNodesList().stream().mapToLong(node -> node.getLoad().getFailedDiskCount()).sum(),
+        "failed disk");
     addCount(warnings, summary.getQuarantinedReplicaCount(), "quarantined replica");
     if (summary.getAvailableBytes() < summary.getCapacityBytes() / 100 * MIN_AVAILABLE_PERCENT) {
       warnings.add("less than " + MIN_AVAILABLE_PERCENT + "% of the capacity is available");

@@ -5,9 +5,9 @@ import java.util.List;
 /** Builds an HTML document in which every value is escaped. */
 final class HtmlWriter {
   /** A table cell. */
-record Link(String text, String url) {}
+  record Link(String text, String url) {}
 
-private final StringBuilder html = new StringBuilder();
+  private final StringBuilder html = new StringBuilder();
 
   /** Appends trusted markup, with each {@code {}} replaced by the next value as text. */
   void appendMarkup(String template, Object... values) {

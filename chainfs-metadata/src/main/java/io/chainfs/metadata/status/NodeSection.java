@@ -17,25 +17,39 @@ final class NodeSection {
   private static final int MAX_TABLE_ROWS = 100;
 
   /** The RPC method, system call and socket address around the cause of a failed call. */
-  private static final Pattern CALL_DETAILS = Pattern.compile("^\\w+ to \\S+ failed: |\\w+\\(\\.\\.\\) failed( with error\\(-?\\d+\\))?: |: \\S*/\\S+:\\d+$");
+  private static final Pattern CALL_DETAILS =
+      Pattern.compile(
+          "^\\w+ to \\S+ failed: |\\w+\\(\\.\\.\\) failed( with error\\(-?\\d+\\))?: |: \\S*/\\S+:\\d+$");
 
   private NodeSection() {}
 
   static void appendNodes(HtmlWriter html, StatusReport report) {
-    List<NodeInfo> nodes = report.getNodesList().stream().sorted(Comparator.comparing(NodeInfo::getAddress)).toList();
-    html.appendMarkup("<h2>{}</h2><div class=\"legend\">", StatusPage.formatTitle("Storage nodes", nodes.size(), report.getSummary().getNodeCount()));
+    List<NodeInfo> nodes =
+        report.getNodesList().stream().sorted(Comparator.comparing(NodeInfo::getAddress)).toList();
+    html.appendMarkup(
+        "<h2>{}</h2><div class=\"legend\">",
+        StatusPage.formatTitle("Storage nodes", nodes.size(), report.getSummary().getNodeCount()));
     nodes.stream()
         .collect(Collectors.groupingBy(NodeInfo::getState, TreeMap::new, Collectors.counting()))
-        .forEach((state, count) -> {
+        .forEach(
+            (state, count) -> {
               String name = LeaderMetrics.formatState(state);
-              html.appendMarkup("<span><span class=\"node {}\"></span> {} {}</span>", name, count, name);
+              html.appendMarkup(
+                  "<span><span class=\"node {}\"></span> {} {}</span>", name, count, name);
             });
     html.appendMarkup("</div><div class=\"racks\">");
     nodes.stream()
         .collect(Collectors.groupingBy(NodeInfo::getRack, TreeMap::new, Collectors.toList()))
         .forEach((rack, rackNodes) -> appendRack(html, rack, rackNodes));
     html.appendMarkup("</div>");
-    appendUnhealthyNodes(html, nodes.stream().filter(node -> node.getState() != NodeState.NODE_HEALTHY || node.getLoad().getFailedDiskCount() > 0).toList());
+    appendUnhealthyNodes(
+        html,
+        nodes.stream()
+            .filter(
+                node ->
+                    node.getState() != NodeState.NODE_HEALTHY
+                        || node.getLoad().getFailedDiskCount() > 0)
+            .toList());
   }
 
   static String formatReason(String reason) {
@@ -49,7 +63,13 @@ final class NodeSection {
       NodeLoad load = node.getLoad();
       html.appendMarkup(
           "<span class=\"node {}\" title=\"{} {}: {}, {} streams, {} used, {} available\"></span>\n",
-          state, node.getHost(), node.getAddress(), state, load.getStreamCount(), Units.formatSize(load.getUsedBytes()), Units.formatSize(load.getAvailableBytes()));
+          state,
+          node.getHost(),
+          node.getAddress(),
+          state,
+          load.getStreamCount(),
+          Units.formatSize(load.getUsedBytes()),
+          Units.formatSize(load.getAvailableBytes()));
     }
     html.appendMarkup("</div></div>");
   }
@@ -58,10 +78,20 @@ final class NodeSection {
     html.appendTable(
         StatusPage.formatTitle("Unhealthy nodes", MAX_TABLE_ROWS, nodes.size()),
         List.of("Host", "Address", "Rack", "State", "Last heartbeat", "Failed disks", "Reason"),
-        nodes.stream().limit(MAX_TABLE_ROWS)
-            .map(node -> List.<Object>of(node.getHost(), node.getAddress(), node.getRack(), LeaderMetrics.formatState(node.getState()),
-                node.getHeartbeatAgeMillis() < 0 ? "before the election" : node.getHeartbeatAgeMillis() / 1000 + " s ago",
-                node.getLoad().getFailedDiskCount(), formatReason(node.getStateReason())))
+        nodes.stream()
+            .limit(MAX_TABLE_ROWS)
+            .map(
+                node ->
+                    List.<Object>of(
+                        node.getHost(),
+                        node.getAddress(),
+                        node.getRack(),
+                        LeaderMetrics.formatState(node.getState()),
+                        node.getHeartbeatAgeMillis() < 0
+                            ? "before the election"
+                            : node.getHeartbeatAgeMillis() / 1000 + " s ago",
+                        node.getLoad().getFailedDiskCount(),
+                        formatReason(node.getStateReason())))
             .toList());
   }
 }

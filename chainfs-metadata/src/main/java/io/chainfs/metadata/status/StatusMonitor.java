@@ -55,14 +55,25 @@ public final class StatusMonitor {
     }
     String advertised = TransportSettings.getAdvertisedAddress(settings);
     if (address.startsWith("0.0.0.0:") || address.startsWith("[::]:")) {
-      address = advertised.substring(0, advertised.lastIndexOf(':')) + address.substring(address.lastIndexOf(':'));
+      address =
+          advertised.substring(0, advertised.lastIndexOf(':'))
+              + address.substring(address.lastIndexOf(':'));
     }
-    return (settings.get(TransportSettings.TLS_DIRECTORY).isEmpty() ? "http://" : "https://") + address + "/";
+    return (settings.get(TransportSettings.TLS_DIRECTORY).isEmpty() ? "http://" : "https://")
+        + address
+        + "/";
   }
 
   public String renderPage() {
     Duration age = Duration.ofNanos(loop.nanoTime() - reportNanos);
-    return StatusPage.renderPage(new ClusterView(loop.currentTimeMillis(), members, report, age, report != null && age.compareTo(MAX_CURRENT_AGE) <= 0, flushHistory));
+    return StatusPage.renderPage(
+        new ClusterView(
+            loop.currentTimeMillis(),
+            members,
+            report,
+            age,
+            report != null && age.compareTo(MAX_CURRENT_AGE) <= 0,
+            flushHistory));
   }
 
   public void close() {
@@ -77,10 +88,16 @@ public final class StatusMonitor {
     flushHistory.headMap(loop.currentTimeMillis() - HISTORY_DURATION.toMillis()).clear();
     for (String address : addresses) {
       rpc.call(address, GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), MEMBER_TIMEOUT)
-          .whenComplete((status, error) -> {
+          .whenComplete(
+              (status, error) -> {
                 members.put(address, Optional.ofNullable(status));
                 if (error == null && status.getLeader()) {
-                  rpc.call(address, AdminMethods.GET_STATUS_REPORT, Empty.getDefaultInstance(), REPORT_TIMEOUT).thenAccept(this::recordReport);
+                  rpc.call(
+                          address,
+                          AdminMethods.GET_STATUS_REPORT,
+                          Empty.getDefaultInstance(),
+                          REPORT_TIMEOUT)
+                      .thenAccept(this::recordReport);
                 }
               });
     }

@@ -1,5 +1,8 @@
 package io.chainfs.metadata.status;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.config.Units;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.FlushSummary;
@@ -13,8 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 /** Renders the read-only status page, which has no scripts and no external assets. */
 final class StatusPage {
@@ -34,7 +35,11 @@ final class StatusPage {
         <h1>ChainFS {}</h1>
         <p class="banner {}"><strong>{}:</strong> {}.</p>
         """,
-        time, report == null ? "" : report.getSummary().getClusterId(), health.getLevel(), health.getLevel(), health.describeCauses());
+        time,
+        report == null ? "" : report.getSummary().getClusterId(),
+        health.getLevel(),
+        health.getLevel(),
+        health.describeCauses());
     if (report == null || !view.current()) {
       appendMembers(html, view);
     }
@@ -50,13 +55,16 @@ final class StatusPage {
         view.current()
             ? "<p class=\"muted\">Figures of {} ({} s old) from the leader {}</p><main>"
             : "<h2>Outdated figures of {} ({} s old) from the former leader {}</h2><main class=\"outdated\">",
-        Figures.formatTime(view.timeMillis() - view.reportAge().toMillis()), view.reportAge().toSeconds(), report.getSummary().getLeaderAddress());
+        Figures.formatTime(view.timeMillis() - view.reportAge().toMillis()),
+        view.reportAge().toSeconds(),
+        report.getSummary().getLeaderAddress());
     appendSummary(html, report.getSummary());
     html.appendMarkup("<dl class=\"charts\">");
-    for (FlushChart chart : List.of(
-        new FlushChart("Flush rate", FlushSummary::getFlushesPerSecond, Figures::formatRate),
-        createLatencyChart("Flush p50", FlushSummary::getP50Micros),
-        createLatencyChart("Flush p99, worst head", FlushSummary::getWorstP99Micros))) {
+    for (FlushChart chart :
+        List.of(
+            new FlushChart("Flush rate", FlushSummary::getFlushesPerSecond, Figures::formatRate),
+            createLatencyChart("Flush p50", FlushSummary::getP50Micros),
+            createLatencyChart("Flush p99, worst head", FlushSummary::getWorstP99Micros))) {
       chart.appendChart(html, view, report.getFlushes());
     }
     html.appendMarkup("</dl>");
@@ -70,7 +78,10 @@ final class StatusPage {
   }
 
   private static FlushChart createLatencyChart(String title, ToLongFunction<FlushSummary> micros) {
-    return new FlushChart(title, flushes -> (double) micros.applyAsLong(flushes), value -> Figures.formatLatency((long) value));
+    return new FlushChart(
+        title,
+        flushes -> (double) micros.applyAsLong(flushes),
+        value -> Figures.formatLatency((long) value));
   }
 
   private static void appendSummary(HtmlWriter html, ClusterSummary summary) {
@@ -84,47 +95,94 @@ final class StatusPage {
     figures.put("Under-replicated", Figures.formatCount(summary.getUnderReplicatedBlockCount()));
     figures.put("Missing blocks", Figures.formatCount(summary.getMissingBlockCount()));
     html.appendMarkup("<dl>");
-    figures.forEach((label, value) -> html.appendMarkup("<div><dt>{}</dt><dd>{}</dd></div>", label, value));
+    figures.forEach(
+        (label, value) -> html.appendMarkup("<div><dt>{}</dt><dd>{}</dd></div>", label, value));
     html.appendMarkup("</dl>\n");
   }
 
   private static void appendMembers(HtmlWriter html, ClusterView view) {
     List<List<Object>> rows = new ArrayList<>();
-    view.members().forEach((address, status) -> rows.add(status.map(StatusPage::describeMember).orElse(List.of(address, "unreachable", "-", "-"))));
+    view.members()
+        .forEach(
+            (address, status) ->
+                rows.add(
+                    status
+                        .map(StatusPage::describeMember)
+                        .orElse(List.of(address, "unreachable", "-", "-"))));
     html.appendTable("Metadata members", List.of("Address", "Role", "Term", "Applied index"), rows);
   }
 
   private static List<Object> describeMember(MemberStatus member) {
     String role = member.getVoting() ? "follower" : "non-voter";
     return List.of(
-        member.getStatusUrl().startsWith("http") ? new HtmlWriter.Link(member.getAddress(), member.getStatusUrl()) : member.getAddress(),
-        member.getLeader() ? "leader" : role, member.getTerm(), Figures.formatCount(member.getAppliedLogIndex()));
+        member.getStatusUrl().startsWith("http")
+            ? new HtmlWriter.Link(member.getAddress(), member.getStatusUrl())
+            : member.getAddress(),
+        member.getLeader() ? "leader" : role,
+        member.getTerm(),
+        Figures.formatCount(member.getAppliedLogIndex()));
   }
 
   private static void appendWriters(HtmlWriter html, StatusReport report) {
     html.appendTable(
         "Slowest writers",
-        List.of("File", "Host", "User", "Flush rate", "Mean flush", "Longest flush", "Chain", "Reported"),
+        List.of(
+            "File",
+            "Host",
+            "User",
+            "Flush rate",
+            "Mean flush",
+            "Longest flush",
+            "Chain",
+            "Reported"),
         report.getSlowestWritersList().stream()
-            .map(file -> List.<Object>of(file.getPath(), file.getHost(), file.getUser(), Figures.formatRate(file.getFlushesPerSecond()), Figures.formatLatency(file.getMeanFlushMicros()), Figures.formatLatency(file.getMaxFlushMicros()), String.join(", ", file.getChainAddressesList()), file.getLeaseAgeMillis() / 1000 + " s ago"))
+            .map(
+                file ->
+                    List.<Object>of(
+                        file.getPath(),
+                        file.getHost(),
+                        file.getUser(),
+                        Figures.formatRate(file.getFlushesPerSecond()),
+                        Figures.formatLatency(file.getMeanFlushMicros()),
+                        Figures.formatLatency(file.getMaxFlushMicros()),
+                        String.join(", ", file.getChainAddressesList()),
+                        file.getLeaseAgeMillis() / 1000 + " s ago"))
             .toList());
   }
 
   private static void appendRecoveries(HtmlWriter html, StatusReport report) {
     html.appendTable(
-        formatTitle("Pending lease recoveries", report.getRecoveringFilesCount(), report.getSummary().getPendingRecoveryCount()),
+        formatTitle(
+            "Pending lease recoveries",
+            report.getRecoveringFilesCount(),
+            report.getSummary().getPendingRecoveryCount()),
         List.of("File", "Reason"),
-        report.getRecoveringFilesList().stream().map(file -> List.<Object>of(file.getPath(), file.getPendingReason())).toList());
+        report.getRecoveringFilesList().stream()
+            .map(file -> List.<Object>of(file.getPath(), file.getPendingReason()))
+            .toList());
     html.appendTable(
-        formatTitle("Pipeline recoveries under this leader", report.getPipelineRecoveriesCount(), report.getSummary().getPipelineRecoveryCount()),
+        formatTitle(
+            "Pipeline recoveries under this leader",
+            report.getPipelineRecoveriesCount(),
+            report.getSummary().getPipelineRecoveryCount()),
         List.of("Time", "File", "Block", "Suspected node", "Duration", "Cause"),
         report.getPipelineRecoveriesList().stream()
-            .map(recovery -> List.<Object>of(Figures.formatTime(recovery.getTimeMillis()), recovery.getPath(), recovery.getBlockId(), recovery.getSuspectAddress(), recovery.getDurationMillis() + " ms", NodeSection.formatReason(recovery.getCause())))
+            .map(
+                recovery ->
+                    List.<Object>of(
+                        Figures.formatTime(recovery.getTimeMillis()),
+                        recovery.getPath(),
+                        recovery.getBlockId(),
+                        recovery.getSuspectAddress(),
+                        recovery.getDurationMillis() + " ms",
+                        NodeSection.formatReason(recovery.getCause())))
             .toList());
   }
 
   static String formatTitle(String title, long shownCount, long totalCount) {
-    return shownCount < totalCount ? "%s (%d of %d)".formatted(title, shownCount, totalCount) : title;
+    return shownCount < totalCount
+        ? "%s (%d of %d)".formatted(title, shownCount, totalCount)
+        : title;
   }
 
   private static String readHead() {

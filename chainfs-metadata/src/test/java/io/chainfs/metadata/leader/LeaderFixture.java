@@ -1,8 +1,5 @@
 package io.chainfs.metadata.leader;
 
-import io.chainfs.metadata.status.StatusMonitor;
-import io.chainfs.protocol.GroupMethods;
-import io.chainfs.protocol.message.MemberStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -10,8 +7,10 @@ import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.service.MetadataService;
+import io.chainfs.metadata.status.StatusMonitor;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
@@ -25,6 +24,7 @@ import io.chainfs.protocol.message.ListNodesRequest;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
@@ -66,7 +66,7 @@ final class LeaderFixture {
   final MetadataChannel channel = createChannel(clientProcess);
 
   private final SimulatedLogGroup group = new SimulatedLogGroup(simulation, ADDRESSES);
-  
+
   private final List<MeterRegistry> registries = new ArrayList<>();
 
   LeaderFixture(int nodeCount) {
@@ -86,13 +86,22 @@ final class LeaderFixture {
       SimulatedProcess process = startProcess(address);
       MeterRegistry registry = new SimpleMeterRegistry();
       RpcServer server = startServer(process, address);
-server.register(GroupMethods.GET_MEMBER_STATUS, (peer, request) -> CompletableFuture.completedFuture(MemberStatus.newBuilder().setAddress(address).setVoting(true).setLeader(address.equals(getLeaderAddress())).build()));
-MetadataService service =
+      server.register(
+          GroupMethods.GET_MEMBER_STATUS,
+          (peer, request) ->
+              CompletableFuture.completedFuture(
+                  MemberStatus.newBuilder()
+                      .setAddress(address)
+                      .setVoting(true)
+                      .setLeader(address.equals(getLeaderAddress()))
+                      .build()));
+      MetadataService service =
           new MetadataService(
               process,
               group.startMember(address, process),
               group.getStore(address),
-              server, settings,
+              server,
+              settings,
               CLUSTER_ID,
               registry,
               new LeaderFactory(settings, registry),
@@ -100,7 +109,6 @@ MetadataService service =
       service.start();
       metadataProcesses.add(process);
       registries.add(registry);
-      
     }
     addNodes(nodeCount, node -> {});
   }

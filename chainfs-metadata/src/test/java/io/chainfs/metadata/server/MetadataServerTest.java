@@ -1,7 +1,5 @@
 package io.chainfs.metadata.server;
 
-import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.message.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +23,7 @@ import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.NodeLoad;
@@ -73,7 +72,7 @@ class MetadataServerTest {
       Stream.generate(MemberAddresses::findFreeAddress).limit(3).toList();
   private ServerFixture fixture;
   private long witnessedIndex;
-private volatile long registeringStorageId;
+  private volatile long registeringStorageId;
   private Authority authority = Authority.getDefaultInstance();
 
   @AfterEach
@@ -334,7 +333,11 @@ private volatile long registeringStorageId;
     RpcServer storageServer = new RpcServer(storageNetwork.getEventLoop());
     storageServer.register(
         StorageMethods.CHECK_READY,
-        (peer, request) -> request.getStorageId() == registeringStorageId ? CompletableFuture.failedFuture(new ChainFsException(ErrorCode.UNAVAILABLE, "not registered")) : CompletableFuture.completedFuture(Empty.getDefaultInstance()));
+        (peer, request) ->
+            request.getStorageId() == registeringStorageId
+                ? CompletableFuture.failedFuture(
+                    new ChainFsException(ErrorCode.UNAVAILABLE, "not registered"))
+                : CompletableFuture.completedFuture(Empty.getDefaultInstance()));
     for (String address : storageAddresses) {
       storageNetwork.listen(address, storageServer::accept);
     }
@@ -379,13 +382,14 @@ private volatile long registeringStorageId;
 
   /** Registers three storage nodes, and returns the first pipeline of a new file. */
   private Pipeline createFile(String path) throws IOException {
-    for (int index = 0; index < storageAddresses.size(); index++) { registeringStorageId = index + 1L;
+    for (int index = 0; index < storageAddresses.size(); index++) {
+      registeringStorageId = index + 1L;
       authority =
           fixture
               .callLeader(MembershipMethods.REGISTER_NODE, createRegistration(index))
               .getAuthority();
       registeringStorageId = 0;
-long logIndex = authority.getLogIndex();
+      long logIndex = authority.getLogIndex();
       assertThat(logIndex).isGreaterThanOrEqualTo(witnessedIndex);
       witnessedIndex = logIndex;
       fixture.callLeader(

@@ -52,7 +52,6 @@ final class FixedPlacementLeader implements Leader {
     return Duration.ofMinutes(1);
   }
 
-
   @Override
   public void close() {}
 }

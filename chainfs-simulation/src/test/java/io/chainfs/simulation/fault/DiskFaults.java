@@ -219,7 +219,7 @@ final class DiskFaults {
   private void unmountOneDisk(Injection injection) {
     for (StorageHost host :
         sampler.chooseSubset(cluster.getStorageHosts(), sampler.choose(List.of(0.3, 1.0)))) {
-      if (host.getDisks().size() > 1 && !host.hasUnmountedDisk()) {
+      if (host.isReady() && host.getDisks().size() > 1 && !host.hasUnmountedDisk()) {
         startWithoutDisks(injection, host, List.of(sampler.choose(host.getDisks())));
       }
     }

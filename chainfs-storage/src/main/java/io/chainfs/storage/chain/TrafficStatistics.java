@@ -9,7 +9,7 @@ import org.HdrHistogram.Histogram;
 public final class TrafficStatistics {
   private final Histogram flushLatencyMicros = new Histogram(2);
   private final Counter packets;
-private final Counter flushes;
+  private final Counter flushes;
   private final Counter receivedBytes;
   private final Counter corruptPackets;
 
@@ -18,7 +18,7 @@ private final Counter flushes;
 
   public TrafficStatistics(MeterRegistry meters) {
     flushes = meters.counter("chainfs.storage.flushes");
-packets = meters.counter("chainfs.storage.packets");
+    packets = meters.counter("chainfs.storage.packets");
     receivedBytes = meters.counter("chainfs.storage.received.bytes");
     corruptPackets = meters.counter("chainfs.storage.corrupt.packets");
   }
@@ -40,10 +40,11 @@ packets = meters.counter("chainfs.storage.packets");
   public void collectLoad(NodeLoad.Builder load) {
     load.setPacketCount(packetCount)
         .setWrittenBytes(byteCount)
-        .setFlushCount((int) flushLatencyMicros.getTotalCount()).setFlushP50Micros(flushLatencyMicros.getValueAtPercentile(50))
+        .setFlushCount((int) flushLatencyMicros.getTotalCount())
+        .setFlushP50Micros(flushLatencyMicros.getValueAtPercentile(50))
         .setFlushP99Micros(flushLatencyMicros.getValueAtPercentile(99));
     flushes.increment(load.getFlushCount());
-packets.increment((double) packetCount);
+    packets.increment((double) packetCount);
     receivedBytes.increment((double) byteCount);
     packetCount = 0;
     byteCount = 0;

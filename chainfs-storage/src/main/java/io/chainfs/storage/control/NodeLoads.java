@@ -18,6 +18,7 @@ final class NodeLoads {
           .setUsedBytes(total.getUsedBytes() + load.getUsedBytes())
           .setReplicaCount(total.getReplicaCount() + load.getReplicaCount())
           .setStreamCount(total.getStreamCount() + load.getStreamCount())
+          .setFlushCount(total.getFlushCount() + load.getFlushCount())
           .setPacketCount(total.getPacketCount() + load.getPacketCount())
           .setWrittenBytes(total.getWrittenBytes() + load.getWrittenBytes())
           .setSyncCount(total.getSyncCount() + load.getSyncCount())

@@ -1,8 +1,5 @@
 package io.chainfs.metadata.leader.admin;
 
-import io.chainfs.metadata.message.BlockRecord;
-import io.chainfs.metadata.message.ReplicaState;
-import java.util.ArrayList;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
@@ -10,19 +7,20 @@ import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.metadata.service.ServiceSettings;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.ListOpenFilesResponse;
-import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenFileInfo;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -126,7 +124,9 @@ public final class ClusterReporter {
   }
 
   private OpenFileInfo describeFile(OpenFile file, String path) {
-    return leases.getReports().describeWriter(file.getFileId())
+    return leases
+        .getReports()
+        .describeWriter(file.getFileId())
         .setFileId(file.getFileId())
         .setPath(path)
         .setClientId(file.getClientId())
@@ -140,10 +140,14 @@ public final class ClusterReporter {
 
   /** Later open blocks are usually prepared, not written. */
   private List<String> listChainAddresses(OpenFile file) {
-    BlockRecord block = file.getBlockIdsCount() == 0 ? null : runtime.getView().getBlock(file.getBlockIds(0));
-    return block == null ? List.of() : block.getReplicasList().stream()
-        .filter(replica -> replica.getState() == ReplicaState.REPLICA_VALID)
-        .map(replica -> runtime.getView().getLocation(replica).getAddress()).toList();
+    BlockRecord block =
+        file.getBlockIdsCount() == 0 ? null : runtime.getView().getBlock(file.getBlockIds(0));
+    return block == null
+        ? List.of()
+        : block.getReplicasList().stream()
+            .filter(replica -> replica.getState() == ReplicaState.REPLICA_VALID)
+            .map(replica -> runtime.getView().getLocation(replica).getAddress())
+            .toList();
   }
 
   /** Returns null for a deleted file. */

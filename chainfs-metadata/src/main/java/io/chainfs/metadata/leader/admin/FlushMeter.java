@@ -27,20 +27,27 @@ final class FlushMeter implements NodeRegistry.Listener {
   public void onLoadReported(NodeLoad load) {
     removeOldSamples();
     if (load.getFlushCount() > 0) {
-      samples.add(new Sample(runtime.getTimeMillis(), load.getFlushCount(), load.getFlushP50Micros(), load.getFlushP99Micros()));
+      samples.add(
+          new Sample(
+              runtime.getTimeMillis(),
+              load.getFlushCount(),
+              load.getFlushP50Micros(),
+              load.getFlushP99Micros()));
     }
   }
 
   FlushSummary summarizeFlushes() {
     removeOldSamples();
     long flushCount = samples.stream().mapToLong(Sample::flushCount).sum();
-    long windowMillis = Math.min(WINDOW_MILLIS, Math.max(1000, runtime.getTimeMillis() - startMillis));
+    long windowMillis =
+        Math.min(WINDOW_MILLIS, Math.max(1000, runtime.getTimeMillis() - startMillis));
     FlushSummary.Builder summary =
         FlushSummary.newBuilder()
             .setFlushesPerSecond(1000.0 * flushCount / windowMillis)
             .setWorstP99Micros(samples.stream().mapToLong(Sample::p99Micros).max().orElse(0));
     long fasterCount = 0;
-    for (Sample sample : samples.stream().sorted(Comparator.comparingLong(Sample::p50Micros)).toList()) {
+    for (Sample sample :
+        samples.stream().sorted(Comparator.comparingLong(Sample::p50Micros)).toList()) {
       if (2 * fasterCount < flushCount) {
         summary.setP50Micros(sample.p50Micros());
       }
@@ -50,7 +57,8 @@ final class FlushMeter implements NodeRegistry.Listener {
   }
 
   private void removeOldSamples() {
-    while (!samples.isEmpty() && runtime.getTimeMillis() - samples.element().timeMillis() >= WINDOW_MILLIS) {
+    while (!samples.isEmpty()
+        && runtime.getTimeMillis() - samples.element().timeMillis() >= WINDOW_MILLIS) {
       samples.remove();
     }
   }

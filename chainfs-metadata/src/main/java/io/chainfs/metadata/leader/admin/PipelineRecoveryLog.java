@@ -1,19 +1,18 @@
 package io.chainfs.metadata.leader.admin;
 
-import io.chainfs.protocol.message.PipelineRecoveryInfo;
-import java.util.Objects;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.PipelineRecoveryInfo;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,8 +51,9 @@ public final class PipelineRecoveryLog {
             runtime.getTimeMillis(),
             block.getStamp() == 0 ? block.getPendingStamp() : block.getStamp(),
             findSuspectAddress(block, request),
-replaceControlCharacters(cause.substring(0, Math.min(cause.length(), MAX_CAUSE_LENGTH)))));
-}
+            replaceControlCharacters(
+                cause.substring(0, Math.min(cause.length(), MAX_CAUSE_LENGTH)))));
+  }
 
   /** Takes a block whose pipeline was committed or that was sealed. */
   public void recordCommit(BlockRecord block) {
@@ -62,17 +62,27 @@ replaceControlCharacters(cause.substring(0, Math.min(cause.length(), MAX_CAUSE_L
       return;
     }
     long durationMillis = runtime.getTimeMillis() - start.timeMillis();
-    String path = Objects.requireNonNullElse(runtime.getView().getPath(block.getFileId()), "(deleted)");
-logger.info(
+    String path =
+        Objects.requireNonNullElse(runtime.getView().getPath(block.getFileId()), "(deleted)");
+    logger.info(
         "Recovered the pipeline of blockId={} path={}: oldStamp={} newStamp={} suspect={} durationMillis={} cause={}",
-        block.getBlockId(), replaceControlCharacters(path), start.oldStamp(),
+        block.getBlockId(),
+        replaceControlCharacters(path),
+        start.oldStamp(),
         block.getStamp(),
         start.suspectAddress(),
         durationMillis,
         start.cause());
     runtime.countEvent(LeaderEvent.PIPELINE_RECOVERED);
     recentRecoveries.addFirst(
-        PipelineRecoveryInfo.newBuilder().setTimeMillis(runtime.getContext().getEventLoop().currentTimeMillis()).setPath(path).setBlockId(block.getBlockId()).setSuspectAddress(start.suspectAddress()).setCause(start.cause()).setDurationMillis(durationMillis).build());
+        PipelineRecoveryInfo.newBuilder()
+            .setTimeMillis(runtime.getContext().getEventLoop().currentTimeMillis())
+            .setPath(path)
+            .setBlockId(block.getBlockId())
+            .setSuspectAddress(start.suspectAddress())
+            .setCause(start.cause())
+            .setDurationMillis(durationMillis)
+            .build());
     if (recentRecoveries.size() > RETAINED_RECOVERY_COUNT) {
       recentRecoveries.removeLast();
     }
@@ -98,5 +108,7 @@ logger.info(
         .orElse("none");
   }
 
-private static String replaceControlCharacters(String text) { return text.replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", " "); }
+  private static String replaceControlCharacters(String text) {
+    return text.replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", " ");
+  }
 }

@@ -23,7 +23,11 @@ public final class StatusReporter {
   private final PipelineRecoveryLog recoveryLog;
   private final FlushMeter flushes;
 
-  public StatusReporter(LeaderRuntime runtime, NodeRegistry registry, ClusterReporter reporter, PipelineRecoveryLog recoveryLog) {
+  public StatusReporter(
+      LeaderRuntime runtime,
+      NodeRegistry registry,
+      ClusterReporter reporter,
+      PipelineRecoveryLog recoveryLog) {
     this.runtime = runtime;
     this.registry = registry;
     this.reporter = reporter;
@@ -34,22 +38,37 @@ public final class StatusReporter {
 
   public void registerHandlers() {
     LeaderContext context = runtime.getContext();
-    context.register(AdminMethods.GET_STATUS_REPORT, (peer, request) -> context.awaitReadBarrier(RequestClass.MEMBERSHIP).thenApply(confirmed -> createReport()));
+    context.register(
+        AdminMethods.GET_STATUS_REPORT,
+        (peer, request) ->
+            context
+                .awaitReadBarrier(RequestClass.MEMBERSHIP)
+                .thenApply(confirmed -> createReport()));
   }
 
   private StatusReport createReport() {
     ClusterSummary summary = reporter.summarizeCluster();
-    ListOpenFilesRequest recovering = ListOpenFilesRequest.newBuilder().setOnlyRecovering(true).build();
+    ListOpenFilesRequest recovering =
+        ListOpenFilesRequest.newBuilder().setOnlyRecovering(true).build();
     return StatusReport.newBuilder()
         .setSummary(summary)
-        .setWritable(registry.canFormChain(node -> node.isServing() && node.hasSpace(summary.getDefaultBlockSize())))
+        .setWritable(
+            registry.canFormChain(
+                node -> node.isServing() && node.hasSpace(summary.getDefaultBlockSize())))
         .addAllNodes(
-            registry.getNodes().stream().map(registry::describeNode)
-                .sorted(Comparator.comparing(node -> node.getState() == NodeState.NODE_HEALTHY && node.getLoad().getFailedDiskCount() == 0))
-                .limit(MAX_NODE_COUNT).toList())
+            registry.getNodes().stream()
+                .map(registry::describeNode)
+                .sorted(
+                    Comparator.comparing(
+                        node ->
+                            node.getState() == NodeState.NODE_HEALTHY
+                                && node.getLoad().getFailedDiskCount() == 0))
+                .limit(MAX_NODE_COUNT)
+                .toList())
         .setFlushes(flushes.summarizeFlushes())
         .addAllSlowestWriters(reporter.listSlowestWriters(MAX_WRITER_COUNT))
-        .addAllRecoveringFiles(reporter.listOpenFiles(recovering, MAX_RECOVERING_FILE_COUNT).getFilesList())
+        .addAllRecoveringFiles(
+            reporter.listOpenFiles(recovering, MAX_RECOVERING_FILE_COUNT).getFilesList())
         .addAllPipelineRecoveries(recoveryLog.listRecentRecoveries())
         .build();
   }

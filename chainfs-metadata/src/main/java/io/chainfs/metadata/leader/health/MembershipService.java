@@ -155,7 +155,7 @@ public final class MembershipService {
     sequences.recordSequence(node.record, request.getDurableSequence());
 
     registry.notifyListeners(listener -> listener.onLoadReported(request.getLoad()));
-if (diskFailed) {
+    if (diskFailed) {
       registry.notifyListeners(listener -> listener.onDiskFailed(node));
     }
     if (request.getIdleOpenBlockIdsCount() > 0) {

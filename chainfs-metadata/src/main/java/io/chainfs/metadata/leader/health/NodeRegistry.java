@@ -1,6 +1,5 @@
 package io.chainfs.metadata.leader.health;
 
-import io.chainfs.protocol.message.NodeLoad;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
@@ -9,6 +8,7 @@ import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.service.ServiceSettings;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.NodeInfo;
+import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.NodeState;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ public final class NodeRegistry {
 
     default void onLoadReported(NodeLoad load) {}
 
-default void onDiskFailed(Node node) {}
+    default void onDiskFailed(Node node) {}
 
     /** The node has open replicas of these blocks, and no stream writes to them. */
     default void onIdleOpenBlocks(Node node, List<Long> blockIds) {}
@@ -125,7 +125,8 @@ default void onDiskFailed(Node node) {}
             .setAddress(node.getAddress())
             .setHost(node.getHost())
             .setRack(node.record.getRack())
-            .setHeartbeatAgeMillis(!node.hasSentHeartbeat() ? -1 : runtime.getTimeMillis() - node.heartbeatMillis)
+            .setHeartbeatAgeMillis(
+                !node.hasSentHeartbeat() ? -1 : runtime.getTimeMillis() - node.heartbeatMillis)
             .setLoad(node.load.toBuilder().clearLinks());
     boolean decommissioning = node.record.getDecommissioning();
     long replicaCount =

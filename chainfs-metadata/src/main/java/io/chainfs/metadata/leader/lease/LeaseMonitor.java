@@ -32,7 +32,7 @@ public final class LeaseMonitor {
 
   private final LeaderRuntime runtime;
   private final long timeoutMillis;
-private final WriterReports reports = new WriterReports();
+  private final WriterReports reports = new WriterReports();
 
   /** The time of the last renewal by file ID, oldest first. */
   private final Map<Long, Long> renewalMillis = new LinkedHashMap<>();
@@ -57,9 +57,12 @@ private final WriterReports reports = new WriterReports();
     renewalMillis.put(fileId, runtime.getTimeMillis());
   }
 
-  public WriterReports getReports() { return reports; }
+  public WriterReports getReports() {
+    return reports;
+  }
 
-public void cancelTimer(long fileId) { reports.removeFile(fileId);
+  public void cancelTimer(long fileId) {
+    reports.removeFile(fileId);
     renewalMillis.remove(fileId);
   }
 
@@ -72,7 +75,14 @@ public void cancelTimer(long fileId) { reports.removeFile(fileId);
   private CompletableFuture<RenewLeasesResponse> handleRenewal(
       PeerIdentity peer, RenewLeasesRequest request) {
     Caller caller = Permissions.createCaller(peer);
-reports.recordRenewal(request, handle -> { OpenFile file = findLeasedFile(handle.getFileId()); return file != null && file.getLeaseEpoch() == handle.getLeaseEpoch() && Permissions.mayUseLease(caller, file); });
+    reports.recordRenewal(
+        request,
+        handle -> {
+          OpenFile file = findLeasedFile(handle.getFileId());
+          return file != null
+              && file.getLeaseEpoch() == handle.getLeaseEpoch()
+              && Permissions.mayUseLease(caller, file);
+        });
     RenewLeasesResponse response = renewLeases(caller, request.getHandlesList());
     if (response.getLostHandlesCount() == 0) {
       return CompletableFuture.completedFuture(response);

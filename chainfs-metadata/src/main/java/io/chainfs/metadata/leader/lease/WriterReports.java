@@ -21,30 +21,43 @@ public final class WriterReports {
 
   /** Returns the files with the longest flushes. */
   public List<Long> listSlowestFileIds(int limit) {
-    return reportsByFileId.values().stream().map(Report::statistics)
+    return reportsByFileId.values().stream()
+        .map(Report::statistics)
         .filter(statistics -> statistics.getMaxFlushMicros() > 0)
         .sorted(Comparator.comparingLong(WriterStatistics::getMaxFlushMicros).reversed())
-        .limit(limit).map(WriterStatistics::getFileId).toList();
+        .limit(limit)
+        .map(WriterStatistics::getFileId)
+        .toList();
   }
 
   public OpenFileInfo.Builder describeWriter(long fileId) {
-    Report report = reportsByFileId.getOrDefault(fileId, new Report("", WriterStatistics.getDefaultInstance()));
+    Report report =
+        reportsByFileId.getOrDefault(fileId, new Report("", WriterStatistics.getDefaultInstance()));
     WriterStatistics statistics = report.statistics();
     return OpenFileInfo.newBuilder()
         .setHost(report.host())
-        .setFlushesPerSecond(1000.0 * statistics.getFlushCount() / Math.max(1, statistics.getIntervalMillis()))
+        .setFlushesPerSecond(
+            1000.0 * statistics.getFlushCount() / Math.max(1, statistics.getIntervalMillis()))
         .setMeanFlushMicros(statistics.getMeanFlushMicros())
         .setMaxFlushMicros(statistics.getMaxFlushMicros());
   }
 
   /** Ignores the files whose lease the caller does not hold. */
   void recordRenewal(RenewLeasesRequest request, Predicate<WriterHandle> isHeld) {
-    String host = request.getHost().substring(0, Math.min(request.getHost().length(), MAX_HOST_LENGTH));
+    String host =
+        request.getHost().substring(0, Math.min(request.getHost().length(), MAX_HOST_LENGTH));
     Map<Long, WriterStatistics> statisticsByFileId = new HashMap<>();
-    request.getStatisticsList().forEach(statistics -> statisticsByFileId.put(statistics.getFileId(), statistics));
+    request
+        .getStatisticsList()
+        .forEach(statistics -> statisticsByFileId.put(statistics.getFileId(), statistics));
     for (WriterHandle handle : request.getHandlesList()) {
       if (isHeld.test(handle)) {
-        reportsByFileId.put(handle.getFileId(), new Report(host, statisticsByFileId.getOrDefault(handle.getFileId(), WriterStatistics.getDefaultInstance())));
+        reportsByFileId.put(
+            handle.getFileId(),
+            new Report(
+                host,
+                statisticsByFileId.getOrDefault(
+                    handle.getFileId(), WriterStatistics.getDefaultInstance())));
       }
     }
   }

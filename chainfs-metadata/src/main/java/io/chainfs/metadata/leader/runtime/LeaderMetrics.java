@@ -35,7 +35,7 @@ public final class LeaderMetrics {
     registerGauge(registry, "available.bytes", ClusterSummary::getAvailableBytes);
     registerGauge(registry, "used.bytes", ClusterSummary::getUsedBytes);
     registerGauge(registry, "writable.nodes", ClusterSummary::getWritableNodeCount);
-registerGauge(registry, "files", ClusterSummary::getFileCount);
+    registerGauge(registry, "files", ClusterSummary::getFileCount);
     registerGauge(registry, "blocks", ClusterSummary::getBlockCount);
     registerGauge(registry, "open.files", ClusterSummary::getOpenFileCount);
     registerGauge(registry, "repair.backlog", ClusterSummary::getRepairBacklog);
