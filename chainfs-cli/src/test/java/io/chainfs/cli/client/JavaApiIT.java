@@ -9,6 +9,7 @@ import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.DirectoryPage;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.PipelineRecovery;
 import io.chainfs.client.error.LeaseHeldException;
 import io.chainfs.client.error.LeaseLostException;
 import io.chainfs.client.error.PathExistsException;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -130,6 +132,21 @@ class JavaApiIT {
               })
           .isInstanceOf(LeaseLostException.class);
     }
+  }
+
+  @Test
+  void streamChangesItsClassWithoutARebuild() throws IOException {
+    List<PipelineRecovery> recoveries = new CopyOnWriteArrayList<>();
+    client.setRecoveryListener(recoveries::add);
+    try (ChainFsOutputStream output = client.create("/bulk-then-log")) {
+      output.write(new byte[700 << 10]);
+      for (int index = 0; index < 20; index++) {
+        output.write(index);
+        output.flush();
+      }
+    }
+    // A loaded host may cause a rebuild, but that blames a node.
+    assertThat(recoveries).noneMatch(recovery -> recovery.blamedAddress().isEmpty());
   }
 
   @Test

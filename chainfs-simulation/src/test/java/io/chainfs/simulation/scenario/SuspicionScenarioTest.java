@@ -67,6 +67,30 @@ class SuspicionScenarioTest extends Scenario {
   }
 
   @Test
+  void brokenLinkIsFoundWhileABulkStreamWaitsForCredit() {
+    file.writeAndFlush(300);
+    List<StorageHost> chain = file.locateChain();
+    cluster
+        .getStorageHosts()
+        .forEach(host -> host.getJournalDisk().setAddedLatency(Duration.ofMillis(10)));
+    CompletableFuture<?>[] bulkWrites =
+        IntStream.range(0, 6)
+            .mapToObj(
+                index -> {
+                  ScenarioFile bulk = new ScenarioFile(cluster, "bulk" + index, 4 << 20, 4 << 20);
+                  return bulk.startWrite(4 << 20).thenCompose(written -> bulk.startClose());
+                })
+            .toArray(CompletableFuture<?>[]::new);
+    simulation.runFor(Duration.ofMillis(40));
+    assertThat(bulkWrites).noneMatch(CompletableFuture::isDone);
+
+    network.partition(chain.get(1).getName(), chain.get(2).getName());
+
+    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofSeconds(1));
+    file.closeAndVerify();
+  }
+
+  @Test
   void pauseOfTheWriterRaisesNoSuspicion() {
     file.writeAndFlush(40_000);
     CompletableFuture<Long> flush = file.startFlush(300);

@@ -93,7 +93,8 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
 
   /** Returns whether {@code request} comes from this stream's sender, at the stream's offset. */
   boolean canResume(OpenStream request, UpstreamLink newUpstream) {
-    return newUpstream.getPeer().equals(upstream.getPeer())
+    return newUpstream.getPeer().name().equals(upstream.getPeer().name())
+        && newUpstream.getPeer().role() == upstream.getPeer().role()
         && request.getPipeline().equals(pipeline)
         && request.getMemberIndex() == memberIndex
         && request.getStartLength() == appender.getReceivedLength();

@@ -12,7 +12,7 @@ import io.chainfs.protocol.message.PathRequest;
  * continues up to the file's block size.
  */
 final class BlockPlanner {
-  private static final long BULK_LOOKAHEAD_BYTES = 16 << 20;
+  private static final long FLUSHED_BULK_LOOKAHEAD_BYTES = 4 << 20;
   private static final long LOG_LOOKAHEAD_BYTES = 512 << 10;
 
   /** The least room left in a block that is already longer than a log's block should be. */
@@ -57,8 +57,10 @@ final class BlockPlanner {
     if (demand.bulk) {
       tickLength = demand.sendLength;
       previousTickLength = tickLength;
-      return demand.sendLength + Math.min(BULK_LOOKAHEAD_BYTES, blockSize / 2)
-          > last.getEndOffset();
+      // The window already runs ahead of the disks, and a block with a successor cannot be
+      // shortened.
+      long lookaheadBytes = demand.flushed ? FLUSHED_BULK_LOOKAHEAD_BYTES : LOG_LOOKAHEAD_BYTES;
+      return demand.sendLength + Math.min(lookaheadBytes, blockSize / 2) > last.getEndOffset();
     }
     long expectedLength = demand.sendLength + getLookaheadBytes(LOG_LOOKAHEAD_BYTES);
     if (expectedLength > last.getEndOffset()) {
