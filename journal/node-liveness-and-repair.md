@@ -31,3 +31,26 @@ a new leader that finds a half-finished move simply drops the target.
   until the answering node has been registered for 10 s.
 - With several nodes per host, a copy may go to the dead node's own host. If that node returned, two
   replicas on one host counted. The state machine now counts one replica per host.
+- That wait had a second hole (seed 882 of one branch). A member that returned between two polls kept the age of its
+  outage, so the length was decided while its fence was in flight. Its wait now restarts when it serves again, and a
+  member that returns during the copies starts a new attempt.
+
+## Liveness became durable
+
+After an election with one dead node, the new leader placed blocks there and caused 532 rebuilds. Sending heartbeats
+to all members would triple their number; one log entry per change is nearly free, and also carries the repair delay over.
+
+## Background work and the namespace thread
+
+A second event loop for all of cluster management was designed and not built. Placement and lease recovery would pay
+two handoffs and then queue behind repair's disk reads, and heartbeats arrive on the namespace's sockets anyway. What did
+block the loop was waiting for the block records of repair and inventory pages, so those reads moved to background threads.
+A periodic inventory now reads none while IDs match, which allows 20,000 replicas per second: 4.2 h for 300 million, computed.
+Neither was timed on a large state.
+
+The guess that this thread caused 1.3 s reads during mass rolls was not confirmed. With 2,000 writers at 20 ms that all roll
+every 8 s, and a drain, the slowest open took 71 ms (a548e33, one run). Applying entries was 42% of the loop's samples, and
+cluster management's own tasks under 8%.
+
+Lease recovery of 2,000 files took 544 to 1,020 ms at afac1f0. In the two faster runs the leader's loop was the limit: 60 to 120 ms
+to start them, 230 ms for 6,000 fence calls, and 130 to 190 ms to finish. One fence call per node and batch is the next step.

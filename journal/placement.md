@@ -40,3 +40,34 @@ in place of all nodes.
 Replacements and repair targets ignore the rings. Following them would send all of a failure's copies
 to a few nodes while writers are stalled. So each failure adds sets outside the rings, and nothing moves
 those blocks back: the advantage in data loss shrinks for long-lived data, the one in batching does not.
+
+## Two fanouts
+
+Four rings were too many for logs and too few for repair. Clusters of 12 used two rings and larger ones
+four, which halves the streams per link and is the suspected cause of the 67% scale-out. Repair had 16 sources.
+Logs now use two rings at every size, and bulk blocks 64. The log rings advance hourly through the same 64.
+
+`RepairRateTest` with `-DnodeCount=400 -DblockCount=600000` runs the production leader against simulated nodes
+that copy one block per 2 s, which is 128 MiB at `storage.repair.rate`. It repaired 4,396 blocks in 26 virtual
+seconds from 197 sources, 85% of the targets' limit. At that rate 75 TB take 55 minutes, with 115 MB/s per source.
+For this the scheduler prefers idle targets and counts slots per direction; those two were not measured separately.
+
+Computed for 400 machines that each lose all their data at 5% per year, independently. The yearly loss
+probability is 400 × 0.05 × sets per node × (0.05 × exposure in years)².
+
+| Rings | Sets | Exposure, with `repair.delay` | Loss per year | Loss if 3 machines fail at once | If 4 do |
+|---|---|---|---|---|---|
+| 4 | 1,600 | 5.2 h | 2.1e-7 | 0.015% | 0.06% |
+| 64 | 25,600 | 1.1 h | 1.5e-7 | 0.24% | 1% |
+| Random | 10.6 million | 1.1 h | 6e-5 | 100% | 100% |
+
+So 64 rings cost nothing under independent failures, and 16 times the risk under simultaneous ones, each of
+which then loses a sixteenth as much. Repairs still add sets outside the rings, so an old cluster tends toward the last row.
+
+## Partial partitions
+
+Avoiding only failed links lets a writer try pairs one by one, at half a second each, and a split of 400 nodes
+has 40,000 such pairs. Always pinging random peers would give standing evidence, but costs 24,000 pings per second
+on 400 nodes. So nodes probe only once a link has failed between two healthy nodes, and the working links give
+components. With the old writer, which named only nodes, 2 of 3 seeds of a 4/4 split still stalled over 3 s. With
+link suspects, 60 of 60 passed.

@@ -80,3 +80,41 @@ A node under much more bulk load than its peers is not judged. Only the journal 
 no client's link. Real disks have correlated noise: on six separate 1-core virtual machines, a node
 without an injected fault was excluded for 25 s in a 4-minute run, at 2.9 ms per sync against 0.6 ms.
 `slow.node.floor` is the remedy on such hardware.
+
+# Second design: one rule
+
+The design above grew to four classes and about 20 thresholds, several of which only suppressed others
+(saturation, lagging write-back, bulk load, elevated peers). It is in history up to 6b0110b. Its root
+problem was the input: pings waited behind backpressure, and pause *time* is not a delay. Nodes now
+report delays, and `OutlierRule` judges all of them.
+
+## Options, rejected by calculation
+
+- **One summed delay per node.** Noisy disks hide a node's pauses, as in the first design.
+- **A cumulative sum with linear decay.** At 3% spikes it is a random walk, and reaches any threshold.
+- **Capping each sample** so that one pause cannot evict. The cap also discards the size of a recurring
+  pause, so 200 ms every 2 s never gets there. Dropping the two largest samples of a window does the
+  same job without that loss. Chosen.
+- **Judging the timings in acks at the writer.** They serve the writer's suspicion; a writer still sees only three nodes.
+
+## Measurements
+
+32 cores, 12 nodes, 60 writers, `bench wal --prefill staggered`; `settling_s` of three alternating runs.
+
+| `--fault pause` | First design, 6b0110b | One rule, a548e33 |
+|---|---|---|
+| 45 ms of every 50 | 1.4, 2.1, 1.5 | 1.3, 1.3, 1.2 |
+| 10 ms of every 20 | 1.3, 2.2, 1.4 | 1.4, 1.4, 1.8 |
+| 100 ms per second | 5.1, 4.5, 4.7 | 2.4, 2.3, 2.2 |
+
+## What went wrong
+
+- With the old storage engine, one of two healthy runs of 2,000 writers collapsed (p99 13.6 s) and four
+  nodes were evicted. Cause and effect were not separated. Three runs on the new engine had no rebuild.
+- One of three short runs on cold JVMs had 325 planned rebuilds, the chains of about two links. Logging all
+  scores above half their threshold showed that nearly all were links, and that the links of a pausing node
+  were excluded before the node. Five pings are a poor sample of an end's pauses. A link's delay is now the least
+  of three heartbeats. The typical flush latency also rose too slowly from 0, which kept the tolerance at
+  2 to 3 ms while flushes took 13.
+- After a severe pause the next heartbeat comes after a third of the interval. That is safe only for the
+  queue delay, which reports a pause once; a running sync would appear in every sample.

@@ -117,6 +117,7 @@ public final class SeededRun {
             .set("metadata.cache.records", sampler.choose(List.of("8", "1000")))
             .set("placement.policy", sampler.choose(List.of("copyset", "random")))
             .set("rebalance.threshold.percent", "1")
+            .set("rebuild.budget", "64KiB")
             .set("storage.transfer.buffer.size", sampler.choose(List.of("64KiB", "32MiB")))
             .set("lease.timeout", leaseTimeout.toSeconds() + "s")
             .set("repair.delay", sampler.choose(List.of("1s", "5s")))

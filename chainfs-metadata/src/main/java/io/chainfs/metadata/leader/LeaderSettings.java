@@ -52,7 +52,7 @@ public final class LeaderSettings {
               "rebuild.budget",
               "16MiB",
               "Per storage node, the bytes of running pipeline rebuilds above which chains that still work wait for theirs.")
-          .withRange("256KiB", "64GiB");
+          .withRange("1KiB", "64GiB");
   public static final Setting<Duration> SLOW_NODE_FLOOR =
       Setting.ofDuration(
               "slow.node.floor",

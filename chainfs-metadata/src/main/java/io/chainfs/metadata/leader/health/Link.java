@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader.health;
 
+import java.util.Arrays;
 /** The connection between two storage nodes, whichever of them measured it. */
 final class Link {
   final Node first;
@@ -13,12 +14,18 @@ final class Link {
 
   boolean slow;
 
+private final long[] recentDelayMicros = new long[3];
+private int nextDelayIndex;
+
   Link(Node first, Node second) {
     this.first = first;
     this.second = second;
   }
 
-  boolean hasFailed() {
+  /** Adds a sample of the link's own delay, and returns the least of the last three. */
+long updatePersistentDelay(long delayMicros) { recentDelayMicros[nextDelayIndex] = delayMicros; nextDelayIndex = (nextDelayIndex + 1) % recentDelayMicros.length; return Arrays.stream(recentDelayMicros).min().orElseThrow(); }
+
+boolean hasFailed() {
     return failureMillis > successMillis;
   }
 

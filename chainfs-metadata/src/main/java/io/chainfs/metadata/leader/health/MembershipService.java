@@ -171,7 +171,7 @@ public final class MembershipService {
             : registry.heartbeatIntervals.getIdleMillis(nodeCount);
     liveness.recordHeartbeat(node, intervalMillis);
     return response
-        .setIntervalMillis(intervalMillis)
+        .setIntervalMillis(node.samplesRequested ? intervalMillis / 3 : intervalMillis)
         .setLeavePipelines(
             (node.isSlow() || node.isLeaving()) && registry.canFormChain(this::isSpare));
   }

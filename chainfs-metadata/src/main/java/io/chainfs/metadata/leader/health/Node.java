@@ -40,6 +40,10 @@ public final class Node {
   long heartbeatMillis;
   boolean draining;
   boolean inMaintenance;
+
+/** The node has reported a long pause, and an early heartbeat shows whether more follow. */
+boolean samplesRequested;
+
   private long uncomparedReplicaCount;
 
   /** The node is probed if no heartbeat arrives by this time. */

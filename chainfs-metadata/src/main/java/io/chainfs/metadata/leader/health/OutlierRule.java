@@ -75,7 +75,10 @@ final class OutlierRule<K> {
     return delayMicros - medianMicros >= toleranceMicros;
   }
 
-  /** Returns whether the sample is an outlier and its subject is slow. */
+  /** Returns whether three such samples would make a subject slow. */
+boolean isSevere(long delayMicros) { return (delayMicros - medianMicros) / toleranceMicros >= threshold && threshold <= MAX_WEIGHT; }
+
+/** Returns whether the sample is an outlier and its subject is slow. */
   boolean addSample(K subject, long delayMicros, long nowMillis) {
     Series series = seriesBySubject.computeIfAbsent(subject, unused -> new Series());
     double weight = Math.min(MAX_WEIGHT, (delayMicros - medianMicros) / toleranceMicros);

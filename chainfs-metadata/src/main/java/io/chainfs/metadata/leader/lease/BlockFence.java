@@ -24,7 +24,7 @@ final class BlockFence {
       Node node, ReplicaRecord replica, long length, boolean restarted, boolean sealed) {}
 
   /** How long working members may take after the first answer before they are replaced. */
-  private static final long GRACE_MILLIS = 250;
+  static final long GRACE_MILLIS = 250;
 
   /** How long a member must be unreachable before restarted members alone decide the length. */
   private static final long ROLLBACK_WAIT_MILLIS = 10_000;
@@ -198,6 +198,7 @@ final class BlockFence {
     member.calling = false;
     member.error = error;
     member.nextCallMillis = runtime.getTimeMillis() + RETRY_DELAY_MILLIS;
-    answerListener.run();
+    // The last answer, or a poll after the grace period, decides.
+if (members.stream().noneMatch(other -> other.calling && other.node.isResponsive())) { answerListener.run(); }
   }
 }

@@ -87,7 +87,8 @@ final class RecoveryAttempt {
   private void pollFences() {
     advance();
     if (!planned && isCurrent()) {
-      long delayMillis = Math.max(MIN_POLL_MILLIS, (runtime.getTimeMillis() - startMillis) / 10);
+      long elapsedMillis = runtime.getTimeMillis() - startMillis;
+long delayMillis = Math.max(BlockFence.GRACE_MILLIS - elapsedMillis, Math.max(MIN_POLL_MILLIS, elapsedMillis / 10));
       runtime.schedule(
           Duration.ofMillis(Math.min(delayMillis, MAX_POLL_INTERVAL.toMillis())), this::pollFences);
     }
