@@ -48,9 +48,10 @@ four, which halves the streams per link and is the suspected cause of the 67% sc
 Logs now use two rings at every size, and bulk blocks 64. The log rings advance hourly through the same 64.
 
 `RepairRateTest` with `-DnodeCount=400 -DblockCount=600000` runs the production leader against simulated nodes
-that copy one block per 2 s, which is 128 MiB at `storage.repair.rate`. It repaired 4,396 blocks in 26 virtual
+that copy one block per 2 s, which is 128 MiB at 64 MiB/s. It repaired 4,396 blocks in 26 virtual
 seconds from 197 sources, 85% of the targets' limit. At that rate 75 TB take 55 minutes, with 115 MB/s per source.
 For this the scheduler prefers idle targets and counts slots per direction; those two were not measured separately.
+With `repair.delay` that was 65 minutes, so `storage.repair.rate` rose to 80 MiB/s. The table uses the earlier 1.1 h.
 
 Computed for 400 machines that each lose all their data at 5% per year, independently. The yearly loss
 probability is 400 × 0.05 × sets per node × (0.05 × exposure in years)².

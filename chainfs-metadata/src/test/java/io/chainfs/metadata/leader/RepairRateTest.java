@@ -16,8 +16,8 @@ class RepairRateTest {
   private static final int BLOCK_COUNT = Integer.getInteger("blockCount", 10_000);
   private static final int BATCH_SIZE = 500;
 
-  /** 128 MiB at 64 MiB/s. */
-  private static final Duration COPY_DURATION = Duration.ofSeconds(2);
+  /** 128 MiB at the default {@code storage.repair.rate} of 80 MiB/s. */
+  private static final Duration COPY_DURATION = Duration.ofMillis(1600);
 
   @Test
   void repairOfBulkBlocksKeepsMostTargetsBusy() {
@@ -51,7 +51,7 @@ class RepairRateTest {
         failed.replicas.size(),
         repairSeconds,
         sourceCount);
-    double busySeconds = (double) failed.replicas.size() * COPY_DURATION.toSeconds();
+    double busySeconds = (double) failed.replicas.size() * COPY_DURATION.toMillis() / 1000;
     assertThat(busySeconds / repairSeconds / (NODE_COUNT - 1)).isGreaterThan(0.8);
   }
 

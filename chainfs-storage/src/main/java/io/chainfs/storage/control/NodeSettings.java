@@ -20,7 +20,7 @@ public final class NodeSettings {
   public static final Setting<Long> REPAIR_RATE =
       Setting.ofSize(
               "storage.repair.rate",
-              "64MiB",
+              "80MiB",
               "Bytes per second that this node copies for repair and rebalancing.")
           .withRange("64KiB", "64GiB")
           .asReloadable();

@@ -29,9 +29,9 @@ public final class HealthMonitor {
   private static final double SYNC_UNIT_BYTES = 1 << 20;
 
   // Per tick. The typical flush latency follows a rising load within about a second, but not one
-// stall. It falls over several seconds, because nodes clear their backlogs at different times.
-private static final double FLUSH_GROWTH = 1.2;
-private static final double FLUSH_SMOOTHING = 0.02;
+  // stall. It falls over several seconds, because nodes clear their backlogs at different times.
+  private static final double FLUSH_GROWTH = 1.2;
+  private static final double FLUSH_SMOOTHING = 0.02;
 
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
@@ -80,7 +80,7 @@ private static final double FLUSH_SMOOTHING = 0.02;
     if (node.hasTraffic() || !sampledLinks.isEmpty()) {
       addSample(queueRule, slowNodes, node, load.getQueueMicros());
     }
-node.samplesRequested = !node.isSlow() && queueRule.isSevere(load.getQueueMicros());
+    node.samplesRequested = !node.isSlow() && queueRule.isSevere(load.getQueueMicros());
     // One link does not show which of its ends is slow.
     LongSummaryStatistics roundTrips = summarizeRoundTrips(node);
     if (roundTrips.getCount() > 1) {
@@ -104,14 +104,21 @@ node.samplesRequested = !node.isSlow() && queueRule.isSevere(load.getQueueMicros
   }
 
   /**
- * A link's own delay is what the other links of its ends do not explain. Pings also sample the ends'
- * pauses, so only the part that persists over several heartbeats counts.
- */
-private void addLinkSample(Link link) {
- long explainedMicros = Math.max(summarizeRoundTrips(link.first).getMin(), summarizeRoundTrips(link.second).getMin())
-   + link.first.load.getQueueMicros() + link.second.load.getQueueMicros();
- addSample(linkRule, slowLinks, link, link.updatePersistentDelay(Math.max(0, link.roundTripMicros - explainedMicros)));
-}
+   * A link's own delay is what the other links of its ends do not explain. Pings also sample the
+   * ends' pauses, so only the part that persists over several heartbeats counts.
+   */
+  private void addLinkSample(Link link) {
+    long explainedMicros =
+        Math.max(
+                summarizeRoundTrips(link.first).getMin(), summarizeRoundTrips(link.second).getMin())
+            + link.first.load.getQueueMicros()
+            + link.second.load.getQueueMicros();
+    addSample(
+        linkRule,
+        slowLinks,
+        link,
+        link.updatePersistentDelay(Math.max(0, link.roundTripMicros - explainedMicros)));
+  }
 
   private LongSummaryStatistics summarizeRoundTrips(Node node) {
     long startMillis = registry.getCurrentSampleStartMillis();
@@ -142,7 +149,10 @@ private void addLinkSample(Link link) {
     if (flushMicros.length > 0) {
       // The lower quartile, because one slow node delays the flushes of several heads.
       double currentMicros = (double) flushMicros[flushMicros.length / 4];
-typicalFlushMicros = Math.max(typicalFlushMicros + FLUSH_SMOOTHING * (currentMicros - typicalFlushMicros), Math.min(currentMicros, Math.max(floorMicros, typicalFlushMicros) * FLUSH_GROWTH));
+      typicalFlushMicros =
+          Math.max(
+              typicalFlushMicros + FLUSH_SMOOTHING * (currentMicros - typicalFlushMicros),
+              Math.min(currentMicros, Math.max(floorMicros, typicalFlushMicros) * FLUSH_GROWTH));
     }
     for (OutlierRule<?> rule : List.of(diskRule, queueRule, networkRule, linkRule)) {
       rule.updateBaseline(

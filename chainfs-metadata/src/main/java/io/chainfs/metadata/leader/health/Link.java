@@ -1,6 +1,7 @@
 package io.chainfs.metadata.leader.health;
 
 import java.util.Arrays;
+
 /** The connection between two storage nodes, whichever of them measured it. */
 final class Link {
   final Node first;
@@ -14,8 +15,8 @@ final class Link {
 
   boolean slow;
 
-private final long[] recentDelayMicros = new long[3];
-private int nextDelayIndex;
+  private final long[] recentDelayMicros = new long[3];
+  private int nextDelayIndex;
 
   Link(Node first, Node second) {
     this.first = first;
@@ -23,9 +24,13 @@ private int nextDelayIndex;
   }
 
   /** Adds a sample of the link's own delay, and returns the least of the last three. */
-long updatePersistentDelay(long delayMicros) { recentDelayMicros[nextDelayIndex] = delayMicros; nextDelayIndex = (nextDelayIndex + 1) % recentDelayMicros.length; return Arrays.stream(recentDelayMicros).min().orElseThrow(); }
+  long updatePersistentDelay(long delayMicros) {
+    recentDelayMicros[nextDelayIndex] = delayMicros;
+    nextDelayIndex = (nextDelayIndex + 1) % recentDelayMicros.length;
+    return Arrays.stream(recentDelayMicros).min().orElseThrow();
+  }
 
-boolean hasFailed() {
+  boolean hasFailed() {
     return failureMillis > successMillis;
   }
 

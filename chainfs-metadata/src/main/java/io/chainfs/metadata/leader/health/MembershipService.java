@@ -150,13 +150,13 @@ public final class MembershipService {
   }
 
   private HeartbeatResponse.Builder applyHeartbeat(Node node, HeartbeatRequest request) {
-    boolean diskFailed = request.getLoad().getFailedDiskCount() > node.load.getFailedDiskCount();
+    boolean disksChanged = request.getLoad().getFailedDiskCount() != node.load.getFailedDiskCount();
     node.applyHeartbeat(request);
     sequences.recordSequence(node.record, request.getDurableSequence());
 
     registry.notifyListeners(listener -> listener.onLoadReported(request.getLoad()));
-    if (diskFailed) {
-      registry.notifyListeners(listener -> listener.onDiskFailed(node));
+    if (disksChanged) {
+      registry.notifyListeners(listener -> listener.onDisksChanged(node));
     }
     if (request.getIdleOpenBlockIdsCount() > 0) {
       registry.notifyListeners(

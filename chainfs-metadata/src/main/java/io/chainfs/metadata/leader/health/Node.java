@@ -41,8 +41,8 @@ public final class Node {
   boolean draining;
   boolean inMaintenance;
 
-/** The node has reported a long pause, and an early heartbeat shows whether more follow. */
-boolean samplesRequested;
+  /** The node has reported a long pause, and an early heartbeat shows whether more follow. */
+  boolean samplesRequested;
 
   private long uncomparedReplicaCount;
 

@@ -36,7 +36,8 @@ public final class NodeRegistry {
 
     default void onLoadReported(NodeLoad load) {}
 
-    default void onDiskFailed(Node node) {}
+    /** A disk has failed or has returned. */
+    default void onDisksChanged(Node node) {}
 
     /** The node has open replicas of these blocks, and no stream writes to them. */
     default void onIdleOpenBlocks(Node node, List<Long> blockIds) {}

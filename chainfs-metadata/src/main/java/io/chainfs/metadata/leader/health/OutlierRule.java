@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -35,6 +34,8 @@ final class OutlierRule<K> {
   /** Per sample, so that a peak halves in about 35 s. */
   private static final double PEAK_DECAY = 0.995;
 
+  private static final long RETENTION_MILLIS = 60_000;
+
   private static final class Series {
     final double[] weights = new double[WINDOW_SAMPLE_COUNT];
     int nextIndex;
@@ -58,6 +59,9 @@ final class OutlierRule<K> {
    * startMillis}.
    */
   void updateBaseline(long startMillis, double minToleranceMicros) {
+    seriesBySubject
+        .values()
+        .removeIf(series -> series.latestMillis < startMillis - RETENTION_MILLIS);
     List<Series> peers =
         seriesBySubject.values().stream()
             .filter(series -> series.latestMillis >= startMillis)
@@ -76,9 +80,11 @@ final class OutlierRule<K> {
   }
 
   /** Returns whether three such samples would make a subject slow. */
-boolean isSevere(long delayMicros) { return (delayMicros - medianMicros) / toleranceMicros >= threshold && threshold <= MAX_WEIGHT; }
+  boolean isSevere(long delayMicros) {
+    return (delayMicros - medianMicros) / toleranceMicros >= threshold && threshold <= MAX_WEIGHT;
+  }
 
-/** Returns whether the sample is an outlier and its subject is slow. */
+  /** Returns whether the sample is an outlier and its subject is slow. */
   boolean addSample(K subject, long delayMicros, long nowMillis) {
     Series series = seriesBySubject.computeIfAbsent(subject, unused -> new Series());
     double weight = Math.min(MAX_WEIGHT, (delayMicros - medianMicros) / toleranceMicros);
@@ -96,10 +102,6 @@ boolean isSevere(long delayMicros) { return (delayMicros - medianMicros) / toler
             .limit(WINDOW_SAMPLE_COUNT - DISCARDED_SAMPLE_COUNT)
             .sum();
     return score >= threshold;
-  }
-
-  void removeSubjects(Predicate<K> filter) {
-    seriesBySubject.keySet().removeIf(filter);
   }
 
   String describeDelay(long delayMicros) {

@@ -199,6 +199,8 @@ final class BlockFence {
     member.error = error;
     member.nextCallMillis = runtime.getTimeMillis() + RETRY_DELAY_MILLIS;
     // The last answer, or a poll after the grace period, decides.
-if (members.stream().noneMatch(other -> other.calling && other.node.isResponsive())) { answerListener.run(); }
+    if (members.stream().noneMatch(other -> other.calling && other.node.isResponsive())) {
+      answerListener.run();
+    }
   }
 }

@@ -88,7 +88,10 @@ final class RecoveryAttempt {
     advance();
     if (!planned && isCurrent()) {
       long elapsedMillis = runtime.getTimeMillis() - startMillis;
-long delayMillis = Math.max(BlockFence.GRACE_MILLIS - elapsedMillis, Math.max(MIN_POLL_MILLIS, elapsedMillis / 10));
+      long delayMillis =
+          Math.max(
+              BlockFence.GRACE_MILLIS - elapsedMillis,
+              Math.max(MIN_POLL_MILLIS, elapsedMillis / 10));
       runtime.schedule(
           Duration.ofMillis(Math.min(delayMillis, MAX_POLL_INTERVAL.toMillis())), this::pollFences);
     }

@@ -100,7 +100,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
   }
 
   @Override
-  public void onDiskFailed(Node node) {
+  public void onDisksChanged(Node node) {
     startUrgentComparison(node);
   }
 
