@@ -33,7 +33,7 @@ public interface EventLoop extends Executor {
   void execute(Runnable task);
 
   /**
-   * Runs the task once all currently available input has been processed, and before queued frames
+   * Runs the task once the current batch of input has been processed, and before queued frames
    * are written to sockets. Group commit and cumulative acks use this.
    */
   void executeAfterBatch(Runnable task);

@@ -35,8 +35,10 @@ final class FrameDecoder {
   }
 
   /** Returns a retained buffer for the next socket read, to be passed to {@link #decode}. */
-  ByteBuf acquireReadBuffer(SharedReadBuffer sharedBuffer) {
-    return partialFrame != null && partialFrame.isWritable(MIN_RESERVATION_BYTES)
+  ByteBuf acquireReadBuffer(SharedReadBuffer sharedBuffer) { return acquireReadBuffer(sharedBuffer, MIN_RESERVATION_BYTES); }
+
+ByteBuf acquireReadBuffer(SharedReadBuffer sharedBuffer, int minBytes) {
+    return partialFrame != null && partialFrame.isWritable(minBytes)
         ? partialFrame.retain()
         : sharedBuffer.acquire();
   }

@@ -32,16 +32,19 @@ final class NettyEventLoop implements EventLoop {
 
   private static final int TASK_QUEUE_CHUNK_SIZE = 1024;
 
-  private final IoLoop ioLoop;
+  /** Reading hundreds of ready sockets before any write would idle the next stage meanwhile. See journal/node-shards.md. */
+private static final int MAX_READS_PER_BATCH = 16;
+
+private final IoLoop ioLoop;
   private final Consumer<Throwable> uncaughtErrorHandler;
-  private final SharedReadBuffer readBuffer;
+  private final SharedReadBuffer readBuffer; private final SharedReadBuffer tlsReadBuffer;
   private final OutputBufferPool outputBufferPool;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(TASK_QUEUE_CHUNK_SIZE);
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
   private final Deque<Runnable> socketWrites = new ArrayDeque<>();
   private final LoopOwnership ownership = new LoopOwnership();
-  private int waiterCount;
+  private int waiterCount; private int batchReadCount;
   private boolean offered;
   private volatile boolean started;
 
@@ -51,7 +54,7 @@ final class NettyEventLoop implements EventLoop {
       ByteBufAllocator allocator,
       Consumer<Throwable> uncaughtErrorHandler) {
     this.uncaughtErrorHandler = uncaughtErrorHandler;
-    this.readBuffer = new SharedReadBuffer(allocator);
+    this.readBuffer = new SharedReadBuffer(allocator); this.tlsReadBuffer = new SharedReadBuffer(allocator);
     this.outputBufferPool = new OutputBufferPool(allocator);
     this.ioLoop = new IoLoop(threadFactory, handlerFactory);
   }
@@ -150,7 +153,10 @@ final class NettyEventLoop implements EventLoop {
     }
   }
 
-  void reportError(Throwable error) {
+  /** Called after each socket's input has been handled. */
+void finishRead() { if (++batchReadCount == MAX_READS_PER_BATCH) { finishBatch(); } }
+
+void reportError(Throwable error) {
     uncaughtErrorHandler.accept(error);
   }
 
@@ -158,7 +164,9 @@ final class NettyEventLoop implements EventLoop {
     return readBuffer;
   }
 
-  OutputBufferPool getOutputBufferPool() {
+  SharedReadBuffer getTlsReadBuffer() { return tlsReadBuffer; }
+
+OutputBufferPool getOutputBufferPool() {
     return outputBufferPool;
   }
 
@@ -171,7 +179,15 @@ final class NettyEventLoop implements EventLoop {
     return ioLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
-  private void runTasks(Queue<Runnable> queue) {
+  private void finishBatch() {
+batchReadCount = 0;
+// Tasks may call the application, which does not expect that on one of its own threads.
+if (!ownership.isLent()) { runTasks(tasks); }
+runTasks(afterBatchTasks);
+runTasks(socketWrites);
+}
+
+private void runTasks(Queue<Runnable> queue) {
     for (int round = 0; round < MAX_TASK_ROUNDS && !queue.isEmpty(); round++) {
       for (int remainingCount = queue.size(); remainingCount > 0; remainingCount--) {
         runTask(queue.remove());
@@ -236,7 +252,7 @@ final class NettyEventLoop implements EventLoop {
       try {
         super.run();
       } finally {
-        readBuffer.release();
+        readBuffer.release(); tlsReadBuffer.release();
         outputBufferPool.release();
       }
     }
@@ -252,12 +268,7 @@ final class NettyEventLoop implements EventLoop {
     @Override
     protected void afterRunningAllTasks() {
       super.afterRunningAllTasks();
-      // Tasks may call the application, which does not expect that on one of its own threads.
-      if (!ownership.isLent()) {
-        runTasks(tasks);
-      }
-      runTasks(afterBatchTasks);
-      runTasks(socketWrites);
+      finishBatch();
     }
   }
 }

@@ -40,7 +40,7 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a connected channel to its {@link NettyConnection}, on the connection's loop. */
-final class SocketHandler extends ChannelInboundHandlerAdapter {
+final class SocketHandler extends ChannelInboundHandlerAdapter implements TlsRecordLayer.PlaintextReceiver {
 
   /** A read is repeated within an iteration only if it filled its buffer. */
   private static final int MAX_READS_PER_ITERATION = 4;
@@ -57,7 +57,8 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   /** Set if output may bypass the channel's pipeline. */
   private @Nullable Socket directSocket;
 
-  private volatile NettyConnection connection;
+  private @Nullable TlsRecordLayer tlsRecords;
+private volatile NettyConnection connection;
 
   /** The frames that arrive while the channel moves to another loop. */
   private @Nullable List<byte[]> heldFrames;
@@ -83,15 +84,10 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   void install(IoBackend backend, @Nullable SslHandler tlsHandler) {
     connection.setSocket(this);
     channel.config().setWriteBufferWaterMark(WATER_MARK);
-    if (tlsHandler != null) {
-      channel.pipeline().addLast(tlsHandler);
-    } else {
-      channel.config().setRecvByteBufAllocator(readBuffers);
-      if (channel instanceof EpollSocketChannel epollChannel
-          && epollChannel.fd() instanceof Socket descriptor) {
-        directSocket = descriptor;
-      }
-    }
+    channel.config().setRecvByteBufAllocator(readBuffers);
+if (channel instanceof EpollSocketChannel epollChannel && epollChannel.fd() instanceof Socket descriptor) { directSocket = descriptor; }
+if (tlsHandler != null) { tlsRecords = new TlsRecordLayer(tlsHandler, this); channelWritePending = true; // The handshake writes through the channel.
+channel.pipeline().addLast(tlsRecords, tlsHandler); }
     channel.pipeline().addLast(this);
     try {
       backend.configureSocket(channel);
@@ -109,10 +105,22 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     // A closed descriptor's number may already belong to another file.
     if (directSocket != null && directSocket.isOpen() && getUnwrittenBytes() == 0) {
       channelWritePending = false;
-      ByteBuffer view = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
-      bytes.skipBytes(directSocket.send(view, view.position(), view.limit()));
-    }
-  }
+      if (tlsRecords == null) { sendBytes(directSocket, bytes); return; }
+OutputBufferPool pool = connection.getEventLoop().getOutputBufferPool();
+ByteBuf records = tlsRecords.encryptBytes(bytes, pool);
+try {
+ sendBytes(directSocket, records);
+ if (records.isReadable()) { startChannelWrite().pipeline().context(tlsRecords).writeAndFlush(records.copy(), channel.voidPromise()); }
+} finally { pool.recycle(records); }
+} }
+
+private static void sendBytes(Socket socket, ByteBuf bytes) throws IOException {
+ByteBuffer view = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
+bytes.skipBytes(socket.send(view, view.position(), view.limit())); }
+
+@Override public ByteBuf acquireBuffer(int minBytes) { return decoder.acquireReadBuffer(connection.getEventLoop().getReadBuffer(), minBytes); }
+
+@Override public void receiveBytes(ByteBuf buffer) throws IOException { if (!failed) { decoder.decode(buffer); } }
 
   /** Returns the channel for the output that {@link #sendDirectly} has left. */
   Channel startChannelWrite() {
@@ -203,15 +211,15 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
     ByteBuf input = (ByteBuf) message;
     try {
-      if (!failed) {
-        decoder.decode(input);
-      }
+      receiveBytes(input);
     } finally {
       input.release();
     }
   }
 
-  @Override
+  @Override public void channelReadComplete(ChannelHandlerContext context) { connection.getEventLoop().finishRead(); }
+
+@Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
     failed = true;
     fail(error);
@@ -290,7 +298,8 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
       return new MaxMessageHandle() {
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
-          return decoder.acquireReadBuffer(connection.getEventLoop().getReadBuffer());
+          NettyEventLoop loop = connection.getEventLoop();
+return tlsRecords == null ? decoder.acquireReadBuffer(loop.getReadBuffer()) : loop.getTlsReadBuffer().acquire();
         }
 
         @Override
