@@ -25,7 +25,7 @@ public final class Limits {
   public static final int MAX_CONNECTED_WRITERS = 4096;
 
   /** Bytes that a stream may send before its first ack. */
-  public static final int INITIAL_CREDIT_BYTES = 64 << 10;
+  public static final int INITIAL_CREDIT_BYTES = 16 << 10;
 
   private Limits() {}
 

@@ -13,17 +13,24 @@ final class CreditAllocator {
   /** Smaller packets would make overload more expensive per byte. */
   private static final int MIN_WINDOW_BYTES = 4 << 10;
 
-  private final long budgetBytes;
+  private static final int MAX_IDLE_WINDOW_BYTES = 64 << 10;
+
+/** The windows of streams that are not backlogged add up to at most this many budgets. */
+private static final int OVERCOMMIT_FACTOR = 4;
+
+private final long budgetBytes;
   private final long maxWindowBytes;
   private final LongObjectHashMap<Integer> backloggedCountsByClientId = new LongObjectHashMap<>();
 
-  CreditAllocator(long budgetBytes, long maxWindowBytes) {
+  private int windowCount;
+
+CreditAllocator(long budgetBytes, long maxWindowBytes) {
     this.budgetBytes = budgetBytes;
     this.maxWindowBytes = maxWindowBytes;
   }
 
   Window createWindow(long clientId) {
-    return new Window(clientId);
+    windowCount++; return new Window(clientId);
   }
 
   private int getBackloggedCount(long clientId) {
@@ -69,15 +76,12 @@ final class CreditAllocator {
         shareBytes /=
             (long) backloggedCountsByClientId.size() * Math.max(1, getBackloggedCount(clientId));
       }
-      long windowBytes =
-          Math.max(
-              MIN_WINDOW_BYTES,
-              Math.min(shareBytes, backlogged ? maxWindowBytes : Limits.INITIAL_CREDIT_BYTES));
-      backlogThresholdBytes = Math.min(windowBytes, Limits.INITIAL_CREDIT_BYTES) / 2;
-      return windowBytes;
+      long idleWindowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(Math.min(shareBytes, MAX_IDLE_WINDOW_BYTES), OVERCOMMIT_FACTOR * budgetBytes / Math.max(1, windowCount)));
+backlogThresholdBytes = idleWindowBytes / 2;
+      return backlogged ? Math.max(MIN_WINDOW_BYTES, Math.min(shareBytes, maxWindowBytes)) : idleWindowBytes;
     }
 
-    void release() {
+    void release() { windowCount--;
       setBacklogged(false);
     }
 
