@@ -33,8 +33,8 @@ public interface EventLoop extends Executor {
   void execute(Runnable task);
 
   /**
-   * Runs the task once the current batch of input has been processed, and before queued frames
-   * are written to sockets. Group commit and cumulative acks use this.
+   * Runs the task once the current batch of input has been processed, and before queued frames are
+   * written to sockets. Group commit and cumulative acks use this.
    */
   void executeAfterBatch(Runnable task);
 

@@ -185,6 +185,9 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
         NodeSettings.SHARD_COUNT.key(),
         Integer.toString(
             NodeSettings.computeDefaultShardCount(host.coreCount() / spec.storageNodeCount())));
+    if (host.coreCount() < spec.storageNodeCount()) {
+      settings.put(NodeSettings.WARM_UP.key(), "false");
+    }
     if (oversubscribed) {
       settings.put(DISK_THREADS.key(), "1");
     }

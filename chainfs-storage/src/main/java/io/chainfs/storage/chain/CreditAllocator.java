@@ -15,22 +15,23 @@ final class CreditAllocator {
 
   private static final int MAX_IDLE_WINDOW_BYTES = 64 << 10;
 
-/** The windows of streams that are not backlogged add up to at most this many budgets. */
-private static final int OVERCOMMIT_FACTOR = 4;
+  /** The windows of streams that are not backlogged add up to at most this many budgets. */
+  private static final int OVERCOMMIT_FACTOR = 4;
 
-private final long budgetBytes;
+  private final long budgetBytes;
   private final long maxWindowBytes;
   private final LongObjectHashMap<Integer> backloggedCountsByClientId = new LongObjectHashMap<>();
 
   private int windowCount;
 
-CreditAllocator(long budgetBytes, long maxWindowBytes) {
+  CreditAllocator(long budgetBytes, long maxWindowBytes) {
     this.budgetBytes = budgetBytes;
     this.maxWindowBytes = maxWindowBytes;
   }
 
   Window createWindow(long clientId) {
-    windowCount++; return new Window(clientId);
+    windowCount++;
+    return new Window(clientId);
   }
 
   private int getBackloggedCount(long clientId) {
@@ -76,12 +77,20 @@ CreditAllocator(long budgetBytes, long maxWindowBytes) {
         shareBytes /=
             (long) backloggedCountsByClientId.size() * Math.max(1, getBackloggedCount(clientId));
       }
-      long idleWindowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(Math.min(shareBytes, MAX_IDLE_WINDOW_BYTES), OVERCOMMIT_FACTOR * budgetBytes / Math.max(1, windowCount)));
-backlogThresholdBytes = idleWindowBytes / 2;
-      return backlogged ? Math.max(MIN_WINDOW_BYTES, Math.min(shareBytes, maxWindowBytes)) : idleWindowBytes;
+      long idleWindowBytes =
+          Math.max(
+              MIN_WINDOW_BYTES,
+              Math.min(
+                  Math.min(shareBytes, MAX_IDLE_WINDOW_BYTES),
+                  OVERCOMMIT_FACTOR * budgetBytes / Math.max(1, windowCount)));
+      backlogThresholdBytes = idleWindowBytes / 2;
+      return backlogged
+          ? Math.max(MIN_WINDOW_BYTES, Math.min(shareBytes, maxWindowBytes))
+          : idleWindowBytes;
     }
 
-    void release() { windowCount--;
+    void release() {
+      windowCount--;
       setBacklogged(false);
     }
 

@@ -44,11 +44,17 @@ public final class NodeSettings {
               "0",
               "Event loops, each with its own log. Fixed when the node is formatted. 0 selects one for every 3 cores, from 1 to 8.")
           .withRange("0", "64");
+  public static final Setting<Boolean> WARM_UP =
+      Setting.ofBoolean(
+          "storage.warmup",
+          "true",
+          "Whether the node runs chains and recoveries on temporary data before it serves, so that no flush waits for classes to load.");
   public static final List<Setting<?>> ALL =
       List.of(
           HOST,
           RACK,
           SHARD_COUNT,
+          WARM_UP,
           UPGRADE_CLUSTER_UUID,
           REPAIR_RATE,
           TRANSFER_BUFFER_SIZE,

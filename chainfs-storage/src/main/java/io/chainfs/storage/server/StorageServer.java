@@ -63,6 +63,10 @@ public final class StorageServer implements AutoCloseable {
         HttpEndpoint.start(
             settings, transport, () -> startedNode.isDone() && startedNode.join().isReady());
     MeterRegistry meters = http.getMeterRegistry();
+    CompletableFuture<Void> warmUp =
+        settings.get(NodeSettings.WARM_UP)
+            ? WarmUp.start(settings)
+            : CompletableFuture.completedFuture(null);
     List<Network> networks = new CopyOnWriteArrayList<>(List.of(network));
     IntFunction<EventLoop> loops =
         index -> {
@@ -71,17 +75,22 @@ public final class StorageServer implements AutoCloseable {
           }
           return networks.get(index).getEventLoop();
         };
-    List<ReplicaStore> stores =
-        await(
-            callOnLoop(
-                loop,
-                () ->
-                    ReplicaStores.openLocalShards(
-                        getShardCountIfNew(settings),
-                        loops,
-                        network.getAllocator(),
-                        settings,
-                        meters)));
+    List<ReplicaStore> stores;
+    try {
+      stores =
+          await(
+              callOnLoop(
+                  loop,
+                  () ->
+                      ReplicaStores.openLocalShards(
+                          getShardCountIfNew(settings),
+                          loops,
+                          network.getAllocator(),
+                          settings,
+                          meters)));
+    } finally {
+      warmUp.join();
+    }
     try {
       node =
           await(

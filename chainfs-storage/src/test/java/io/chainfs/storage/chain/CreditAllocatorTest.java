@@ -1,11 +1,12 @@
 package io.chainfs.storage.chain;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.chainfs.protocol.Limits;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class CreditAllocatorTest {
   private static final long BUDGET_BYTES = 4 << 20;
@@ -14,7 +15,8 @@ class CreditAllocatorTest {
 
   @Test
   void clientGainsNothingByOpeningMoreStreams() {
-    List<CreditAllocator.Window> greedy = Stream.generate(() -> createBackloggedWindow(1)).limit(64).toList();
+    List<CreditAllocator.Window> greedy =
+        Stream.generate(() -> createBackloggedWindow(1)).limit(64).toList();
     CreditAllocator.Window single = createBackloggedWindow(2);
 
     assertThat(single.grantBytes()).isEqualTo(BUDGET_BYTES / 2);
@@ -35,7 +37,8 @@ class CreditAllocatorTest {
 
   @Test
   void creditOfManyIdleStreamsIsBounded() {
-    assertThat(sumGrants(LongStream.range(0, 2000).mapToObj(allocator::createWindow).toList())).isBetween(BUDGET_BYTES, 4 * BUDGET_BYTES);
+    assertThat(sumGrants(LongStream.range(0, 2000).mapToObj(allocator::createWindow).toList()))
+        .isBetween(BUDGET_BYTES, 4 * BUDGET_BYTES);
   }
 
   private CreditAllocator.Window createBackloggedWindow(long clientId) {
@@ -44,5 +47,7 @@ class CreditAllocatorTest {
     return window;
   }
 
-  private static long sumGrants(List<CreditAllocator.Window> windows) { return windows.stream().mapToLong(CreditAllocator.Window::grantBytes).sum(); }
+  private static long sumGrants(List<CreditAllocator.Window> windows) {
+    return windows.stream().mapToLong(CreditAllocator.Window::grantBytes).sum();
+  }
 }

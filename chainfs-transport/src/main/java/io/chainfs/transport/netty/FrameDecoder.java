@@ -35,9 +35,11 @@ final class FrameDecoder {
   }
 
   /** Returns a retained buffer for the next socket read, to be passed to {@link #decode}. */
-  ByteBuf acquireReadBuffer(SharedReadBuffer sharedBuffer) { return acquireReadBuffer(sharedBuffer, MIN_RESERVATION_BYTES); }
+  ByteBuf acquireReadBuffer(SharedReadBuffer sharedBuffer) {
+    return acquireReadBuffer(sharedBuffer, MIN_RESERVATION_BYTES);
+  }
 
-ByteBuf acquireReadBuffer(SharedReadBuffer sharedBuffer, int minBytes) {
+  ByteBuf acquireReadBuffer(SharedReadBuffer sharedBuffer, int minBytes) {
     return partialFrame != null && partialFrame.isWritable(minBytes)
         ? partialFrame.retain()
         : sharedBuffer.acquire();

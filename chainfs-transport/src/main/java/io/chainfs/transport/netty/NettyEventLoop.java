@@ -32,19 +32,24 @@ final class NettyEventLoop implements EventLoop {
 
   private static final int TASK_QUEUE_CHUNK_SIZE = 1024;
 
-  /** Reading hundreds of ready sockets before any write would idle the next stage meanwhile. See journal/node-shards.md. */
-private static final int MAX_READS_PER_BATCH = 16;
+  /**
+   * Reading hundreds of ready sockets before any write would idle the next stage meanwhile. See
+   * journal/node-shards.md.
+   */
+  private static final int MAX_READS_PER_BATCH = 16;
 
-private final IoLoop ioLoop;
+  private final IoLoop ioLoop;
   private final Consumer<Throwable> uncaughtErrorHandler;
-  private final SharedReadBuffer readBuffer; private final SharedReadBuffer tlsReadBuffer;
+  private final SharedReadBuffer readBuffer;
+  private final SharedReadBuffer tlsReadBuffer;
   private final OutputBufferPool outputBufferPool;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(TASK_QUEUE_CHUNK_SIZE);
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
   private final Deque<Runnable> socketWrites = new ArrayDeque<>();
   private final LoopOwnership ownership = new LoopOwnership();
-  private int waiterCount; private int batchReadCount;
+  private int waiterCount;
+  private int batchReadCount;
   private boolean offered;
   private volatile boolean started;
 
@@ -54,7 +59,8 @@ private final IoLoop ioLoop;
       ByteBufAllocator allocator,
       Consumer<Throwable> uncaughtErrorHandler) {
     this.uncaughtErrorHandler = uncaughtErrorHandler;
-    this.readBuffer = new SharedReadBuffer(allocator); this.tlsReadBuffer = new SharedReadBuffer(allocator);
+    this.readBuffer = new SharedReadBuffer(allocator);
+    this.tlsReadBuffer = new SharedReadBuffer(allocator);
     this.outputBufferPool = new OutputBufferPool(allocator);
     this.ioLoop = new IoLoop(threadFactory, handlerFactory);
   }
@@ -154,9 +160,13 @@ private final IoLoop ioLoop;
   }
 
   /** Called after each socket's input has been handled. */
-void finishRead() { if (++batchReadCount == MAX_READS_PER_BATCH) { finishBatch(); } }
+  void finishRead() {
+    if (++batchReadCount == MAX_READS_PER_BATCH) {
+      finishBatch();
+    }
+  }
 
-void reportError(Throwable error) {
+  void reportError(Throwable error) {
     uncaughtErrorHandler.accept(error);
   }
 
@@ -164,9 +174,11 @@ void reportError(Throwable error) {
     return readBuffer;
   }
 
-  SharedReadBuffer getTlsReadBuffer() { return tlsReadBuffer; }
+  SharedReadBuffer getTlsReadBuffer() {
+    return tlsReadBuffer;
+  }
 
-OutputBufferPool getOutputBufferPool() {
+  OutputBufferPool getOutputBufferPool() {
     return outputBufferPool;
   }
 
@@ -180,14 +192,16 @@ OutputBufferPool getOutputBufferPool() {
   }
 
   private void finishBatch() {
-batchReadCount = 0;
-// Tasks may call the application, which does not expect that on one of its own threads.
-if (!ownership.isLent()) { runTasks(tasks); }
-runTasks(afterBatchTasks);
-runTasks(socketWrites);
-}
+    batchReadCount = 0;
+    // Tasks may call the application, which does not expect that on one of its own threads.
+    if (!ownership.isLent()) {
+      runTasks(tasks);
+    }
+    runTasks(afterBatchTasks);
+    runTasks(socketWrites);
+  }
 
-private void runTasks(Queue<Runnable> queue) {
+  private void runTasks(Queue<Runnable> queue) {
     for (int round = 0; round < MAX_TASK_ROUNDS && !queue.isEmpty(); round++) {
       for (int remainingCount = queue.size(); remainingCount > 0; remainingCount--) {
         runTask(queue.remove());
@@ -252,7 +266,8 @@ private void runTasks(Queue<Runnable> queue) {
       try {
         super.run();
       } finally {
-        readBuffer.release(); tlsReadBuffer.release();
+        readBuffer.release();
+        tlsReadBuffer.release();
         outputBufferPool.release();
       }
     }

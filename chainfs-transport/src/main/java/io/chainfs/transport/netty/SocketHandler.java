@@ -40,7 +40,8 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a connected channel to its {@link NettyConnection}, on the connection's loop. */
-final class SocketHandler extends ChannelInboundHandlerAdapter implements TlsRecordLayer.PlaintextReceiver {
+final class SocketHandler extends ChannelInboundHandlerAdapter
+    implements TlsRecordLayer.PlaintextReceiver {
 
   /** A read is repeated within an iteration only if it filled its buffer. */
   private static final int MAX_READS_PER_ITERATION = 4;
@@ -58,7 +59,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter implements TlsRec
   private @Nullable Socket directSocket;
 
   private @Nullable TlsRecordLayer tlsRecords;
-private volatile NettyConnection connection;
+  private volatile NettyConnection connection;
 
   /** The frames that arrive while the channel moves to another loop. */
   private @Nullable List<byte[]> heldFrames;
@@ -85,9 +86,15 @@ private volatile NettyConnection connection;
     connection.setSocket(this);
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     channel.config().setRecvByteBufAllocator(readBuffers);
-if (channel instanceof EpollSocketChannel epollChannel && epollChannel.fd() instanceof Socket descriptor) { directSocket = descriptor; }
-if (tlsHandler != null) { tlsRecords = new TlsRecordLayer(tlsHandler, this); channelWritePending = true; // The handshake writes through the channel.
-channel.pipeline().addLast(tlsRecords, tlsHandler); }
+    if (channel instanceof EpollSocketChannel epollChannel
+        && epollChannel.fd() instanceof Socket descriptor) {
+      directSocket = descriptor;
+    }
+    if (tlsHandler != null) {
+      tlsRecords = new TlsRecordLayer(tlsHandler, this);
+      channelWritePending = true; // The handshake writes through the channel.
+      channel.pipeline().addLast(tlsRecords, tlsHandler);
+    }
     channel.pipeline().addLast(this);
     try {
       backend.configureSocket(channel);
@@ -105,22 +112,42 @@ channel.pipeline().addLast(tlsRecords, tlsHandler); }
     // A closed descriptor's number may already belong to another file.
     if (directSocket != null && directSocket.isOpen() && getUnwrittenBytes() == 0) {
       channelWritePending = false;
-      if (tlsRecords == null) { sendBytes(directSocket, bytes); return; }
-OutputBufferPool pool = connection.getEventLoop().getOutputBufferPool();
-ByteBuf records = tlsRecords.encryptBytes(bytes, pool);
-try {
- sendBytes(directSocket, records);
- if (records.isReadable()) { startChannelWrite().pipeline().context(tlsRecords).writeAndFlush(records.copy(), channel.voidPromise()); }
-} finally { pool.recycle(records); }
-} }
+      if (tlsRecords == null) {
+        sendBytes(directSocket, bytes);
+        return;
+      }
+      OutputBufferPool pool = connection.getEventLoop().getOutputBufferPool();
+      ByteBuf records = tlsRecords.encryptBytes(bytes, pool);
+      try {
+        sendBytes(directSocket, records);
+        if (records.isReadable()) {
+          startChannelWrite()
+              .pipeline()
+              .context(tlsRecords)
+              .writeAndFlush(records.copy(), channel.voidPromise());
+        }
+      } finally {
+        pool.recycle(records);
+      }
+    }
+  }
 
-private static void sendBytes(Socket socket, ByteBuf bytes) throws IOException {
-ByteBuffer view = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
-bytes.skipBytes(socket.send(view, view.position(), view.limit())); }
+  private static void sendBytes(Socket socket, ByteBuf bytes) throws IOException {
+    ByteBuffer view = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
+    bytes.skipBytes(socket.send(view, view.position(), view.limit()));
+  }
 
-@Override public ByteBuf acquireBuffer(int minBytes) { return decoder.acquireReadBuffer(connection.getEventLoop().getReadBuffer(), minBytes); }
+  @Override
+  public ByteBuf acquireBuffer(int minBytes) {
+    return decoder.acquireReadBuffer(connection.getEventLoop().getReadBuffer(), minBytes);
+  }
 
-@Override public void receiveBytes(ByteBuf buffer) throws IOException { if (!failed) { decoder.decode(buffer); } }
+  @Override
+  public void receiveBytes(ByteBuf buffer) throws IOException {
+    if (!failed) {
+      decoder.decode(buffer);
+    }
+  }
 
   /** Returns the channel for the output that {@link #sendDirectly} has left. */
   Channel startChannelWrite() {
@@ -217,9 +244,12 @@ bytes.skipBytes(socket.send(view, view.position(), view.limit())); }
     }
   }
 
-  @Override public void channelReadComplete(ChannelHandlerContext context) { connection.getEventLoop().finishRead(); }
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    connection.getEventLoop().finishRead();
+  }
 
-@Override
+  @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
     failed = true;
     fail(error);
@@ -299,7 +329,9 @@ bytes.skipBytes(socket.send(view, view.position(), view.limit())); }
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
           NettyEventLoop loop = connection.getEventLoop();
-return tlsRecords == null ? decoder.acquireReadBuffer(loop.getReadBuffer()) : loop.getTlsReadBuffer().acquire();
+          return tlsRecords == null
+              ? decoder.acquireReadBuffer(loop.getReadBuffer())
+              : loop.getTlsReadBuffer().acquire();
         }
 
         @Override

@@ -1,15 +1,15 @@
 package io.chainfs.transport.netty;
 
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import javax.net.ssl.SSLException;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encrypts and decrypts application data with the engine of the {@link SslHandler} that follows it,
@@ -45,12 +45,18 @@ final class TlsRecordLayer extends ChannelInboundHandlerAdapter {
     engine = handler.engine();
   }
 
-  /** Consumes some of {@code plaintext}, possibly none, and returns its records in a pool buffer. */
+  /**
+   * Consumes some of {@code plaintext}, possibly none, and returns its records in a pool buffer.
+   */
   ByteBuf encryptBytes(ByteBuf plaintext, OutputBufferPool pool) throws SSLException {
     int byteCount = plaintext.readableBytes();
-    ByteBuf records = pool.acquire(byteCount + (byteCount / MAX_PLAINTEXT_BYTES + 1) * RECORD_ALLOWANCE_BYTES);
+    ByteBuf records =
+        pool.acquire(byteCount + (byteCount / MAX_PLAINTEXT_BYTES + 1) * RECORD_ALLOWANCE_BYTES);
     try {
-      SSLEngineResult result = engine.wrap(plaintext.internalNioBuffer(plaintext.readerIndex(), byteCount), records.internalNioBuffer(0, records.capacity()));
+      SSLEngineResult result =
+          engine.wrap(
+              plaintext.internalNioBuffer(plaintext.readerIndex(), byteCount),
+              records.internalNioBuffer(0, records.capacity()));
       plaintext.skipBytes(result.bytesConsumed());
       return records.writerIndex(result.bytesProduced());
     } catch (SSLException e) {
@@ -76,9 +82,12 @@ final class TlsRecordLayer extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void handlerRemoved(ChannelHandlerContext context) { releasePartialRecord(); }
+  public void handlerRemoved(ChannelHandlerContext context) {
+    releasePartialRecord();
+  }
 
-  private void extendPartialRecord(ChannelHandlerContext context, ByteBuf input) throws IOException {
+  private void extendPartialRecord(ChannelHandlerContext context, ByteBuf input)
+      throws IOException {
     if (partialRecord == null) {
       partialRecord = context.alloc().directBuffer(MAX_RECORD_BYTES);
     }
@@ -102,13 +111,17 @@ final class TlsRecordLayer extends ChannelInboundHandlerAdapter {
     source.skipBytes(recordBytes);
     ByteBuf plaintext = receiver.acquireBuffer(recordBytes);
     try {
-      SSLEngineResult result = engine.unwrap(record, plaintext.internalNioBuffer(plaintext.writerIndex(), plaintext.writableBytes()));
+      SSLEngineResult result =
+          engine.unwrap(
+              record,
+              plaintext.internalNioBuffer(plaintext.writerIndex(), plaintext.writableBytes()));
       if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
         context.channel().close();
       } else if (result.bytesConsumed() != recordBytes) {
         throw new SSLException("cannot decrypt recordBytes=%d: %s".formatted(recordBytes, result));
       } else {
-        receiver.receiveBytes(plaintext.writerIndex(plaintext.writerIndex() + result.bytesProduced()));
+        receiver.receiveBytes(
+            plaintext.writerIndex(plaintext.writerIndex() + result.bytesProduced()));
       }
     } finally {
       plaintext.release();
@@ -122,13 +135,20 @@ final class TlsRecordLayer extends ChannelInboundHandlerAdapter {
     }
     int contentType = buffer.getUnsignedByte(buffer.readerIndex());
     int recordBytes = HEADER_BYTES + buffer.getUnsignedShort(buffer.readerIndex() + LENGTH_INDEX);
-    if (contentType < MIN_CONTENT_TYPE || contentType > MAX_CONTENT_TYPE || recordBytes > MAX_RECORD_BYTES) {
-      throw new SSLException("the peer sent no TLS record: contentType=%d recordBytes=%d".formatted(contentType, recordBytes));
+    if (contentType < MIN_CONTENT_TYPE
+        || contentType > MAX_CONTENT_TYPE
+        || recordBytes > MAX_RECORD_BYTES) {
+      throw new SSLException(
+          "the peer sent no TLS record: contentType=%d recordBytes=%d"
+              .formatted(contentType, recordBytes));
     }
     return recordBytes;
   }
 
   private void releasePartialRecord() {
-    if (partialRecord != null) { partialRecord.release(); partialRecord = null; }
+    if (partialRecord != null) {
+      partialRecord.release();
+      partialRecord = null;
+    }
   }
 }

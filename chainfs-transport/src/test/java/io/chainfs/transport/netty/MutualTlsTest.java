@@ -1,27 +1,27 @@
 package io.chainfs.transport.netty;
 
-import java.util.ArrayList;
-import io.chainfs.transport.Connection;
-import io.chainfs.protocol.FrameType;
-import io.chainfs.transport.Network;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.Connection;
+import io.chainfs.transport.Network;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TrafficClass;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,33 +69,45 @@ class MutualTlsTest {
   }
 
   @Test
-void framesStayInOrderOnAnotherShardWhileTheSocketFillsAndDrains() throws Exception {
-  Settings node = issueCertificate("CN=storage,OU=node", authority);
-  Network listening = fixture.getTransport().createNetwork(node);
-  CompletableFuture<Void> resumption = new CompletableFuture<Void>().completeOnTimeout(null, 30, TimeUnit.SECONDS);
-  var acceptor = new Network.Acceptor(fixture.getTransport().createNetwork(node), connection -> {
-    resumption.join();
-    return LoopbackFixture.createEchoHandler(connection);
-  });
-  String address = LoopbackFixture.findFreeAddress();
-  listening.listen(address, List.of(acceptor));
-  RecordingPeer peer = new RecordingPeer(listening, address, TrafficClass.LOW_LATENCY);
-  Random random = new Random(1);
-  List<byte[]> frames = new ArrayList<>();
+  void framesStayInOrderOnAnotherShardWhileTheSocketFillsAndDrains() throws Exception {
+    Settings node = issueCertificate("CN=storage,OU=node", authority);
+    Network listening = fixture.getTransport().createNetwork(node);
+    CompletableFuture<Void> resumption =
+        new CompletableFuture<Void>().completeOnTimeout(null, 30, TimeUnit.SECONDS);
+    var acceptor =
+        new Network.Acceptor(
+            fixture.getTransport().createNetwork(node),
+            connection -> {
+              resumption.join();
+              return LoopbackFixture.createEchoHandler(connection);
+            });
+    String address = LoopbackFixture.findFreeAddress();
+    listening.listen(address, List.of(acceptor));
+    RecordingPeer peer = new RecordingPeer(listening, address, TrafficClass.LOW_LATENCY);
+    Random random = new Random(1);
+    List<byte[]> frames = new ArrayList<>();
 
-  for (int laterCount = 0; laterCount < 500; ) {
-    byte[] frame = new byte[1 + random.nextInt(random.nextInt(50) == 0 ? 200_000 : Connection.MAX_COPIED_PAYLOAD_BYTES)];
-    random.nextBytes(frame);
-    frame[0] = FrameType.PACKET;
-    frames.add(frame);
-    peer.sendFrame(frame);
-    if ((peer.getQueuedBytes() > 8 << 20 || laterCount > 0) && laterCount++ == 0) { resumption.complete(null); }
+    for (int laterCount = 0; laterCount < 500; ) {
+      byte[] frame =
+          new byte
+              [1
+                  + random.nextInt(
+                      random.nextInt(50) == 0 ? 200_000 : Connection.MAX_COPIED_PAYLOAD_BYTES)];
+      random.nextBytes(frame);
+      frame[0] = FrameType.PACKET;
+      frames.add(frame);
+      peer.sendFrame(frame);
+      if ((peer.getQueuedBytes() > 8 << 20 || laterCount > 0) && laterCount++ == 0) {
+        resumption.complete(null);
+      }
+    }
+
+    for (byte[] expected : frames) {
+      assertThat(Arrays.mismatch(peer.takeFrame(), expected)).isEqualTo(-1);
+    }
   }
 
-  for (byte[] expected : frames) { assertThat(Arrays.mismatch(peer.takeFrame(), expected)).isEqualTo(-1); }
-}
-
-@Test
+  @Test
   void serverWithUserCertificateIsRefused() throws Exception {
     assertThat(
             awaitRefusal(

@@ -1,0 +1,195 @@
+package io.chainfs.storage.server;
+
+import com.google.protobuf.ByteString;
+import io.chainfs.config.Settings;
+import io.chainfs.protocol.BlockTokens;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.storage.chain.AccessControl;
+import io.chainfs.storage.chain.RepairPacer;
+import io.chainfs.storage.replica.ReplicaStore;
+import io.chainfs.storage.replica.ReplicaStores;
+import io.chainfs.storage.replica.StoreSettings;
+import io.chainfs.storage.shard.RequestRouter;
+import io.chainfs.storage.shard.Shard;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.chain.ChainLinkPool;
+import io.chainfs.transport.netty.NettyTransport;
+import io.chainfs.transport.netty.PortReservations;
+import io.chainfs.transport.rpc.RpcServer;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs three shards on temporary directories and loopback ports, and writes through them, while the
+ * node replays its log. The JVM has then loaded, linked and compiled what flushes, block boundaries
+ * and recoveries run. See journal/node-shards.md.
+ */
+final class WarmUp implements Shard.Listener {
+  private static final Logger logger = LoggerFactory.getLogger(WarmUp.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int BLOCK_COUNT = 16;
+  private static final long BUFFER_BYTES = 4 << 20;
+
+  private final Network network;
+  private final Duration stepTimeout;
+  private final List<ReplicaLocation> nodes = new ArrayList<>();
+  private final List<Shard> shards = new ArrayList<>();
+
+  private WarmUp(Network network, Duration stepTimeout) {
+    this.stepTimeout = stepTimeout;
+    this.network = network;
+  }
+
+  /** Never fails, because the node also works without a warm-up. */
+  static CompletableFuture<Void> start(Settings settings) {
+    return CompletableFuture.runAsync(
+        () -> {
+          long startNanos = System.nanoTime();
+          try {
+            long byteCount = runWorkload(settings, TIMEOUT);
+            logger.info(
+                "Warmed up with bytes={} in durationMillis={}",
+                byteCount,
+                Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+          } catch (IOException | RuntimeException e) {
+            logger.warn(
+                "The warm-up did not finish, so the first flushes may be slow: {}", e.toString());
+          }
+        },
+        task -> new Thread(task, "warm-up").start());
+  }
+
+  /** Returns the number of bytes that all three shards have acked. */
+  static long runWorkload(Settings settings, Duration stepTimeout) throws IOException {
+    Path directory = Files.createTempDirectory("chainfs-warm-up-");
+    try (PortReservations ports = new PortReservations();
+        NettyTransport transport =
+            NettyTransport.create(
+                "warm-up",
+                1,
+                settings,
+                error -> logger.warn("Uncaught error in the warm-up", error))) {
+      WarmUp warmUp = new WarmUp(transport.createNetwork(settings), stepTimeout);
+      try {
+        for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+          warmUp.startShard(
+              Files.createDirectory(directory.resolve("shard-" + index)),
+              PortReservations.HOST + ":" + ports.reservePorts(1));
+        }
+        return warmUp.callOnLoop(warmUp::writeBlocks);
+      } finally {
+        warmUp.shards.forEach(warmUp::closeShard);
+      }
+    } finally {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onReplicaDamaged() {}
+
+  @Override
+  public void onFirstStream() {}
+
+  @Override
+  public void onStoreFailed(ChainFsException cause) {
+    shards.forEach(shard -> shard.getStreams().cancelStreams(cause));
+  }
+
+  private void startShard(Path directory, String address) throws IOException {
+    EventLoop loop = network.getEventLoop();
+    MeterRegistry meters = new SimpleMeterRegistry();
+    Settings storeSettings =
+        Settings.of(
+            Map.of(
+                StoreSettings.DATA_DIRECTORIES.key(),
+                directory.toString(),
+                StoreSettings.JOURNAL_SIZE.key(),
+                "4MiB",
+                StoreSettings.CACHE_SIZE.key(),
+                "1MiB",
+                StoreSettings.RESERVED_SIZE.key(),
+                "0"));
+    ReplicaStore store =
+        callOnLoop(
+            () -> ReplicaStores.openLocal(loop, network.getAllocator(), storeSettings, meters));
+    AccessControl access = new AccessControl(loop, store);
+    byte[] tokenKey = new byte[BlockTokens.KEY_BYTES];
+    new SecureRandom().nextBytes(tokenKey);
+    access.startServing(List.of(ByteString.copyFrom(tokenKey)));
+    Shard shard =
+        new Shard(
+            0,
+            network,
+            store,
+            new Shard.Environment(
+                1, access, new RepairPacer(loop, () -> BUFFER_BYTES), BUFFER_BYTES, meters));
+    RpcServer server = new RpcServer(loop);
+    new RequestRouter(shard, List.of(shard), access).registerHandlers(server);
+    callOnLoop(
+        () -> {
+          shards.add(shard);
+          shard.start(this);
+          return store.completeRegistration("warm-up", store.getDurableSequence() + 1);
+        });
+    network.listen(
+        address, connection -> shard.getStreams().accept(connection, server.accept(connection)));
+    nodes.add(
+        ReplicaLocation.newBuilder()
+            .setStorageId(store.getStorageId())
+            .setAddress(address)
+            .build());
+  }
+
+  private CompletableFuture<Long> writeBlocks() {
+    ChainLinkPool links = new ChainLinkPool(network);
+    return IntStream.rangeClosed(1, BLOCK_COUNT)
+        .mapToObj(blockId -> WarmUpWriter.writeBlock(links, nodes, blockId))
+        .reduce(
+            CompletableFuture.completedFuture(0L),
+            (first, second) -> first.thenCombine(second, Long::sum));
+  }
+
+  private void closeShard(Shard shard) {
+    callOnLoop(
+        () -> {
+          shard
+              .getStreams()
+              .cancelStreams(new ChainFsException(ErrorCode.UNAVAILABLE, "the warm-up has ended"));
+          shard.close();
+          return shard.getStore().close();
+        });
+  }
+
+  private <T> T callOnLoop(Supplier<CompletableFuture<T>> operation) {
+    return CompletableFuture.supplyAsync(operation, network.getEventLoop())
+        .thenCompose(Function.identity())
+        .orTimeout(stepTimeout.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+}

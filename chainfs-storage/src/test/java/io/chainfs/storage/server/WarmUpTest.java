@@ -1,0 +1,16 @@
+package io.chainfs.storage.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.config.Settings;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class WarmUpTest {
+  @Test
+  void everyBlockIsWrittenThroughBothPipelines() throws IOException {
+    assertThat(WarmUp.runWorkload(Settings.empty(), Duration.ofMinutes(1)))
+        .isEqualTo(2 * 64 * (3000 + 15 * 300));
+  }
+}
