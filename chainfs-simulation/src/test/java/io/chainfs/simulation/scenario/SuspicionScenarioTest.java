@@ -91,6 +91,19 @@ class SuspicionScenarioTest extends Scenario {
   }
 
   @Test
+  void briefSilenceDuringALongWaitForAllDisksCausesNoRebuild() {
+    file.writeAndFlush(40_000);
+    StorageHost member = file.locateChain().get(1);
+    cluster.getStorageHosts().forEach(host -> host.getJournalDisk().setAddedLatency(Duration.ofSeconds(3)));
+    simulation.schedule(Duration.ofMillis(2000), member::pause);
+    simulation.schedule(Duration.ofMillis(2300), member::resume);
+
+    file.writeAndFlush(300);
+
+    assertThat(getMetrics().recoveryCount()).isZero();
+  }
+
+  @Test
   void pauseOfTheWriterRaisesNoSuspicion() {
     file.writeAndFlush(40_000);
     CompletableFuture<Long> flush = file.startFlush(300);

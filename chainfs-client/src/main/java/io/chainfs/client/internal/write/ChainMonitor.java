@@ -16,6 +16,9 @@ final class ChainMonitor {
   private static final int DEADLINE_FACTOR = 9;
   private static final int OUTLIER_FACTOR = 4;
 
+  /** A link has been quiet for at least this long when it is reported as silent. */
+  private static final long SILENCE_DETECTION_NANOS = Duration.ofMillis(120).toNanos();
+
   /** The disk time allowed for the first sync of a copied prefix: 10 MB/s. */
   private static final long PREFIX_NANOS_PER_BYTE = 100;
 
@@ -31,6 +34,8 @@ final class ChainMonitor {
   private long prefixBytes;
 
   private long waitStartNanos;
+ private boolean silent;
+ private long silenceStartNanos;
 
   ChainMonitor(
       EventLoop loop,
@@ -63,6 +68,13 @@ final class ChainMonitor {
     waitStartNanos = nowNanos;
   }
 
+  void setSilent(boolean nowSilent) {
+    if (nowSilent && !silent) {
+      silenceStartNanos = loop.nanoTime() - SILENCE_DETECTION_NANOS;
+    }
+    silent = nowSilent;
+  }
+
   long getWaitStartNanos() {
     return waitStartNanos;
   }
@@ -71,7 +83,7 @@ final class ChainMonitor {
    * Returns whether the wait has passed the deadline after which a suspicion counts as a failure.
    */
   boolean isOverdue() {
-    return loop.nanoTime() - waitStartNanos >= DEADLINE_FACTOR * getTimeoutNanos();
+    return getWaitNanos() >= DEADLINE_FACTOR * getTimeoutNanos();
   }
 
   /**
@@ -86,7 +98,7 @@ final class ChainMonitor {
       boolean copying,
       IntToLongFunction diskNanos,
       IntToLongFunction queueNanos) {
-    long waitNanos = loop.nanoTime() - waitStartNanos;
+    long waitNanos = getWaitNanos();
     if (waitNanos < getTimeoutNanos()) {
       return null;
     }
@@ -121,6 +133,12 @@ final class ChainMonitor {
             memberMask,
             ErrorCode.TIMEOUT,
             "no progress for " + STALL_TIMEOUT.toSeconds() + " s");
+  }
+
+  /** A silent member accounts only for the part of the wait during which it has been silent. */
+  private long getWaitNanos() {
+    long nowNanos = loop.nanoTime();
+    return Math.min(nowNanos - waitStartNanos, silent ? nowNanos - silenceStartNanos : Long.MAX_VALUE);
   }
 
   private long getTimeoutNanos() {

@@ -140,17 +140,15 @@ final class PipelineStream implements StreamLinks.Listener {
   public void onStatusChanged() {
     long length = links.getAckedLength();
     delayed = length == ackedLength;
-    if (delayed) {
-      watchSilence();
-    } else if (length > sentLength || length < Math.max(startLength, ackedLength)) {
+    watchSilence();
+ if (!delayed && (length > sentLength || length < Math.max(startLength, ackedLength))) {
       onFailure(
           0,
           new ChainFsException(
               ErrorCode.INTERNAL,
               "ack with length=%d is outside [%d, %d]".formatted(length, ackedLength, sentLength)));
-    } else {
-      if (isAwaitingAck()) {
-        monitor.recordProgress();
+    } else if (!delayed) {
+ if (isAwaitingAck()) { monitor.recordProgress();
       }
       ackedLength = length;
     }
@@ -247,7 +245,9 @@ final class PipelineStream implements StreamLinks.Listener {
   }
 
   private void watchSilence() {
-    if (checkScheduled || ended || links.findSilentMember() < 0 || !isAwaitingAck()) {
+    boolean silent = links.findSilentMember() >= 0;
+ monitor.setSilent(silent);
+ if (!silent || checkScheduled || ended || !isAwaitingAck()) {
       return;
     }
     checkScheduled = true;
