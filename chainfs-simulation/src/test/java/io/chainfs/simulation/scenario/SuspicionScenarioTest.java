@@ -94,8 +94,10 @@ class SuspicionScenarioTest extends Scenario {
   void briefSilenceDuringALongWaitForAllDisksCausesNoRebuild() {
     file.writeAndFlush(40_000);
     StorageHost member = file.locateChain().get(1);
-    cluster.getStorageHosts().forEach(host -> host.getJournalDisk().setAddedLatency(Duration.ofSeconds(3)));
-    simulation.schedule(Duration.ofMillis(2000), member::pause);
+    cluster
+        .getStorageHosts()
+        .forEach(host -> host.getJournalDisk().setAddedLatency(Duration.ofSeconds(3)));
+    simulation.schedule(Duration.ofSeconds(2), member::pause);
     simulation.schedule(Duration.ofMillis(2300), member::resume);
 
     file.writeAndFlush(300);

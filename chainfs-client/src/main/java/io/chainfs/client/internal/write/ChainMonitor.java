@@ -34,8 +34,8 @@ final class ChainMonitor {
   private long prefixBytes;
 
   private long waitStartNanos;
- private boolean silent;
- private long silenceStartNanos;
+  private boolean silent;
+  private long silenceStartNanos;
 
   ChainMonitor(
       EventLoop loop,
@@ -138,7 +138,8 @@ final class ChainMonitor {
   /** A silent member accounts only for the part of the wait during which it has been silent. */
   private long getWaitNanos() {
     long nowNanos = loop.nanoTime();
-    return Math.min(nowNanos - waitStartNanos, silent ? nowNanos - silenceStartNanos : Long.MAX_VALUE);
+    return Math.min(
+        nowNanos - waitStartNanos, silent ? nowNanos - silenceStartNanos : Long.MAX_VALUE);
   }
 
   private long getTimeoutNanos() {

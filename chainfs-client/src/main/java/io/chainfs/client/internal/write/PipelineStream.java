@@ -141,14 +141,15 @@ final class PipelineStream implements StreamLinks.Listener {
     long length = links.getAckedLength();
     delayed = length == ackedLength;
     watchSilence();
- if (!delayed && (length > sentLength || length < Math.max(startLength, ackedLength))) {
+    if (!delayed && (length > sentLength || length < Math.max(startLength, ackedLength))) {
       onFailure(
           0,
           new ChainFsException(
               ErrorCode.INTERNAL,
               "ack with length=%d is outside [%d, %d]".formatted(length, ackedLength, sentLength)));
     } else if (!delayed) {
- if (isAwaitingAck()) { monitor.recordProgress();
+      if (isAwaitingAck()) {
+        monitor.recordProgress();
       }
       ackedLength = length;
     }
@@ -246,8 +247,8 @@ final class PipelineStream implements StreamLinks.Listener {
 
   private void watchSilence() {
     boolean silent = links.findSilentMember() >= 0;
- monitor.setSilent(silent);
- if (!silent || checkScheduled || ended || !isAwaitingAck()) {
+    monitor.setSilent(silent);
+    if (!silent || checkScheduled || ended || !isAwaitingAck()) {
       return;
     }
     checkScheduled = true;
