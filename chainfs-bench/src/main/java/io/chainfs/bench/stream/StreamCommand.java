@@ -11,10 +11,10 @@ import io.chainfs.bench.backend.BackendClient;
 import io.chainfs.bench.support.ClientPool;
 import io.chainfs.bench.support.ClosedLoop;
 import io.chainfs.bench.support.ContentFiles;
+import io.chainfs.bench.support.CpuMeter;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.OptionValues.DurationConverter;
 import io.chainfs.bench.support.OptionValues.SizeConverter;
-import io.chainfs.bench.support.ProcessMeter;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;
 import java.io.Closeable;
@@ -174,18 +174,20 @@ public final class StreamCommand extends WorkloadCommand {
       throws IOException, InterruptedException {
     List<Long> clientPids = List.of(ProcessHandle.current().pid());
     List<Long> serverPids = target.listServerPids();
-    ProcessMeter clientMeter = ProcessMeter.forCpuNanos(clientPids);
-    ProcessMeter serverMeter = ProcessMeter.forCpuNanos(serverPids);
+    CpuMeter clientMeter = new CpuMeter(clientPids);
+    CpuMeter serverMeter = new CpuMeter(serverPids);
     long start = System.nanoTime();
     Tasks.runParallel(name, streamCount, streamCount, errors, transfer);
     double seconds = (System.nanoTime() - start) / 1e9;
-    clientMeter.sampleProcesses(clientPids);
-    serverMeter.sampleProcesses(serverPids);
     double megabytes = errors.getCount() == 0 ? streamCount * fileSize / 1e6 : Double.NaN;
     return new Report()
         .put("mb_per_s", megabytes / seconds)
-        .put("client_cpu_us_per_mb", clientMeter.getIncrease() / 1e3 / megabytes)
-        .put("server_cpu_us_per_mb", serverMeter.getIncrease() / 1e3 / megabytes);
+        .put("client_cpu_us_per_mb", clientMeter.sampleNanos(clientPids) / 1e3 / megabytes)
+        .put(
+            "server_cpu_us_per_mb",
+            serverPids.isEmpty()
+                ? Double.NaN
+                : serverMeter.sampleNanos(serverPids) / 1e3 / megabytes);
   }
 
   private Report measurePositionedReads(Target target, List<BackendClient> clients)

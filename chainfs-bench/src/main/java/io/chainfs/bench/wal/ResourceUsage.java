@@ -2,10 +2,11 @@ package io.chainfs.bench.wal;
 
 import io.chainfs.bench.Report;
 import io.chainfs.bench.Target;
-import io.chainfs.bench.support.ProcessMeter;
+import io.chainfs.bench.support.CpuMeter;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +20,9 @@ record ResourceUsage(
     double deviceReadBytes,
     double stealSeconds) {
   private static final long SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int READ_SECTORS_COLUMN = 2;
+  private static final int WRITTEN_SECTORS_COLUMN = 6;
+  private static final double SECTOR_BYTES = 512;
   private static final int STEAL_COLUMN = 8;
   private static final double TICKS_PER_SECOND = 100;
 
@@ -26,25 +30,27 @@ record ResourceUsage(
   static ResourceUsage measure(Window window, List<Long> clientPids, Target target)
       throws IOException, InterruptedException {
     List<Long> serverPids = target.listServerPids();
-    ProcessMeter clientCpu = ProcessMeter.forCpuNanos(clientPids);
-    ProcessMeter serverCpu = ProcessMeter.forCpuNanos(serverPids);
-    ProcessMeter writtenBytes = ProcessMeter.forDeviceBytes(serverPids, "write_bytes");
-    ProcessMeter readBytes = ProcessMeter.forDeviceBytes(serverPids, "read_bytes");
+    CpuMeter clientCpu = new CpuMeter(clientPids);
+    CpuMeter serverCpu = new CpuMeter(serverPids);
+    double initialWrittenBytes = readDeviceBytes(WRITTEN_SECTORS_COLUMN);
+    double initialReadBytes = readDeviceBytes(READ_SECTORS_COLUMN);
     double initialStealSeconds = readStealSeconds();
+    double clientNanos = 0;
+    double serverNanos = 0;
     while (!window.hasEnded()) {
       Tasks.sleepUntil(Math.min(window.end(), System.nanoTime() + SAMPLE_NANOS));
-      clientCpu.sampleProcesses(clientPids);
-      serverPids = target.listServerPids();
-      for (ProcessMeter meter : List.of(serverCpu, writtenBytes, readBytes)) {
-        meter.sampleProcesses(serverPids);
-      }
+      clientNanos = clientCpu.sampleNanos(clientPids);
+      serverNanos = serverCpu.sampleNanos(target.listServerPids());
     }
-    return new ResourceUsage(
-        clientCpu.getIncrease(),
-        serverCpu.getIncrease(),
-        writtenBytes.getIncrease(),
-        readBytes.getIncrease(),
-        readStealSeconds() - initialStealSeconds);
+    double stealSeconds = readStealSeconds() - initialStealSeconds;
+    return serverPids.isEmpty()
+        ? new ResourceUsage(clientNanos, Double.NaN, Double.NaN, Double.NaN, stealSeconds)
+        : new ResourceUsage(
+            clientNanos,
+            serverNanos,
+            readDeviceBytes(WRITTEN_SECTORS_COLUMN) - initialWrittenBytes,
+            readDeviceBytes(READ_SECTORS_COLUMN) - initialReadBytes,
+            stealSeconds);
   }
 
   void addFiguresTo(Report report, WalResult result, Window window) {
@@ -67,12 +73,32 @@ record ResourceUsage(
         .put("total", (clientCpuNanos + serverCpuNanos) / divisor);
   }
 
+  /**
+   * Sums a counter of this host's physical block devices. The counters of a process would charge a
+   * whole large folio for each small buffered write.
+   */
+  private static double readDeviceBytes(int column) throws IOException {
+    Path directory = Path.of("/sys/block");
+    if (!Files.exists(directory)) {
+      return Double.NaN;
+    }
+    long sectorCount = 0;
+    try (DirectoryStream<Path> devices =
+        Files.newDirectoryStream(directory, device -> Files.exists(device.resolve("device")))) {
+      for (Path device : devices) {
+        sectorCount += readColumn(device.resolve("stat"), column);
+      }
+    }
+    return sectorCount * SECTOR_BYTES;
+  }
+
+  private static long readColumn(Path file, int column) throws IOException {
+    return Long.parseLong(Files.readAllLines(file).get(0).strip().split(" +", -1)[column]);
+  }
+
   /** Returns the time since boot for which this host's virtual CPUs waited for the hypervisor. */
   private static double readStealSeconds() throws IOException {
     Path file = Path.of("/proc/stat");
-    return Files.exists(file)
-        ? Long.parseLong(Files.readAllLines(file).get(0).split(" +", -1)[STEAL_COLUMN])
-            / TICKS_PER_SECOND
-        : Double.NaN;
+    return Files.exists(file) ? readColumn(file, STEAL_COLUMN) / TICKS_PER_SECOND : Double.NaN;
   }
 }
