@@ -432,9 +432,8 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   @Override
   public void collectLoad(NodeLoad.Builder load) {
     List<Volume> all = volumes.listVolumes();
-    load.setCapacityBytes(all.stream().mapToLong(Volume::getCapacityBytes).sum());
-    load.setAvailableBytes(
-        log.isOutOfSpace() ? 0 : all.stream().mapToLong(Volume::getAvailableBytes).sum());
+    load.setCapacityBytes(volumes.sumByDevice(Volume::getCapacityBytes));
+    load.setAvailableBytes(log.isOutOfSpace() ? 0 : volumes.sumByDevice(Volume::getAvailableBytes));
     load.setUsedBytes(
         sumPartitions(VolumePartition::getFinalizedBytes)
             + residents.getWriters().stream()

@@ -54,6 +54,10 @@ public final class Volume {
     return disk;
   }
 
+  Device getDevice() {
+    return device;
+  }
+
   public FairQueue getQueue() {
     return device.queue;
   }

@@ -7,18 +7,21 @@ import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The data directories of a node: their markers, and the replacement of failed ones. It is confined
- * to the loop of shard 0, except for {@link #listVolumes}.
+ * to the loop of shard 0, except where a method says otherwise.
  */
 public final class VolumeSet {
   /** The log that records which volumes the node has. */
@@ -53,6 +56,14 @@ public final class VolumeSet {
   /** Returns the current volume of each configured directory, in their order. Thread-safe. */
   public List<Volume> listVolumes() {
     return volumes;
+  }
+
+  /** Adds up a value of the volumes, counting each file system once. Thread-safe. */
+  public long sumByDevice(ToLongFunction<Volume> value) {
+    Map<Device, Long> values = new HashMap<>();
+    volumes.forEach(
+        volume -> values.merge(volume.getDevice(), value.applyAsLong(volume), Math::max));
+    return values.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Returns the durable markers. */

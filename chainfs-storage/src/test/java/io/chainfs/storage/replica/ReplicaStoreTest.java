@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -183,6 +184,15 @@ class ReplicaStoreTest {
     fixture.runBackgroundWork();
     fixture.appendDurably(fixture.store.getReplica(2), 300_000, true);
     assertThat(fixture.collectLoad().getUsedBytes()).isEqualTo(acceptedLength + 300_000);
+  }
+
+  @Test
+  void directoriesOnOneFileSystemCountOnce() {
+    long capacityBytes = fixture.collectLoad().getCapacityBytes();
+    fixture.dataDisks.add(new SimulatedDisk(fixture.getDataDisk().getName(), 2));
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.collectLoad().getCapacityBytes()).isEqualTo(capacityBytes);
   }
 
   @Test
