@@ -113,12 +113,7 @@ final class LocalDirectory implements Directory, Closeable {
       return switch (mode) {
         case READ -> wrapChannel(file, openChannel(file, READ));
         case WRITE -> wrapChannel(file, openChannel(file, CREATE, WRITE));
-        case SYNCHRONOUS ->
-            wrapChannel(
-                file,
-                System.getProperty("chainfs.read.design", "").equals("page-cache")
-                    ? openChannel(file, WRITE, DSYNC)
-                    : openUncached(file, DSYNC));
+        case SYNCHRONOUS -> wrapChannel(file, openUncached(file, DSYNC));
         case APPEND -> wrapRetainedChannel(name, openChannel(file, CREATE, WRITE));
         case APPEND_UNCACHED ->
             new UncachedFile(wrapRetainedChannel(name, openUncached(file, CREATE)), alignedBuffers);

@@ -19,9 +19,6 @@ final class Compactor {
   /** Bounds the memory and checkpoint size that small files take. */
   private static final int MAX_SEALED_COUNT = 4096;
 
-  /** Selects an alternative to the cache: "index", "page-cache" or "one-file". */
-  private static final String READ_DESIGN = System.getProperty("chainfs.read.design", "");
-
   private final EventLoop loop;
   private final SegmentedLog log;
   private final SegmentPool segments;
@@ -125,19 +122,6 @@ final class Compactor {
 
   /** A disk that is too slow for the rewrites costs cache hits, and never delays a flush. */
   private void limitCache() {
-    if (!READ_DESIGN.isEmpty()) {
-      for (ReplicaWriter writer : residents.getWriters()) {
-        if (READ_DESIGN.equals("one-file") && writer.getReplica().getReplicaId() % 3 == 0) {
-          writer.evictBytes(/* includeLogged= */ false);
-          if (writer.getUnwrittenBytes() >= 256 << 10) {
-            writer.requestRewrite(writer.getLength());
-          }
-        } else {
-          writer.evictBytes(/* includeLogged= */ true);
-        }
-      }
-      return;
-    }
     if (!residents.isCacheNearlyFull()) {
       return;
     }
