@@ -100,7 +100,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Flushes wait for journal space.
-          description: Raise storage.journal.size, or check the data disks of this node.
+          description: Raise storage.journal.max.size, or check the data disks of this node.
       - alert: ChainFsMetadataOverloaded
         expr: rate(chainfs_metadata_requests_rejected_total[5m]) > 0
         for: 1m

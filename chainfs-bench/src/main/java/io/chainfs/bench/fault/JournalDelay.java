@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Emulates slow journal devices: strace delays each synchronous write of the journal threads. */
 final class JournalDelay {
-  private static final String THREAD_NAME_PREFIX = "disk-JOURNAL";
+  private static final String THREAD_NAME_PREFIX = "disk-LOG";
 
   private JournalDelay() {}
 
@@ -31,7 +31,7 @@ final class JournalDelay {
                 "--trace=pwrite64",
                 "--inject=pwrite64:delay_enter=" + TimeUnit.MICROSECONDS.convert(delay)));
     for (Node node : nodes) {
-      command.add("--attach=" + findJournalThreadId(node));
+      findJournalThreadIds(node).forEach(threadId -> command.add("--attach=" + threadId));
     }
     Process tracer = new ProcessBuilder(command).start();
     try (Cleanup unused = Cleanup.register(tracer::destroy)) {
@@ -45,16 +45,20 @@ final class JournalDelay {
     tracer.waitFor();
   }
 
-  private static String findJournalThreadId(Node node) throws IOException {
+  private static List<String> findJournalThreadIds(Node node) throws IOException {
+    List<String> threadIds = new ArrayList<>();
     try (DirectoryStream<Path> threads =
         Files.newDirectoryStream(Path.of("/proc/" + node.pid() + "/task"))) {
       for (Path thread : threads) {
         if (isJournalThread(thread)) {
-          return String.valueOf(thread.getFileName());
+          threadIds.add(String.valueOf(thread.getFileName()));
         }
       }
     }
-    throw new IOException("slow-disk failed: node=" + node.name() + " has no journal thread");
+    if (threadIds.isEmpty()) {
+      throw new IOException("slow-disk failed: node=" + node.name() + " has no journal thread");
+    }
+    return threadIds;
   }
 
   private static boolean isJournalThread(Path thread) {

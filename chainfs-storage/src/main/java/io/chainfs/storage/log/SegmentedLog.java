@@ -234,6 +234,11 @@ public final class SegmentedLog {
     return closedBytes;
   }
 
+  /** Counts an occasion on which flushes wait for log space. */
+  public void recordStall() {
+    stallCounter.increment();
+  }
+
   public boolean isStopped() {
     return stopCause != null;
   }
@@ -349,7 +354,7 @@ public final class SegmentedLog {
       waitStartNanos = loop.nanoTime();
       segments.requireSegment(nextNumber);
       if (!prepared && sequenceRunning) {
-        stallCounter.increment();
+        recordStall();
       }
     }
     if (prepared) {

@@ -177,8 +177,6 @@ final class FileWriteQueue {
       runningRewriteCount -= rewrite ? 1 : 0;
       if (error != null) {
         volume.fail(error);
-      } else if (volume.isBlocked()) {
-        volume.checkBlockedWrites();
       }
       writes.forEach(write -> write.complete(error == null));
       if (exhaustion != null) {

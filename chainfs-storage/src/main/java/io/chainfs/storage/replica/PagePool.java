@@ -14,32 +14,35 @@ import org.jspecify.annotations.Nullable;
 final class PagePool {
   static final int PAGE_BYTES = 32 << 10;
 
-  private static final int MAX_SLAB_BYTES = 32 << 20;
-  private static final int MIN_SLAB_COUNT = 16;
+  /**
+   * One huge page, with the alignment and malloc's header. The JVM cannot reach a safepoint while
+   * it zeroes a direct buffer, so a larger slab would prolong collections.
+   */
+  private static final int MAX_SLAB_BYTES = (2 << 20) - 2 * Disk.PAGE_BYTES;
+
+  private static final int MAX_SPARE_PAGE_COUNT = 256;
 
   private final EventLoop loop;
   private final Disk disk;
-  private final int slabPageCount;
+  private final int slabBytes;
+  private final long capacityBytes;
 
   /** The pool owns one reference to each page, so a page with no other reference is unused. */
   private final ArrayDeque<ByteBuf> returnedPages = new ArrayDeque<>();
 
-  private long unallocatedPageCount;
+  private long allocatedBytes;
   private boolean allocating;
 
   PagePool(EventLoop loop, Disk disk, long capacityBytes) {
     this.loop = loop;
     this.disk = disk;
-    slabPageCount =
-        (int) (Math.min(MAX_SLAB_BYTES, capacityBytes / MIN_SLAB_COUNT) / PAGE_BYTES) + 1;
-    unallocatedPageCount = capacityBytes / PAGE_BYTES;
+    this.capacityBytes = capacityBytes;
+    slabBytes = (int) Math.min(MAX_SLAB_BYTES, Math.max(PAGE_BYTES, capacityBytes / 16));
   }
 
   /** Returns an empty page, or null if none is ready. */
   @Nullable ByteBuf takePage() {
-    if (returnedPages.size() <= slabPageCount / 2) {
-      allocateSlab();
-    }
+    allocateSparePages();
     ByteBuf page = returnedPages.poll();
     if (page != null && page.refCnt() > 1) {
       returnedPages.add(page);
@@ -53,22 +56,24 @@ final class PagePool {
     returnedPages.add(page);
   }
 
-  private void allocateSlab() {
-    int pageCount = (int) Math.min(slabPageCount, unallocatedPageCount);
-    if (allocating || pageCount == 0) {
+  private void allocateSparePages() {
+    long spareCount = Math.min(MAX_SPARE_PAGE_COUNT, allocatedBytes / PAGE_BYTES / 4);
+    if (allocating
+        || returnedPages.size() > spareCount
+        || allocatedBytes + slabBytes > capacityBytes) {
       return;
     }
     allocating = true;
-    unallocatedPageCount -= pageCount;
-    disk.call(
-            loop, Disk.Queue.READ, directory -> disk.allocateAlignedBuffer(pageCount * PAGE_BYTES))
+    allocatedBytes += slabBytes;
+    disk.call(loop, Disk.Queue.READ, directory -> disk.allocateAlignedBuffer(slabBytes))
         .thenAccept(
             slab -> {
               allocating = false;
-              for (int index = 0; index < pageCount; index++) {
+              for (int index = 0; index < slabBytes / PAGE_BYTES; index++) {
                 returnedPages.add(
                     Unpooled.wrappedBuffer(slab.slice(index * PAGE_BYTES, PAGE_BYTES)));
               }
+              allocateSparePages();
             });
   }
 }

@@ -18,7 +18,7 @@ public interface ReplicaStore {
     /** A read, the scrubber, a failed data disk or {@link Replica#markDamaged} found damage. */
     void onReplicaDamaged(Replica replica);
 
-    /** {@link #isSaturated} has returned true for a budget, and would now return false. */
+    /** {@link Replica#isSaturated} has returned true for a budget, and would now return false. */
     void onSaturationEnded();
 
     /** The journal or the last data disk has failed. Nothing becomes durable anymore. */
@@ -79,13 +79,6 @@ public interface ReplicaStore {
 
   /** Moves the replica to the front of the scrubber's queue. */
   void scrubReplica(long replicaId);
-
-  /**
-   * Returns whether {@link Replica#isSaturated} holds on every volume.
-   *
-   * @param direct selects the budget of direct appends instead of that of journaled appends
-   */
-  boolean isSaturated(boolean direct);
 
   /** Sets the space, replica, disk and sync fields, and starts a new measurement interval. */
   void collectLoad(NodeLoad.Builder load);

@@ -88,23 +88,4 @@ public final class ReplicaStores {
         });
     return result;
   }
-
-  /** Like {@link #openLocalShards}, for a node with one shard. */
-  public static CompletableFuture<ReplicaStore> openLocal(
-      EventLoop loop, ByteBufAllocator allocator, Settings settings, MeterRegistry meters) {
-    return openLocalShards(1, index -> loop, allocator, settings, meters)
-        .thenApply(stores -> stores.get(0));
-  }
-
-  /** Like {@link #openShards}, for a node with one shard. */
-  public static CompletableFuture<ReplicaStore> open(
-      EventLoop loop,
-      ByteBufAllocator allocator,
-      Disk journalDisk,
-      List<? extends Disk> dataDisks,
-      Settings settings,
-      MeterRegistry meters) {
-    return openShards(1, index -> loop, allocator, journalDisk, dataDisks, settings, meters)
-        .thenApply(stores -> stores.get(0));
-  }
 }

@@ -239,8 +239,9 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
       return;
     }
     loop.schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
+    volumes.checkBlockedWrites();
     for (VolumePartition partition : List.copyOf(index.getPartitions())) {
-      partition.getVolume().checkBlockedWrites();
+
       if (!partition.acceptsBytes(1)) {
         partition.getVolume().refreshSpace(loop);
         if (partition.getWriteQueue().hasRewrites()) {
@@ -252,6 +253,9 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
       logVolume.refreshSpace(loop);
     }
     compactor.runCompaction();
+    if (compactor.isOverLimit()) {
+      log.recordStall();
+    }
     log.getSegments().deleteSurplus();
     signal.checkBudgets();
     metrics.publishValues();
@@ -417,14 +421,6 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   @Override
-  public boolean isSaturated(boolean direct) {
-    return isLogSaturated()
-        || volumes.listVolumes().stream()
-            .allMatch(
-                volume -> volume.isFailed() || index.getPartition(volume).isSaturated(direct));
-  }
-
-  @Override
   public boolean isLogSaturated() {
     return signal.isSaturated(logBudget);
   }
@@ -443,12 +439,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     load.setFailedDiskCount((int) all.stream().filter(Volume::isFailed).count());
     log.collectLoad(load);
     // A node whose data disks are all blocked counts as slow, so that its chains leave.
-    long blockedNanos =
-        all.stream()
-            .filter(volume -> !volume.isFailed())
-            .mapToLong(Volume::checkBlockedWrites)
-            .min()
-            .orElse(0);
+    long blockedNanos = volumes.checkBlockedWrites();
     load.setSyncLatencyMicros(Math.max(load.getSyncLatencyMicros(), blockedNanos / 1000));
     all.forEach(volume -> volume.refreshSpace(loop));
   }

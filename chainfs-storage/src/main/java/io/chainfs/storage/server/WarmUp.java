@@ -137,7 +137,7 @@ final class WarmUp implements Shard.Listener {
                 "0"));
     ReplicaStore store =
         callOnLoop(
-            () -> ReplicaStores.openLocal(loop, network.getAllocator(), storeSettings, meters));
+            () -> ReplicaStores.openLocalShards(1, shardIndex -> loop, network.getAllocator(), storeSettings, meters).thenApply(shards -> shards.get(0)));
     AccessControl access = new AccessControl(loop, store);
     byte[] tokenKey = new byte[BlockTokens.KEY_BYTES];
     new SecureRandom().nextBytes(tokenKey);

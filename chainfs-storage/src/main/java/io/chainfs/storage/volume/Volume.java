@@ -95,14 +95,17 @@ public final class Volume {
         error);
   }
 
-  /** Updates {@link #isBlocked}, and returns for how long a write has been blocked, or 0. */
-  public long checkBlockedWrites() {
+  /** Returns for how long a write has been blocked, or 0. */
+  long getBlockedNanos() {
     long runningNanos = latencyMeter.getRunningNanos();
-    boolean exceeded = runningNanos > BLOCKED_WRITE_DURATION.toNanos();
-    blocked = exceeded;
-    return exceeded ? runningNanos : 0;
+    return runningNanos > BLOCKED_WRITE_DURATION.toNanos() ? runningNanos : 0;
   }
 
+  void setBlocked(boolean blocked) {
+    this.blocked = blocked;
+  }
+
+  /** See {@link VolumeSet#checkBlockedWrites}. */
   public boolean isBlocked() {
     return blocked;
   }

@@ -66,6 +66,27 @@ public final class VolumeSet {
     return values.values().stream().mapToLong(Long::longValue).sum();
   }
 
+  /**
+   * Marks the volumes whose writes are blocked, unless all are: refusing appends would then turn an
+   * overload into failures. Thread-safe.
+   *
+   * @return for how long all volumes have been blocked, or 0
+   */
+  public long checkBlockedWrites() {
+    List<Volume> current = volumes;
+    long allBlockedNanos =
+        current.stream()
+            .filter(volume -> !volume.isFailed())
+            .mapToLong(Volume::getBlockedNanos)
+            .min()
+            .orElse(0);
+    current.forEach(
+        volume ->
+            volume.setBlocked(
+                current.size() > 1 && allBlockedNanos == 0 && volume.getBlockedNanos() > 0));
+    return allBlockedNanos;
+  }
+
   /** Returns the durable markers. */
   public List<VolumeMarker> listMarkers() {
     return members.stream().map(member -> member.marker).filter(Objects::nonNull).toList();

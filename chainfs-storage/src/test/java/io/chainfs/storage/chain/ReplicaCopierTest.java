@@ -44,14 +44,17 @@ class ReplicaCopierTest {
     SimulatedProcess target = simulation.startProcess("target");
     var meters = new SimpleMeterRegistry();
     ReplicaStore store =
-        simulation.await(
-            ReplicaStores.open(
-                target.getEventLoop(),
-                target.getAllocator(),
-                new SimulatedDisk("journal", 1),
-                List.of(new SimulatedDisk("data", 2)),
-                Settings.of(SimulatedDisk.SMALL_STORE_SETTINGS),
-                meters));
+        simulation
+            .await(
+                ReplicaStores.openShards(
+                    1,
+                    index -> target.getEventLoop(),
+                    target.getAllocator(),
+                    new SimulatedDisk("journal", 1),
+                    List.of(new SimulatedDisk("data", 2)),
+                    Settings.of(SimulatedDisk.SMALL_STORE_SETTINGS),
+                    meters))
+            .get(0);
     simulation.await(store.completeRegistration("cluster", store.getDurableSequence() + 1));
     var copier =
         new ReplicaCopier(

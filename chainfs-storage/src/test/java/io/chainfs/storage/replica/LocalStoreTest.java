@@ -168,9 +168,14 @@ class LocalStoreTest {
                 "storage.reserved.size",
                 "1MiB"));
     network = transport.createNetwork(settings);
-    return ReplicaStores.openLocal(
-            network.getEventLoop(), network.getAllocator(), settings, new SimpleMeterRegistry())
-        .get(1, TimeUnit.MINUTES);
+    return ReplicaStores.openLocalShards(
+            1,
+            index -> network.getEventLoop(),
+            network.getAllocator(),
+            settings,
+            new SimpleMeterRegistry())
+        .get(1, TimeUnit.MINUTES)
+        .get(0);
   }
 
   private <T> T callOnLoop(Callable<CompletableFuture<T>> operation) throws Exception {

@@ -140,16 +140,18 @@ class ReplicaStoreTest {
     Replica replica = fixture.createReplica(1, 0, false);
     for (int index = 0; index < 200; index++) {
       fixture.appendDurably(replica, 4000, false);
-      assertThat(index < 100 && fixture.store.isSaturated(false)).isFalse();
+      assertThat(index < 100 && replica.isSaturated(false)).isFalse();
     }
-    assertThat(fixture.store.isSaturated(false)).isTrue();
+    assertThat(replica.isSaturated(false)).isTrue();
+    fixture.runBackgroundWork();
+    fixture.createReplica(2, 300, false);
     assertThat(fixture.saturationEndCount).isZero();
     fixture.assertIntact(1, 800_000);
 
     fixture.getDataDisk().setWritesBlocked(false);
     fixture.runBackgroundWork();
     assertThat(fixture.saturationEndCount).isOne();
-    assertThat(fixture.store.isSaturated(false)).isFalse();
+    assertThat(replica.isSaturated(false)).isFalse();
   }
 
   @Test
@@ -157,7 +159,8 @@ class ReplicaStoreTest {
     for (long replicaId = 1; replicaId <= 200; replicaId++) {
       fixture.createReplica(replicaId, 4000, false);
     }
-    assertThat(fixture.store.isSaturated(false)).isFalse();
+
+    assertThat(fixture.getReplica(1).isSaturated(false)).isFalse();
     fixture.restartAfterPowerLoss();
     fixture.assertIntact(1, 4000);
   }
