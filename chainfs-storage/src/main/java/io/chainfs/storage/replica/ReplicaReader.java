@@ -1,7 +1,9 @@
 package io.chainfs.storage.replica;
 
 import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.volume.FairQueue;
 import io.chainfs.storage.volume.Volume;
+import io.chainfs.storage.volume.WorkClass;
 import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
 
@@ -9,6 +11,21 @@ import io.netty.buffer.ByteBufAllocator;
 final class ReplicaReader {
   /** Followers read a few cached bytes at a time, which costs less than a thread handoff. */
   private static final int MAX_INLINE_BYTES = 64 << 10;
+
+  private static final int MIN_BULK_BYTES = 256 << 10;
+
+  /** Counts as a read at 1 GB/s even from the page cache, because sending it delays flushes too. */
+  private record BulkRead(ReplicaRead read, int byteCount) implements FairQueue.TaskFactory {
+    @Override
+    public Disk.Task createTask() {
+      return read;
+    }
+
+    @Override
+    public long getMinDurationNanos() {
+      return byteCount;
+    }
+  }
 
   private final EventLoop loop;
   private final ByteBufAllocator allocator;
@@ -24,7 +41,14 @@ final class ReplicaReader {
 
   void startRead(StoredReplica replica, ReplicaRead.Request request) {
     ReplicaRead read = new ReplicaRead(replica, request, allocator, storageId);
-    if (read.needsFile()) {
+    if (replica.getWriter() == null
+        && request.workClass() == WorkClass.READ
+        && request.length() >= MIN_BULK_BYTES) {
+      replica
+          .getPartition()
+          .getVolume()
+          .submit(loop, WorkClass.BULK_READ, new BulkRead(read, request.length()));
+    } else if (read.needsFile()) {
       replica.getPartition().getVolume().submit(loop, request.workClass(), () -> read);
     } else if (read.needsLog()) {
       logVolume.submit(loop, request.workClass(), () -> read);

@@ -137,7 +137,10 @@ final class WarmUp implements Shard.Listener {
                 "0"));
     ReplicaStore store =
         callOnLoop(
-            () -> ReplicaStores.openLocalShards(1, shardIndex -> loop, network.getAllocator(), storeSettings, meters).thenApply(shards -> shards.get(0)));
+            () ->
+                ReplicaStores.openLocalShards(
+                        1, shardIndex -> loop, network.getAllocator(), storeSettings, meters)
+                    .thenApply(shards -> shards.get(0)));
     AccessControl access = new AccessControl(loop, store);
     byte[] tokenKey = new byte[BlockTokens.KEY_BYTES];
     new SecureRandom().nextBytes(tokenKey);

@@ -28,6 +28,11 @@ public final class FairQueue {
   public interface TaskFactory {
     /** Runs on the submitter's loop. Returns null if the work has become unnecessary. */
     Disk.@Nullable Task createTask();
+
+    /** Returns the least duration that is charged for the task. */
+    default long getMinDurationNanos() {
+      return 0;
+    }
   }
 
   private static final int LOG_WEIGHT = 100;
@@ -55,7 +60,10 @@ public final class FairQueue {
     lastUpdateNanos = nowNanos;
     wakeUpNanos = nowNanos;
     for (WorkClass workClass : WorkClass.values()) {
-      boolean scaled = workClass == WorkClass.BULK || workClass == WorkClass.REPAIR;
+      boolean scaled =
+          workClass == WorkClass.BULK
+              || workClass == WorkClass.REPAIR
+              || workClass == WorkClass.BULK_READ;
       flows.put(
           workClass,
           new Flow(
@@ -227,7 +235,7 @@ public final class FairQueue {
 
     @Override
     public void complete(@Nullable IOException error) {
-      chargeRequest(this, endNanos - startNanos);
+      chargeRequest(this, Math.max(endNanos - startNanos, factory.getMinDurationNanos()));
       // The task's successor is queued first, so that it competes for the thread.
       Objects.requireNonNull(task).complete(error);
       dispatchRequests(loop);

@@ -9,6 +9,8 @@ public enum WorkClass {
   READ(Disk.Queue.READ, 200, 100),
   /** The weight is {@code storage.bulk.disk.percent}. */
   BULK(Disk.Queue.WRITE, 100, 50),
+  /** Large reads of finalized replicas, with the weight of {@link #BULK}. */
+  BULK_READ(Disk.Queue.READ, 100, 100),
   /** The weight is half that of {@link #BULK}. */
   REPAIR(Disk.Queue.WRITE, 50, 50),
   /** Moves bytes from the log to replica files. */
