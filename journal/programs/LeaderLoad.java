@@ -26,6 +26,9 @@ final class LeaderLoad {
   private static final long MILLISECOND = 1_000_000;
   private static final byte[] CONTENT = "x".repeat(1000).getBytes();
 
+  /** With {@code -Dfiles=true}, clients write small files without pause during the failovers. */
+  private static final boolean WRITE_FILES = Boolean.getBoolean("files");
+
   private interface Operation {
     void run(int index) throws Exception;
   }
@@ -143,11 +146,18 @@ final class LeaderLoad {
     Operation mutation =
         index -> {
           long startNanos = System.nanoTime();
-          clients[index].createDirectories("/" + signal + "/" + index + "-" + startNanos);
+          String path = "/" + signal + "/" + index + "-" + startNanos;
+          if (WRITE_FILES) {
+            try (OutputStream output = clients[index].create(path)) {
+              output.write(CONTENT);
+            }
+          } else {
+            clients[index].createDirectories(path);
+          }
           latencies.add(System.nanoTime() - startNanos);
         };
     running = true;
-    List<Future<?>> writers = startPeriodic(CLIENT_COUNT, 200, new ConcurrentLinkedQueue<>(), mutation);
+    List<Future<?>> writers = startPeriodic(CLIENT_COUNT, WRITE_FILES ? 0 : 200, new ConcurrentLinkedQueue<>(), mutation);
     Thread.sleep(2000);
     runCommand("sh", "-c", "kill -" + signal + " " + pid);
     try {
