@@ -45,3 +45,8 @@ also has the other changes of that day, so no gain is isolated.
 | The same, leader killed | 1,442, 1,126, 1,145 | 920, 1,477, 1,349 |
 
 The guess for the 3 to 8 s was the polling of 2,000 clients during the election. This load does not reproduce it on e5083e0.
+
+With `-Dfiles=true` the clients write small files without pause. In one functional run on 8 shared cores, e5083e0 then needed
+three terms for one election, so the second guess was split votes behind slow syncs. Deferring a member's candidacy after it
+grants a pre-vote was tried with 100 ms directory syncs: 50 of 50 elections took one term both with and without it, so it was
+dropped. That mode has not been timed, and the cause of the 3 to 8 s, and of the one 2,182 ms above, is not established.

@@ -1,6 +1,7 @@
 package io.chainfs.cli.server;
 
 import io.chainfs.bench.support.Cleanup;
+import io.chainfs.cli.support.Logging;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.server.MetadataBackup;
 import io.chainfs.metadata.server.MetadataRestore;
@@ -46,6 +47,7 @@ public final class MetadataCommand extends ServerCommand {
         throw new ParameterException(
             spec.commandLine(), "--format and --restore are mutually exclusive");
       }
+      Logging.disableAuditLog();
       MetadataRestore.Report report = MetadataBackup.restore(settings, backupDirectory);
       spec.commandLine()
           .getOut()

@@ -131,4 +131,11 @@ public final class Logging extends ContextAwareBase implements Configurator {
     root.detachAndStopAllAppenders();
     root.addAppender(appender);
   }
+
+  /** For a process that replays mutations which were recorded when they first ran. */
+  public static void disableAuditLog() {
+    ((LoggerContext) LoggerFactory.getILoggerFactory())
+        .getLogger(AuditLog.LOGGER_NAME)
+        .setLevel(Level.OFF);
+  }
 }

@@ -223,13 +223,21 @@ final class MemberLifecycle {
         throwStoreFailure();
         if (!node.getInfo().isAlive()) {
           // Ratis stops when a member that its configuration omits misses the leader.
-          if (node.isConfiguredAsVoter()) {
+          if (node.isInNewestConfiguration()) {
             throw new IOException("the Raft server stopped after an internal error");
           }
-          if (promoted) {
-            return "it was removed from the group";
-          }
+
           node.restartServer(() -> {});
+        }
+        // The change that removes a member may still fail, so only its peers know the outcome.
+        if (promoted
+            && !node.isInNewestConfiguration()
+            && WitnessCheck.isRemoved(
+                context.peerClient(),
+                describeNode(node, List.of()),
+                context.getPeerAddresses(node.getVoters()))) {
+          knownVoters = node.getVoters();
+          return "it was removed from the group";
         }
         if (!promoted && node.isVoting()) {
           promoted = true;

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.ratis.server.RaftConfiguration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,6 +124,41 @@ final class MembershipChanges {
   }
 
   private CompletableFuture<Empty> changeVoters(
+      RaftNode node, List<GroupPeer> voters, List<GroupPeer> newVoters) {
+    // The leader could commit nothing in a configuration whose majority is down.
+    List<CompletableFuture<Boolean>> answers =
+        newVoters.stream()
+            .map(
+                voter ->
+                    voter.getMemberId().equals(node.getIdentity().memberId())
+                        ? CompletableFuture.completedFuture(true)
+                        : isRunning(voter))
+            .toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            unused -> {
+              List<String> silentAddresses =
+                  IntStream.range(0, answers.size())
+                      .filter(index -> !answers.get(index).join())
+                      .mapToObj(index -> newVoters.get(index).getAddress())
+                      .toList();
+              return 2 * silentAddresses.size() < newVoters.size()
+                  ? commitVoters(node, voters, newVoters)
+                  : CompletableFuture.failedFuture(
+                      new ChainFsException(
+                          ErrorCode.INVALID_ARGUMENT,
+                          "the members %s would have no majority, because %s did not answer; start or remove those first"
+                              .formatted(GroupPeers.getAddresses(newVoters), silentAddresses)));
+            });
+  }
+
+  private CompletableFuture<Boolean> isRunning(GroupPeer voter) {
+    return peerClient
+        .queryPeer(voter.getAddress())
+        .handle((state, error) -> error == null && state.getMemberId().equals(voter.getMemberId()));
+  }
+
+  private CompletableFuture<Empty> commitVoters(
       RaftNode node, List<GroupPeer> voters, List<GroupPeer> newVoters) {
     if (!GroupPeers.containsId(newVoters, node.getIdentity().memberId())) {
       // The caller retries on the successor, which removes this member without an election timeout.

@@ -3,11 +3,11 @@ package io.chainfs.metadata.log.member;
 import io.chainfs.metadata.log.peer.GroupPeers;
 import io.chainfs.metadata.log.peer.PeerClient;
 import io.chainfs.metadata.log.ratis.MemberContext;
+import io.chainfs.metadata.log.ratis.RatisLog;
 import io.chainfs.metadata.log.ratis.VoteFloor;
 import io.chainfs.metadata.message.PeerState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.Authority;
-import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,7 +20,7 @@ import java.util.function.ToLongFunction;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /** Decides from peers and storage nodes whether a restarted voter may rely on its disk. */
-public final class WitnessCheck {
+final class WitnessCheck {
   /** Every heartbeat updates a storage node's witnessed index, so a sample suffices. */
   static final int MAX_WITNESS_COUNT = 64;
 
@@ -55,11 +55,7 @@ public final class WitnessCheck {
                 + ", but the log ends at index "
                 + own.getLastIndex());
       }
-      if (peer.getVotersCount() > 0
-          && (own.getClusterUuid().isEmpty() || !peer.getClusterUuid().isEmpty())
-          && peer.getConfigurationIndex() > own.getConfigurationIndex()
-          && peer.getConfigurationIndex() <= peer.getCommittedIndex()
-          && !GroupPeers.containsId(peer.getVotersList(), own.getMemberId())) {
+      if (hasRemoved(peer, own)) {
         return new Rejected(
             "the configuration at index " + peer.getConfigurationIndex() + " omits this member");
       }
@@ -105,21 +101,25 @@ public final class WitnessCheck {
                   .toList()));
     }
     if (voters.size() >= own.getVotersCount()) {
-      throw createLostHistoryError("a storage node", committedIndex, lastIndex);
+      throw RatisLog.createLostHistoryError("a storage node", committedIndex, lastIndex);
     }
     return new Undecided("a member that holds the witnessed log index " + committedIndex);
   }
 
-  public static ChainFsException createLostHistoryError(
-      String witness, long witnessedIndex, long lastIndex) {
-    return new ChainFsException(
-        ErrorCode.STALE_HISTORY,
-        witness
-            + " has witnessed log index "
-            + witnessedIndex
-            + ", but the metadata log ends at index "
-            + lastIndex
-            + "; start the members on their current directories or restore a backup");
+  static boolean isRemoved(PeerClient client, PeerState own, Set<String> peerAddresses)
+      throws IOException {
+    return queryCluster(client, own, peerAddresses).stream()
+        .anyMatch(peer -> hasRemoved(peer, own));
+  }
+
+  /** Returns whether {@code peer} has committed a later configuration without this member. */
+  private static boolean hasRemoved(PeerState peer, PeerState own) {
+    return peer.getVotersCount() > 0
+        && (own.getClusterUuid().isEmpty() || !peer.getClusterUuid().isEmpty())
+        && (peer.getConfigurationIndex() > own.getConfigurationIndex()
+            || !GroupPeers.containsId(own.getVotersList(), own.getMemberId()))
+        && peer.getConfigurationIndex() <= peer.getCommittedIndex()
+        && !GroupPeers.containsId(peer.getVotersList(), own.getMemberId());
   }
 
   private static List<PeerState> queryCluster(

@@ -225,6 +225,12 @@ public final class RaftNode implements AutoCloseable {
     return GroupPeers.fromRaftPeers(getConfiguration().getAllPeers());
   }
 
+  /** During a membership change, considers only the new voters. */
+  public boolean isInNewestConfiguration() {
+    return GroupPeers.containsId(
+        GroupPeers.fromRaftPeers(getConfiguration().getCurrentPeers()), identity.memberId());
+  }
+
   public boolean isConfiguredAsVoter() {
     return getConfiguration().getPeer(getServer().getId()) != null;
   }

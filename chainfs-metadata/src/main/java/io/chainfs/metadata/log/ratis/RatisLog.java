@@ -7,7 +7,6 @@ import io.chainfs.metadata.kv.DigestHistory;
 import io.chainfs.metadata.kv.RocksDbStore;
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.log.Tasks;
-import io.chainfs.metadata.log.member.WitnessCheck;
 import io.chainfs.metadata.log.peer.GroupPeers;
 import io.chainfs.metadata.log.snapshot.Snapshot;
 import io.chainfs.protocol.ChainFsException;
@@ -124,8 +123,7 @@ public final class RatisLog implements ReplicatedLog {
             () -> {
               if (logIndex > currentNode.getLastIndex()) {
                 fatalErrorHandler.accept(
-                    WitnessCheck.createLostHistoryError(
-                        witness, logIndex, currentNode.getLastIndex()));
+                    createLostHistoryError(witness, logIndex, currentNode.getLastIndex()));
               }
             });
   }
@@ -160,6 +158,18 @@ public final class RatisLog implements ReplicatedLog {
   public List<String> getMemberAddresses() {
     RaftNode currentNode = getNode();
     return currentNode == null ? List.of() : GroupPeers.getAddresses(currentNode.getVoters());
+  }
+
+  public static ChainFsException createLostHistoryError(
+      String witness, long witnessedIndex, long lastIndex) {
+    return new ChainFsException(
+        ErrorCode.STALE_HISTORY,
+        witness
+            + " has witnessed log index "
+            + witnessedIndex
+            + ", but the metadata log ends at index "
+            + lastIndex
+            + "; start the members on their current directories or restore a backup");
   }
 
   public ChainFsException createNotLeaderError() {

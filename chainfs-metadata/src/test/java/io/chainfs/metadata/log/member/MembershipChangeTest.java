@@ -113,4 +113,31 @@ class MembershipChangeTest extends GroupTestBase {
         .during(Duration.ofMillis(500))
         .until(() -> true);
   }
+
+  @Test
+  void changeThatWouldLeaveNoRunningMajorityIsRefused() throws IOException {
+    group.start(3);
+    List<TestMember> followers = group.getOthers(group.awaitLeader());
+    followers.get(0).crash();
+    awaitCondition()
+        .untilAsserted(
+            () ->
+                assertFailsWith(
+                    ErrorCode.INVALID_ARGUMENT,
+                    group.awaitLeader().replaceMember(followers.get(1).getAddress(), "")));
+    group.commitValues(1);
+    replaceMember(followers.get(0).getAddress(), "");
+  }
+
+  @Test
+  void removedRunningMemberTakesANewIdAndCanBeAddedAgain() throws IOException {
+    TestMember member = group.start(3).get(0);
+    String oldId = member.getStatus().getMemberId();
+    replaceMember(member.getAddress(), "");
+    awaitCondition()
+        .failFast(member::hasFailed)
+        .untilAsserted(() -> assertThat(member.getStatus().getMemberId()).isNotIn("", oldId));
+    replaceMember("", member.getAddress());
+    group.awaitConvergence();
+  }
 }
