@@ -212,6 +212,7 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
             .setStamp(task.minimumStamp())
             .setOffset(offset)
             .setLength(length)
+            .setCopy(true)
             .build();
     boolean firstRound = attempt < order.size();
     CompletableFuture<String> failure = new CompletableFuture<>();

@@ -14,6 +14,7 @@ public final class TrafficStatistics {
   private final Counter corruptPackets;
 
   private long packetCount;
+  private long totalPacketCount;
   private long byteCount;
 
   public TrafficStatistics(MeterRegistry meters) {
@@ -25,7 +26,12 @@ public final class TrafficStatistics {
 
   void recordPacket(int payloadBytes) {
     packetCount++;
+    totalPacketCount++;
     byteCount += payloadBytes;
+  }
+
+  public long getTotalPacketCount() {
+    return totalPacketCount;
   }
 
   void recordCorruptPacket() {

@@ -27,8 +27,15 @@ public final class ReadService {
   private final AccessControl access;
   private final ReplicaTable replicas;
   private final Counter readBytes;
+  private final BulkReadPacer pacer;
 
-  ReadService(EventLoop loop, AccessControl access, ReplicaTable replicas, MeterRegistry meters) {
+  ReadService(
+      EventLoop loop,
+      AccessControl access,
+      ReplicaTable replicas,
+      BulkReadPacer pacer,
+      MeterRegistry meters) {
+    this.pacer = pacer;
     this.loop = loop;
     this.access = access;
     this.replicas = replicas;
@@ -52,6 +59,26 @@ public final class ReadService {
           "offset=%d must not be negative, and length=%d must be in [1, %d]"
               .formatted(offset, length, Limits.MAX_READ_BYTES));
     }
+    Duration delay = request.getCopy() ? Duration.ZERO : pacer.reserveDelay(length);
+    if (delay.isZero()) {
+      return startRead(request);
+    }
+    return loop.sleep(delay)
+        .thenCompose(
+            elapsed -> {
+              try {
+                access.checkServing();
+                return startRead(request);
+              } catch (ChainFsException e) {
+                return CompletableFuture.failedFuture(e);
+              }
+            });
+  }
+
+  private CompletableFuture<RpcReply<ReadReplicaResponse>> startRead(ReadReplicaRequest request)
+      throws ChainFsException {
+    long offset = request.getOffset();
+    int length = request.getLength();
     Replica replica = getReplicaOfBlock(request.getReplicaId(), request.getBlockId());
     if (!replica.isSealed()) {
       // The intact chunks of a damaged sealed replica may be the last copy, so they stay readable.

@@ -79,7 +79,13 @@ public final class Shard {
             statistics,
             shardIndex,
             environment.shardCount());
-    reads = new ReadService(loop, access, replicas, meters);
+    reads =
+        new ReadService(
+            loop,
+            access,
+            replicas,
+            new BulkReadPacer(loop, statistics::getTotalPacketCount),
+            meters);
     commands = new CommandService(access, store, replicas, copier);
     monitor = new LoadMonitor(loop, store, streams, links, statistics);
   }

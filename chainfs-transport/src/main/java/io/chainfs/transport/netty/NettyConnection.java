@@ -8,6 +8,7 @@ import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.PeerIdentity;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -16,6 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** A connection as its state machine sees it: the output queue and the handler. */
 final class NettyConnection implements Connection {
   private int wireVersion;
+
+  /**
+   * A peer that reads as fast as the loop writes would otherwise occupy it until the queue is
+   * empty.
+   */
+  private static final int MAX_BYTES_PER_ITERATION = 256 << 10;
+
   private final NettyEventLoop eventLoop;
   private final OutputQueue output;
   private final Runnable socketWrite = this::writeOutput;
@@ -26,6 +34,7 @@ final class NettyConnection implements Connection {
   private Runnable socketCloser = () -> {};
 
   private boolean writable;
+  private boolean awaitingWrite;
   private int writeRequestCount;
 
   /** True for links between nodes under load, on each of whose writes many flushes wait. */
@@ -84,7 +93,7 @@ final class NettyConnection implements Connection {
 
   void close(ChainFsException cause) {
     if (open) {
-      writeQueuedFrames();
+      writeQueuedFrames(Long.MAX_VALUE);
       open = false;
       output.discard();
       eventLoop.execute(() -> handler.onClosed(cause));
@@ -148,14 +157,14 @@ final class NettyConnection implements Connection {
   private void writeOutput() {
     previousWriteBatched = writeRequestCount > 1;
     writeRequestCount = 0;
-    if (open) {
-      writeQueuedFrames();
-    } else {
+    if (!open) {
       output.discard();
+    } else if (!awaitingWrite) {
+      writeQueuedFrames(MAX_BYTES_PER_ITERATION);
     }
   }
 
-  private void writeQueuedFrames() {
+  private void writeQueuedFrames(long maxBytes) {
     if (!writable || output.getQueuedBytes() == 0) {
       return;
     }
@@ -168,8 +177,27 @@ final class NettyConnection implements Connection {
       return;
     }
     if (output.getQueuedBytes() > 0) {
-      output.writeTo(socket.startChannelWrite());
+      Channel channel = socket.startChannelWrite();
+      awaitingWrite = output.getQueuedBytes() > maxBytes;
+      output.writeTo(
+          channel,
+          maxBytes,
+          awaitingWrite
+              ? channel.newPromise().addListener(write -> resumeWriting(write.cause()))
+              : channel.voidPromise());
     }
+  }
+
+  private void resumeWriting(@Nullable Throwable error) {
+    if (error != null) {
+      getSocket().fail(error);
+      return;
+    }
+    eventLoop.tryExecute(
+        () -> {
+          awaitingWrite = false;
+          scheduleWrite();
+        });
   }
 
   private long getChannelBytes() {

@@ -5,6 +5,7 @@ import io.chainfs.transport.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelPromise;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -67,13 +68,20 @@ final class OutputQueue {
     }
   }
 
-  void writeTo(Channel channel) {
+  /** Passes up to {@code maxBytes} to the channel. The last of them completes {@code promise}. */
+  void writeTo(Channel channel, long maxBytes, ChannelPromise promise) {
     checkFrameComplete();
-    previousWriteBytes = queuedBytes;
-    queuedBytes = 0;
+    long remainingBytes = Math.min(maxBytes, queuedBytes);
+    previousWriteBytes = remainingBytes;
+    queuedBytes -= remainingBytes;
     closeTail();
-    while (!buffers.isEmpty()) {
-      channel.write(buffers.remove(), channel.voidPromise());
+    while (remainingBytes > 0) {
+      ByteBuf buffer =
+          buffers.element().readableBytes() <= remainingBytes
+              ? buffers.remove()
+              : buffers.element().readRetainedSlice((int) remainingBytes);
+      remainingBytes -= buffer.readableBytes();
+      channel.write(buffer, remainingBytes == 0 ? promise : channel.voidPromise());
     }
     channel.flush();
   }
