@@ -1,5 +1,8 @@
 package io.chainfs.simulation.fault;
 
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.simulation.Sampler;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -81,7 +84,8 @@ final class DiskFaults {
         new Fault("destroyed host", 1, this::destroyHost),
         new Fault("disk rollback", 4, this::scheduleRollback),
         new Fault("disk rollback during an outage", 4, this::scheduleRollbackAndOutage),
-        new Fault("damaged replica file", 4, this::damageReplicaFiles),
+        new Fault("unreported rollback", 4, this::scheduleUnreportedRollback),
+new Fault("damaged replica file", 4, this::damageReplicaFiles),
         new Fault("start without one mount", 2, this::unmountOneDisk),
         new Fault("start without any mount", 1, this::unmountAllDisks),
         new Fault("copied node directory", 2, this::startCopy),
@@ -157,6 +161,34 @@ final class DiskFaults {
                     }));
     simulation.schedule(
         injection.maxDuration(), () -> cluster.getStorageHosts().forEach(supervisor::startHost));
+  }
+
+  /** Metadata learns of no write after the image, so it keeps listing replicas that are absent. */
+  private void scheduleUnreportedRollback(Injection injection) {
+    if (!budget.allowsUnrecordedLoss()) {
+      return;
+    }
+    StorageHost host = chooseDamagedHost(injection);
+    List<SimulatedDisk.Snapshot> snapshots = host.takeSnapshot();
+    Simulation simulation = cluster.getSimulation();
+    Runnable resumeHeartbeats = dropRequests(host, MembershipMethods.HEARTBEAT);
+    simulation.schedule(injection.maxDuration(), dropRequests(host, StorageMethods.LIST_REPLICAS));
+    simulation.schedule(injection.maxDuration().dividedBy(2), () -> {
+          resumeHeartbeats.run();
+          supervisor.restartClients();
+          host.rollBack(snapshots);
+          allowWipe(host);
+          supervisor.startHost(host);
+        });
+  }
+
+  /** Drops the host's requests in both directions, until the returned task runs. */
+  private Runnable dropRequests(StorageHost host, RpcMethod<?, ?> method) {
+    return cluster.getNetwork().addInterceptor(frame -> {
+          if (!frame.isCorrupt() && frame.isRequest(method) && List.of(frame.getSource(), frame.getDestination()).contains(host.getName())) {
+            frame.drop();
+          }
+        });
   }
 
   /** Takes an image now, or returns an older one. */

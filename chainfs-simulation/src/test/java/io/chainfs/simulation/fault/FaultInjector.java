@@ -39,7 +39,7 @@ public final class FaultInjector {
           "connection reset",
           "blocked disk",
           "wiped disk",
-          "disk rollback",
+          "disk rollback", "unreported rollback",
           "damaged replica file",
           "damaged journal");
 

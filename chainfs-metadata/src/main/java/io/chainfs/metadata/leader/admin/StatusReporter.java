@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader.admin;
 
+import java.util.List;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.service.LeaderContext;
@@ -68,7 +69,7 @@ public final class StatusReporter {
         .setFlushes(flushes.summarizeFlushes())
         .addAllSlowestWriters(reporter.listSlowestWriters(MAX_WRITER_COUNT))
         .addAllRecoveringFiles(
-            reporter.listOpenFiles(recovering, MAX_RECOVERING_FILE_COUNT).getFilesList())
+            summary.getPendingRecoveryCount() == 0 ? List.of() : reporter.listOpenFiles(recovering, MAX_RECOVERING_FILE_COUNT).getFilesList())
         .addAllPipelineRecoveries(recoveryLog.listRecentRecoveries())
         .build();
   }

@@ -1,5 +1,7 @@
 package io.chainfs.metadata.leader.lease;
 
+import java.util.PriorityQueue;
+import java.util.Queue;
 import io.chainfs.protocol.message.OpenFileInfo;
 import io.chainfs.protocol.message.RenewLeasesRequest;
 import io.chainfs.protocol.message.WriterHandle;
@@ -21,13 +23,17 @@ public final class WriterReports {
 
   /** Returns the files with the longest flushes. */
   public List<Long> listSlowestFileIds(int limit) {
-    return reportsByFileId.values().stream()
-        .map(Report::statistics)
-        .filter(statistics -> statistics.getMaxFlushMicros() > 0)
-        .sorted(Comparator.comparingLong(WriterStatistics::getMaxFlushMicros).reversed())
-        .limit(limit)
-        .map(WriterStatistics::getFileId)
-        .toList();
+    Comparator<WriterStatistics> order = Comparator.comparingLong(WriterStatistics::getMaxFlushMicros);
+    Queue<WriterStatistics> slowest = new PriorityQueue<>(order);
+    for (Report report : reportsByFileId.values()) {
+      if (report.statistics().getMaxFlushMicros() > 0) {
+        slowest.add(report.statistics());
+      }
+      if (slowest.size() > limit) {
+        slowest.remove();
+      }
+    }
+    return slowest.stream().sorted(order.reversed()).map(WriterStatistics::getFileId).toList();
   }
 
   public OpenFileInfo.Builder describeWriter(long fileId) {
