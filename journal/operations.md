@@ -12,6 +12,7 @@ Only the leader rendered the page, so it showed nothing when it mattered: no dea
 
 "No flushes" at one flush per second came from reading only each node's last heartbeat, which covers 250 ms. The leader
 now sums 4 s of heartbeats. Percentiles of heads cannot be merged, so the page says that its p99 is the worst head's.
+A screenshot showed 358 flushes/s after a failover under a steady 200: the first heartbeats cover the election too, and are now skipped.
 The page still has no script. A CSS animation with a delay reveals the warning that it has stopped refreshing.
 
 ## Reloading

@@ -96,3 +96,6 @@ passed on `96ef658`, and 6,000,000 to 6,199,999 on `c83384d`.
   excusing the documented exception afterward was rejected, because that excuse would be the hardest code to get right.
 - With a 3 s bound on stalls, the storage split and both partitions of the leader failed on all three seeds of the earlier failure
   handling. One broken link, and a client cut off from two members of its chain, passed.
+- The planted bug "absent replica treated as empty" became rare once open logs had no file to damage: `Visibility` found it in 1 of
+  1,000 seeds, and one build missed it. A rollback after dropped heartbeats gave 3 of 2,000. Also dropping the inventory requests, and
+  rolling back at half of the burst, gave 5 of 1,500. The bug and the seed count are unchanged.

@@ -1,6 +1,7 @@
 package io.chainfs.cli.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.chainfs.cli.cluster.LocalCluster;
@@ -88,6 +89,19 @@ class MonitoringIT {
   }
 
   @Test
+  void clientOfTheHttpPortIsToldWhichPortToUse() {
+    URI uri = URI.create("chainfs://" + cluster.getNode("metadata-0").getHttpAddress());
+
+    assertThatThrownBy(
+            () -> {
+              try (ChainFsClient client = ChainFsClient.connect(uri)) {
+                client.getStatus("/");
+              }
+            })
+        .hasMessageContaining("the port serves HTTP");
+  }
+
+  @Test
   void serversWithoutQuorumAreHealthyButNotReady() throws IOException {
     for (LocalNode node : cluster.getNodes()) {
       awaitReadiness(node);
@@ -167,7 +181,7 @@ class MonitoringIT {
             String page = fetchPage(observer, "/").body();
             return page.contains(path)
                 && page.contains("Longest flush")
-                && !page.contains("<dd>0.0/s</dd>")
+                && Pattern.compile("Flush rate</dt><dd>(?!0.0/s)\\d").matcher(page).find()
                 && !page.contains("metadata member");
           });
       List<String> chain = client.getBlockLocations(path).get(0).addresses();

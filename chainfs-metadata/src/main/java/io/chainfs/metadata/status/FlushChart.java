@@ -1,6 +1,7 @@
 package io.chainfs.metadata.status;
 
 import io.chainfs.protocol.message.FlushSummary;
+import io.chainfs.protocol.message.StatusReport;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,7 +14,7 @@ record FlushChart(
   private static final long MIN_SPAN_MILLIS = 60_000;
   private static final long MAX_GAP_MILLIS = StatusMonitor.POLL_INTERVAL.toMillis() * 7 / 4;
 
-  void appendChart(HtmlWriter html, ClusterView view, FlushSummary latest) {
+  void appendChart(HtmlWriter html, ClusterView view, StatusReport report) {
     NavigableMap<Long, FlushSummary> history = view.flushHistory();
     long spanMinutes =
         history.isEmpty()
@@ -44,7 +45,7 @@ record FlushChart(
         <div class="axis"><span>{} min ago</span><span>now</span></div></div>
         """,
         title,
-        format.apply(figure.applyAsDouble(latest)),
+        report.hasFlushes() ? format.apply(figure.applyAsDouble(report.getFlushes())) : "-",
         maximum == 0 ? "0" : format.apply(maximum),
         title,
         path,

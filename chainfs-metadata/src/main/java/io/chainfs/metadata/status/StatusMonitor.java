@@ -106,6 +106,8 @@ public final class StatusMonitor {
   private void recordReport(StatusReport received) {
     report = received;
     reportNanos = loop.nanoTime();
-    flushHistory.put(loop.currentTimeMillis(), received.getFlushes());
+    if (received.hasFlushes()) {
+      flushHistory.put(loop.currentTimeMillis(), received.getFlushes());
+    }
   }
 }

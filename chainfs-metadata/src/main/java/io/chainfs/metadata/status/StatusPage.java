@@ -65,7 +65,7 @@ final class StatusPage {
             new FlushChart("Flush rate", FlushSummary::getFlushesPerSecond, Figures::formatRate),
             createLatencyChart("Flush p50", FlushSummary::getP50Micros),
             createLatencyChart("Flush p99, worst head", FlushSummary::getWorstP99Micros))) {
-      chart.appendChart(html, view, report.getFlushes());
+      chart.appendChart(html, view, report);
     }
     html.appendMarkup("</dl>");
     if (view.current()) {

@@ -1,8 +1,8 @@
 package io.chainfs.simulation.fault;
 
+import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
-import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.simulation.Sampler;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -85,7 +85,7 @@ final class DiskFaults {
         new Fault("disk rollback", 4, this::scheduleRollback),
         new Fault("disk rollback during an outage", 4, this::scheduleRollbackAndOutage),
         new Fault("unreported rollback", 4, this::scheduleUnreportedRollback),
-new Fault("damaged replica file", 4, this::damageReplicaFiles),
+        new Fault("damaged replica file", 4, this::damageReplicaFiles),
         new Fault("start without one mount", 2, this::unmountOneDisk),
         new Fault("start without any mount", 1, this::unmountAllDisks),
         new Fault("copied node directory", 2, this::startCopy),
@@ -173,7 +173,9 @@ new Fault("damaged replica file", 4, this::damageReplicaFiles),
     Simulation simulation = cluster.getSimulation();
     Runnable resumeHeartbeats = dropRequests(host, MembershipMethods.HEARTBEAT);
     simulation.schedule(injection.maxDuration(), dropRequests(host, StorageMethods.LIST_REPLICAS));
-    simulation.schedule(injection.maxDuration().dividedBy(2), () -> {
+    simulation.schedule(
+        injection.maxDuration().dividedBy(2),
+        () -> {
           resumeHeartbeats.run();
           supervisor.restartClients();
           host.rollBack(snapshots);
@@ -184,11 +186,16 @@ new Fault("damaged replica file", 4, this::damageReplicaFiles),
 
   /** Drops the host's requests in both directions, until the returned task runs. */
   private Runnable dropRequests(StorageHost host, RpcMethod<?, ?> method) {
-    return cluster.getNetwork().addInterceptor(frame -> {
-          if (!frame.isCorrupt() && frame.isRequest(method) && List.of(frame.getSource(), frame.getDestination()).contains(host.getName())) {
-            frame.drop();
-          }
-        });
+    return cluster
+        .getNetwork()
+        .addInterceptor(
+            frame -> {
+              if (!frame.isCorrupt()
+                  && frame.isRequest(method)
+                  && List.of(frame.getSource(), frame.getDestination()).contains(host.getName())) {
+                frame.drop();
+              }
+            });
   }
 
   /** Takes an image now, or returns an older one. */

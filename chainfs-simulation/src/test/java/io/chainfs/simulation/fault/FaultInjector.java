@@ -39,7 +39,8 @@ public final class FaultInjector {
           "connection reset",
           "blocked disk",
           "wiped disk",
-          "disk rollback", "unreported rollback",
+          "disk rollback",
+          "unreported rollback",
           "damaged replica file",
           "damaged journal");
 

@@ -6,11 +6,16 @@ import io.chainfs.protocol.message.FlushSummary;
 import io.chainfs.protocol.message.NodeLoad;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.Queue;
 
 /** Sums the flush counts and latencies of the recent heartbeats. */
 final class FlushMeter implements NodeRegistry.Listener {
   private static final long WINDOW_MILLIS = 4000;
+  private static final long MIN_WINDOW_MILLIS = 1000;
+
+  /** The first heartbeats also cover the election, and would inflate the rate. */
+  private static final long START_DELAY_MILLIS = 1000;
 
   private record Sample(long timeMillis, long flushCount, long p50Micros, long p99Micros) {}
 
@@ -20,13 +25,13 @@ final class FlushMeter implements NodeRegistry.Listener {
 
   FlushMeter(LeaderRuntime runtime) {
     this.runtime = runtime;
-    startMillis = runtime.getTimeMillis();
+    startMillis = runtime.getTimeMillis() + START_DELAY_MILLIS;
   }
 
   @Override
   public void onLoadReported(NodeLoad load) {
     removeOldSamples();
-    if (load.getFlushCount() > 0) {
+    if (load.getFlushCount() > 0 && runtime.getTimeMillis() >= startMillis) {
       samples.add(
           new Sample(
               runtime.getTimeMillis(),
@@ -36,11 +41,14 @@ final class FlushMeter implements NodeRegistry.Listener {
     }
   }
 
-  FlushSummary summarizeFlushes() {
+  /** Returns nothing just after the election. */
+  Optional<FlushSummary> summarizeFlushes() {
+    if (runtime.getTimeMillis() - startMillis < MIN_WINDOW_MILLIS) {
+      return Optional.empty();
+    }
     removeOldSamples();
     long flushCount = samples.stream().mapToLong(Sample::flushCount).sum();
-    long windowMillis =
-        Math.min(WINDOW_MILLIS, Math.max(1000, runtime.getTimeMillis() - startMillis));
+    long windowMillis = Math.min(WINDOW_MILLIS, runtime.getTimeMillis() - startMillis);
     FlushSummary.Builder summary =
         FlushSummary.newBuilder()
             .setFlushesPerSecond(1000.0 * flushCount / windowMillis)
@@ -53,7 +61,7 @@ final class FlushMeter implements NodeRegistry.Listener {
       }
       fasterCount += sample.flushCount();
     }
-    return summary.build();
+    return Optional.of(summary.build());
   }
 
   private void removeOldSamples() {

@@ -1,6 +1,5 @@
 package io.chainfs.metadata.leader.admin;
 
-import java.util.List;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.service.LeaderContext;
@@ -11,6 +10,7 @@ import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.StatusReport;
 import java.util.Comparator;
+import java.util.List;
 
 /** Serves {@link AdminMethods#GET_STATUS_REPORT}. */
 public final class StatusReporter {
@@ -51,7 +51,9 @@ public final class StatusReporter {
     ClusterSummary summary = reporter.summarizeCluster();
     ListOpenFilesRequest recovering =
         ListOpenFilesRequest.newBuilder().setOnlyRecovering(true).build();
-    return StatusReport.newBuilder()
+    StatusReport.Builder report = StatusReport.newBuilder();
+    flushes.summarizeFlushes().ifPresent(report::setFlushes);
+    return report
         .setSummary(summary)
         .setWritable(
             registry.canFormChain(
@@ -66,10 +68,11 @@ public final class StatusReporter {
                                 && node.getLoad().getFailedDiskCount() == 0))
                 .limit(MAX_NODE_COUNT)
                 .toList())
-        .setFlushes(flushes.summarizeFlushes())
         .addAllSlowestWriters(reporter.listSlowestWriters(MAX_WRITER_COUNT))
         .addAllRecoveringFiles(
-            summary.getPendingRecoveryCount() == 0 ? List.of() : reporter.listOpenFiles(recovering, MAX_RECOVERING_FILE_COUNT).getFilesList())
+            summary.getPendingRecoveryCount() == 0
+                ? List.of()
+                : reporter.listOpenFiles(recovering, MAX_RECOVERING_FILE_COUNT).getFilesList())
         .addAllPipelineRecoveries(recoveryLog.listRecentRecoveries())
         .build();
   }

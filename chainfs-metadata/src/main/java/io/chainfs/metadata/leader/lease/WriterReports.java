@@ -1,7 +1,5 @@
 package io.chainfs.metadata.leader.lease;
 
-import java.util.PriorityQueue;
-import java.util.Queue;
 import io.chainfs.protocol.message.OpenFileInfo;
 import io.chainfs.protocol.message.RenewLeasesRequest;
 import io.chainfs.protocol.message.WriterHandle;
@@ -11,6 +9,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Predicate;
 
 /** The host and flush statistics in each open file's last lease renewal. */
@@ -23,7 +23,8 @@ public final class WriterReports {
 
   /** Returns the files with the longest flushes. */
   public List<Long> listSlowestFileIds(int limit) {
-    Comparator<WriterStatistics> order = Comparator.comparingLong(WriterStatistics::getMaxFlushMicros);
+    Comparator<WriterStatistics> order =
+        Comparator.comparingLong(WriterStatistics::getMaxFlushMicros);
     Queue<WriterStatistics> slowest = new PriorityQueue<>(order);
     for (Report report : reportsByFileId.values()) {
       if (report.statistics().getMaxFlushMicros() > 0) {
