@@ -1,5 +1,12 @@
 package io.chainfs.cli.client;
 
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
+import io.chainfs.client.ChainFsInputStream;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.chainfs.client.error.UnavailableException;
+import io.chainfs.client.CreateOptions;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,11 +29,22 @@ class ReadMemoryIT {
 
   private static final int STREAM_COUNT = 300;
   private static final int READ_BYTES = 10_000;
+  private static final int FILE_BYTES = 200 * READ_BYTES;
 
   @Test
   void hundredsOfStreamsFitASmallHeap() throws Exception {
+    assertThat(runReader(RoundRobinReader.class)).doesNotContain("OutOfMemoryError");
+  }
+
+  @Test
+  void exhaustedDirectMemoryIsNotReportedAsAnUnavailableBlock() throws Exception {
+    runReader(ExhaustedReader.class);
+  }
+
+  /** Returns the output of a JVM that must exit with status 0. */
+  private static String runReader(Class<?> mainClass) throws Exception {
     try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri());
-        OutputStream output = client.create("/file")) {
+        OutputStream output = client.create("/file", CreateOptions.DEFAULT.withOverwrite(true))) {
       output.write(RoundRobinReader.createContent());
     }
 
@@ -37,14 +55,55 @@ class ReadMemoryIT {
                 "-XX:ActiveProcessorCount=4",
                 "-cp",
                 System.getProperty("java.class.path"),
-                RoundRobinReader.class.getName(),
+                mainClass.getName(),
                 CLUSTER.getUri().toString())
             .redirectErrorStream(true)
             .start();
     String output = new String(reader.getInputStream().readAllBytes(), UTF_8);
 
     assertThat(reader.waitFor()).as("%s", output).isZero();
-    assertThat(output).doesNotContain("OutOfMemoryError");
+    return output;
+  }
+
+  static final class ExhaustedReader {
+    private static final List<ByteBuffer> retainedBuffers = new ArrayList<>();
+
+    private ExhaustedReader() {}
+
+    public static void main(String[] arguments) throws IOException {
+      try (ChainFsClient client =
+              ChainFsClient.connect(arguments[0], Map.of("client.read.timeout", "5s"));
+          ChainFsInputStream input = client.open("/file")) {
+        assertThatThrownBy(ExhaustedReader::exhaustDirectMemory).isInstanceOf(OutOfMemoryError.class);
+
+        assertThatThrownBy(() -> readContent(input))
+            .isNotInstanceOf(UnavailableException.class)
+            .hasRootCauseInstanceOf(OutOfMemoryError.class);
+
+        retainedBuffers.clear();
+        // Allocations that started earlier may still fail.
+        await()
+            .atMost(Duration.ofSeconds(30))
+            .ignoreExceptionsMatching(error -> error.toString().contains("OutOfMemoryError"))
+            .untilAsserted(
+                () -> {
+                  input.seek(0);
+                  assertThat(Arrays.mismatch(readContent(input), RoundRobinReader.createContent())).isEqualTo(-1);
+                });
+      }
+    }
+
+    private static byte[] readContent(InputStream input) throws IOException {
+      byte[] content = new byte[FILE_BYTES];
+      input.readNBytes(content, 0, FILE_BYTES);
+      return content;
+    }
+
+    private static void exhaustDirectMemory() {
+      while (true) {
+        retainedBuffers.add(ByteBuffer.allocateDirect(64 << 10));
+      }
+    }
   }
 
   static final class RoundRobinReader {
@@ -67,7 +126,7 @@ class ReadMemoryIT {
     }
 
     static byte[] createContent() {
-      byte[] content = new byte[200 * READ_BYTES];
+      byte[] content = new byte[FILE_BYTES];
       new Random(1).nextBytes(content);
       return content;
     }

@@ -1,5 +1,6 @@
 package io.chainfs.transport.rpc;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.chainfs.protocol.ChainFsException;
@@ -51,7 +52,11 @@ final class PendingCall<R extends MessageLite, T> {
   }
 
   void fail(ErrorCode code, String address, String reason) {
+    fail(code, address, reason, null);
+  }
+
+  void fail(ErrorCode code, String address, String reason, @Nullable Throwable cause) {
     future.completeExceptionally(
-        new ChainFsException(code, method.name() + " to " + address + " failed: " + reason));
+        new ChainFsException(code, method.name() + " to " + address + " failed: " + reason, cause));
   }
 }

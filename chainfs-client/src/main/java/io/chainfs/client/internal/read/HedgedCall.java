@@ -91,6 +91,12 @@ final class HedgedCall<T> {
   }
 
   private void handleFailure(ReplicaLocation replica, ChainFsException error) {
+    if (error.getCause() instanceof OutOfMemoryError localError) {
+      // The replica is not at fault, and another one would need the same memory.
+      cancelHedgeTimer();
+      result.completeExceptionally(localError);
+      return;
+    }
     pendingReplicas.remove(replica);
     failureMessages.add(replica.getAddress() + ": " + error.getMessage());
     switch (error.getCode()) {

@@ -138,7 +138,9 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
 
   private void handleFailedRound(ChainFsException error) {
     int firstChunkBytes = (int) (Checksums.CHUNK_BYTES - blockOffset % Checksums.CHUNK_BYTES);
-    if (corruptAnswerCount > 0 && length > firstChunkBytes) {
+    if (error.getCause() instanceof OutOfMemoryError) {
+      result.completeExceptionally(error);
+    } else if (corruptAnswerCount > 0 && length > firstChunkBytes) {
       // The replicas may be corrupt in different chunks.
       length = Math.max(firstChunkBytes, length / 2);
       startRound();

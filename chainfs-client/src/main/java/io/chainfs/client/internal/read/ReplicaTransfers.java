@@ -87,9 +87,13 @@ final class ReplicaTransfers {
       TrafficClass trafficClass,
       ReadReplicaRequest request,
       Duration timeout) {
+    try {
     return rpc.callWithAttachment(
             address, trafficClass, StorageMethods.READ_REPLICA, request, timeout)
         .thenCompose(reply -> verifyReply(request, reply));
+    } catch (OutOfMemoryError e) {
+      return failedFuture(e);
+    }
   }
 
   /** Returns a completed future, whose value takes over the reference to the attachment. */

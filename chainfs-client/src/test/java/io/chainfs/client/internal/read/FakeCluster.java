@@ -61,6 +61,7 @@ final class FakeCluster {
     }
   }
 
+  final ExhaustibleNetwork transferNetwork;
   final Simulation simulation = new Simulation(1);
   final List<FakeNode> nodes = new ArrayList<>();
   final List<Block> blocks = new ArrayList<>();
@@ -111,12 +112,13 @@ final class FakeCluster {
         NamespaceMethods.RECORD_VISIBLE_LENGTH,
         (peer, request) -> completedFuture(Empty.getDefaultInstance()));
     metadata.listen("metadata:1", server::accept);
+    transferNetwork = new ExhaustibleNetwork(process);
     client =
         new AsyncClient(
             new PinnedNetwork(process, ClusterLocator.of(List.of("metadata:1"))),
             Settings.empty(),
             WriteResources.createForOneLoop(process, 0),
-            new ReadResources(budget, unused -> List.of(process)));
+            new ReadResources(budget, unused -> List.of(transferNetwork)));
   }
 
   /** Adds an open block on the first three nodes. */

@@ -1,5 +1,7 @@
 package io.chainfs.client.internal.read;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.protocol.ChainFsException;
@@ -34,6 +36,21 @@ class ReadCursorTest {
     assertThat(cluster.verifyContent(cluster.openReader())).isEqualTo(1000);
     assertThat(cluster.locateCount).isEqualTo(1);
     assertThat(cluster.listReadRequests()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void allocationFailureFailsTheReadWithItsCause(ExhaustibleNetwork.Buffer buffer) {
+    cluster.addSealedBlocks(1, BLOCK_BYTES);
+    ReadCursor cursor = cluster.openReader().createCursor(Long.MAX_VALUE);
+    cluster.transferNetwork.failingBuffer = buffer;
+
+    ChainFsException error = simulation.awaitFailure(cursor.read(0, 1 << 20));
+    assertThat(error.getCode()).isEqualTo(ErrorCode.INTERNAL);
+    assertThat(error).hasRootCauseInstanceOf(OutOfMemoryError.class);
+
+    cluster.transferNetwork.failingBuffer = null;
+    assertThat(cluster.verifyContent(cursor, 0)).isEqualTo(BLOCK_BYTES);
   }
 
   @Test
