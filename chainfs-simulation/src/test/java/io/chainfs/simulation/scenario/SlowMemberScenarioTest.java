@@ -102,6 +102,20 @@ class SlowMemberScenarioTest extends Scenario {
   }
 
   @Test
+  void membersThatResumeFirstFromACommonPauseStayInTheChain() {
+    flushRepeatedly(List.of(file), Duration.ofSeconds(1));
+    List<StorageHost> chain = file.locateChain();
+    chain.forEach(StorageHost::pause);
+    simulation.runFor(Duration.ofMillis(200));
+    chain.subList(1, 3).forEach(StorageHost::resume);
+    simulation.schedule(Duration.ofMillis(800), chain.get(0)::resume);
+
+    simulation.runUntil(file.startFlush(1000)::isDone, Duration.ofMillis(800));
+    assertThat(file.locateChain()).containsAll(chain.subList(1, 3));
+    file.closeAndVerify();
+  }
+
+  @Test
   void slowdownOfAllDisksChangesNoChain() {
     List<ScenarioFile> logs = startLogs("first");
     List<List<StorageHost>> chains = logs.stream().map(ScenarioFile::locateChain).toList();
