@@ -36,8 +36,11 @@ class WrongRestoreIT {
     new Random(1).nextBytes(content);
     try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri())) {
       writeFile(client, "/deleted").close();
+      writeFile(client, "/undeleted").close();
+      client.getTrash().delete("/undeleted", /* recursive= */ false);
       ChainFsOutputStream pendingInBackup = client.create("/pending");
       runner.expectSuccess("admin", "backup", backupDirectory);
+      client.getTrash().restore("/undeleted");
       client.delete("/deleted");
       await()
           .atMost(TIMEOUT)
@@ -46,7 +49,7 @@ class WrongRestoreIT {
                   client.getAdmin().listNodes().stream()
                           .mapToLong(node -> node.getLoad().getReplicaCount())
                           .sum()
-                      <= 3);
+                      <= 12);
       pendingInBackup.write(content);
       pendingInBackup.close();
       writeFile(client, "/closed").close();
@@ -59,19 +62,20 @@ class WrongRestoreIT {
     Result fsck = runner.runCommand("fsck", "/deleted");
     assertThat(fsck.exitCode()).isEqualTo(1);
     assertThat(fsck.output()).doesNotContain("3 corrupt");
+    runner.expectSuccess("trash", "empty");
     runner.expectSuccess("recover-lease", "/pending");
     await()
         .atMost(TIMEOUT)
         .until(
             () ->
                 runner.expectJson("admin", "quarantine").get("bytes").asLong()
-                    == 9L * content.length);
+                    == 12L * content.length);
     assertThat(runner.expectError(1, "admin", "quarantine", "--purge")).contains("--confirm");
 
     restoreMetadata(currentDirectory, "wrong");
     try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri())) {
       client.recoverLease("/open");
-      for (String path : List.of("/pending", "/closed", "/open")) {
+      for (String path : List.of("/undeleted", "/pending", "/closed", "/open")) {
         try (ChainFsInputStream input = client.open(path)) {
           assertThat(input.readAllBytes()).as(path).isEqualTo(content);
         }

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state;
 
+import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import static io.chainfs.protocol.message.ErrorCode.FILE_ALREADY_EXISTS;
 import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
 import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
@@ -103,6 +104,49 @@ class TrashTest {
 
     assertThat(listTrash("/")).map(TrashInfo::getPath).containsExactly("/logs/2027/old");
     assertThat(fixture.state.getSummary().getFileCount()).isEqualTo(4);
+  }
+
+  @Test
+  void expiryAfterARestoreKeepsReplicasUntilTheQuarantineIsPurged() {
+    fixture.createClosedFile("/first", 1);
+    fixture.createClosedFile("/second", 1);
+    fixture.applyCommand(Commands.moveToTrash("/first"));
+    MetadataState.prepareRestore(fixture.store, 1L << 40);
+    fixture.reloadState();
+
+    expireTrash();
+    assertThat(fixture.listDeletions(1)).isEmpty();
+    assertThat(fixture.state.getNode(1).getQuarantinedBytes()).isEqualTo(1);
+
+    purgeQuarantine(1);
+    fixture.applyCommand(Commands.moveToTrash("/second"));
+    expireTrash();
+    assertThat(fixture.listDeletions(1)).hasSize(2);
+  }
+
+  @Test
+  void purgeOfTheBackupsOwnQuarantineDoesNotFinalizeTheRestore() {
+    for (String path : List.of("/first", "/second")) {
+      fixture.createClosedFile(path, 1);
+      fixture.applyCommand(Commands.moveToTrash(path));
+      MetadataState.prepareRestore(fixture.store, 2 * fixture.state.getSummary().getLastReplicaId());
+      fixture.reloadState();
+      purgeQuarantine(1);
+      expireTrash();
+    }
+    assertThat(fixture.listDeletions(1)).hasSize(1);
+    assertThat(fixture.listDeletions(2)).isEmpty();
+  }
+
+  private void expireTrash() {
+    fixture.applyCommand(Command.newBuilder().setExpireTrash(ExpireTrashCommand.newBuilder()));
+  }
+
+  private void purgeQuarantine(long storageId) {
+    var purge = ReleaseQuarantineCommand.newBuilder().setStorageId(storageId);
+    fixture.state.listQuarantine(storageId, 0, 100)
+        .forEach(record -> purge.addPurgedReplicaIds(record.getReplica().getReplicaId()));
+    fixture.applyCommand(Command.newBuilder().setReleaseQuarantine(purge));
   }
 
   private void setRetention(String path, long maxAgeMillis) {

@@ -121,7 +121,7 @@ public final class BlockTable {
   private void updateIndexes(BlockRecord previous, BlockRecord block) {
     for (ReplicaRecord replica : previous.getReplicasList()) {
       if (Blocks.findReplica(block.getReplicasList(), replica.getReplicaId()) == null) {
-        releaseReplica(previous, replica);
+        releaseReplica(previous, replica, /* blockRemoved= */ block.getBlockId() == 0);
       }
     }
     for (ReplicaRecord replica : block.getReplicasList()) {
@@ -143,21 +143,23 @@ public final class BlockTable {
   }
 
   /**
-   * A block that was open in restored metadata may have received data in the discarded history,
-   * even if its pipeline is only pending here. Its replicas are quarantined, so the restore can be
-   * undone.
+   * The history that a restore discarded may have filled a block that is open here, even if its
+   * pipeline is only pending, or kept a block that is removed here. Such replicas are quarantined, so
+   * the restore can be undone.
    */
-  private void releaseReplica(BlockRecord block, ReplicaRecord replica) {
+  private void releaseReplica(BlockRecord block, ReplicaRecord replica, boolean blockRemoved) {
     replicas.removeReplica(replica);
-    if (block.getSealed() || replica.getReplicaId() > counters.getRestoreFloor()) {
-      replicas.queueDeletion(replica.getStorageId(), replica.getReplicaId());
-    } else {
+    if (replica.getReplicaId() <= counters.getRestoreFloor()
+        && (!block.getSealed() || (blockRemoved && counters.isRestoreReversible()))) {
       quarantine.addReplica(
           replica.getStorageId(),
           ReplicaReport.newBuilder()
               .setReplicaId(replica.getReplicaId())
               .setBlockId(block.getBlockId())
+              .setLength(block.getLength())
               .build());
+    } else {
+      replicas.queueDeletion(replica.getStorageId(), replica.getReplicaId());
     }
   }
 

@@ -97,7 +97,9 @@ public final class ReplicaCommands {
   public void releaseQuarantine(ReleaseQuarantineCommand command) {
     long storageId = command.getStorageId();
     for (long replicaId : command.getPurgedReplicaIdsList()) {
-      if (tables.quarantine.removeReplica(storageId, replicaId) != null) {
+      QuarantineRecord record = tables.quarantine.removeReplica(storageId, replicaId);
+      if (record != null) {
+        tables.counters.recordQuarantinePurge(record.getStartMillis());
         tables.replicas.queueDeletion(storageId, replicaId);
       }
     }

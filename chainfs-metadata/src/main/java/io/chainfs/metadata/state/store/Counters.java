@@ -51,7 +51,20 @@ public final class Counters {
 
   public void recordRestore(long floor) {
     raiseIdentifiers(floor);
-    summary.setRestoreFloor(floor);
+    // The increment orders the source's own quarantine records before the restore.
+    long restoreMillis = summary.getElapsedMillis() + 1;
+    summary.setRestoreFloor(floor).setElapsedMillis(restoreMillis).setReversibleRestoreMillis(restoreMillis);
+  }
+
+  /** Returns whether the history that the latest restore discarded still has its replicas. */
+  public boolean isRestoreReversible() {
+    return summary.hasReversibleRestoreMillis();
+  }
+
+  public void recordQuarantinePurge(long quarantineStartMillis) {
+    if (quarantineStartMillis >= summary.getReversibleRestoreMillis()) {
+      summary.clearReversibleRestoreMillis();
+    }
   }
 
   public long getRestoreFloor() {
