@@ -216,6 +216,30 @@ class NamespaceCommandsIT {
   }
 
   @Test
+  void fsckFindsMissingBlocksInTheTrash() throws IOException {
+    for (int length : List.of(10, 100_000)) {
+      writeFile("/checked/directory/nested/file", length);
+      client.getTrash().delete("/checked/directory", /* recursive= */ true);
+    }
+    writeFile("/checked/file", 10);
+    client.getTrash().delete("/checked/file", /* recursive= */ false);
+    assertThat(runner.expectSuccess("fsck", "/checked/directory")).startsWith("2 files, 3 blocks");
+    assertThat(runner.expectError(1, "fsck", "/checked/absent")).contains("no such file");
+
+    for (LocalNode node : CLUSTER.getCluster().getNodes(ServerRole.STORAGE)) {
+      node.kill();
+    }
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(runner.runCommand("fsck", "/checked").output())
+                    .contains(
+                        "/checked/directory/nested/file (trash ID ",
+                        "3 files, 4 blocks: 4 missing"));
+  }
+
+  @Test
   void namesArePrintedUnambiguously() throws IOException {
     for (String name : List.of("a\n", "a\\x0a", "a" + (char) 0x202e)) {
       client.createDirectories("/escaped/" + name);

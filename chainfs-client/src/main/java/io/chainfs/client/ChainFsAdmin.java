@@ -79,8 +79,16 @@ public final class ChainFsAdmin {
 
   /** Returns the missing, corrupt and under-replicated blocks of a whole file. */
   public CheckFileResponse checkFile(String path) throws IOException {
+    return checkFile(path, 0);
+  }
+
+  /**
+   * Unless {@code trashId} is 0, checks the file that had {@code path} in that entry of the trash.
+   */
+  public CheckFileResponse checkFile(String path, long trashId) throws IOException {
     PathArguments.checkEncoding(path);
-    CheckFileRequest.Builder request = CheckFileRequest.newBuilder().setPath(path);
+    CheckFileRequest.Builder request =
+        CheckFileRequest.newBuilder().setPath(path).setTrashId(trashId);
     CheckFileResponse.Builder total = CheckFileResponse.newBuilder();
     CheckFileResponse page;
     do {

@@ -6,8 +6,13 @@ import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.client.ChainFsAdmin;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.BlockProblem;
 import io.chainfs.protocol.message.CheckFileResponse;
+import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.ListDirectoryRequest;
+import io.chainfs.protocol.message.ListDirectoryResponse;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,6 +34,7 @@ public final class FsckCommand extends ClientCommand {
 
   record Problem(
       String path,
+      long trashId,
       long blockId,
       int blockIndex,
       String kind,
@@ -39,7 +45,7 @@ public final class FsckCommand extends ClientCommand {
     String formatLine() {
       return "%s: block %d (ID %d) is %s: %d live, %d corrupt, %d absent and %d unverified replicas"
           .formatted(
-              path,
+              trashId == 0 ? path : "%s (trash ID %d)".formatted(path, trashId),
               blockIndex,
               blockId,
               kind,
@@ -66,13 +72,23 @@ public final class FsckCommand extends ClientCommand {
 
   private Map<String, Object> checkTree(IoConsumer<Problem> printer) throws IOException {
     RemotePath root = parsePath(path);
-    root.visitTree(
-        LengthMode.SEALED,
-        status -> {
-          if (!status.directory()) {
-            checkFile(root.client().getAdmin(), status.path(), printer);
-          }
-        });
+    ChainFsAdmin admin = root.client().getAdmin();
+    root.client()
+        .getTrash()
+        .visitEntries(
+            root.path(),
+            entry ->
+                checkDeletedTree(admin, entry.path(), entry.trashId(), entry.directory(), printer));
+    // A path that exists only in the trash is no error.
+    if (fileCount == 0 || root.findStatus().isPresent()) {
+      root.visitTree(
+          LengthMode.SEALED,
+          status -> {
+            if (!status.directory()) {
+              checkFile(admin, status.path(), 0, printer);
+            }
+          });
+    }
     long missingCount = blockCountsByProblem.getOrDefault(MISSING, 0L);
     long corruptCount = blockCountsByProblem.getOrDefault(CORRUPT, 0L);
     long underReplicatedCount = blockCountsByProblem.getOrDefault(UNDER_REPLICATED, 0L);
@@ -107,9 +123,36 @@ public final class FsckCommand extends ClientCommand {
         underReplicatedCount);
   }
 
-  private void checkFile(ChainFsAdmin admin, String file, IoConsumer<Problem> printer)
+  private void checkDeletedTree(
+      ChainFsAdmin admin,
+      String formerPath,
+      long trashId,
+      boolean directory,
+      IoConsumer<Problem> printer)
       throws IOException {
-    CheckFileResponse response = admin.checkFile(file);
+    try {
+      if (!directory) {
+        checkFile(admin, formerPath, trashId, printer);
+        return;
+      }
+      var request = ListDirectoryRequest.newBuilder().setPath(formerPath).setTrashId(trashId);
+      ListDirectoryResponse page;
+      do {
+        page = admin.callLeader(NamespaceMethods.LIST_DIRECTORY, request.build());
+        for (FileInfo child : page.getEntriesList()) {
+          checkDeletedTree(
+              admin, formerPath + "/" + child.getPath(), trashId, child.getDirectory(), printer);
+          request.setStartAfter(child.getPath());
+        }
+      } while (page.getHasMore());
+    } catch (PathNotFoundException e) {
+      // The entry was restored or purged after the listing.
+    }
+  }
+
+  private void checkFile(ChainFsAdmin admin, String file, long trashId, IoConsumer<Problem> printer)
+      throws IOException {
+    CheckFileResponse response = admin.checkFile(file, trashId);
     fileCount++;
     blockCount += response.getCheckedBlockCount();
     for (BlockProblem problem : response.getProblemsList()) {
@@ -119,6 +162,7 @@ public final class FsckCommand extends ClientCommand {
       printer.accept(
           new Problem(
               file,
+              trashId,
               problem.getBlockId(),
               problem.getBlockIndex(),
               kind,

@@ -1,21 +1,21 @@
 package io.chainfs.cli.client;
 
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
-import io.chainfs.client.ChainFsInputStream;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.chainfs.client.error.UnavailableException;
-import io.chainfs.client.CreateOptions;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsInputStream;
+import io.chainfs.client.CreateOptions;
+import io.chainfs.client.error.UnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -74,7 +74,8 @@ class ReadMemoryIT {
       try (ChainFsClient client =
               ChainFsClient.connect(arguments[0], Map.of("client.read.timeout", "5s"));
           ChainFsInputStream input = client.open("/file")) {
-        assertThatThrownBy(ExhaustedReader::exhaustDirectMemory).isInstanceOf(OutOfMemoryError.class);
+        assertThatThrownBy(ExhaustedReader::exhaustDirectMemory)
+            .isInstanceOf(OutOfMemoryError.class);
 
         assertThatThrownBy(() -> readContent(input))
             .isNotInstanceOf(UnavailableException.class)
@@ -88,7 +89,8 @@ class ReadMemoryIT {
             .untilAsserted(
                 () -> {
                   input.seek(0);
-                  assertThat(Arrays.mismatch(readContent(input), RoundRobinReader.createContent())).isEqualTo(-1);
+                  assertThat(Arrays.mismatch(readContent(input), RoundRobinReader.createContent()))
+                      .isEqualTo(-1);
                 });
       }
     }

@@ -187,8 +187,9 @@ public final class MetadataState implements StateView {
 
   @Override
   public List<BlockRecord> listFileBlocks(
-      Caller caller, String path, int startBlockIndex, int limit) throws ChainFsException {
-    return reader.listFileBlocks(caller, path, startBlockIndex, limit);
+      Caller caller, String path, long trashId, int startBlockIndex, int limit)
+      throws ChainFsException {
+    return reader.listFileBlocks(caller, path, trashId, startBlockIndex, limit);
   }
 
   @Override

@@ -48,7 +48,8 @@ public interface StateView {
   CompletableFuture<Void> loadBlocks(List<Long> blockIds);
 
   /** Returns the sealed and then the open blocks of a file that the caller may read. */
-  List<BlockRecord> listFileBlocks(Caller caller, String path, int startBlockIndex, int limit)
+  List<BlockRecord> listFileBlocks(
+      Caller caller, String path, long trashId, int startBlockIndex, int limit)
       throws ChainFsException;
 
   ReplicaLocation getLocation(ReplicaRecord replica);

@@ -44,7 +44,7 @@ class DatasetLoaderTest {
           .isEqualTo(6L * fileCount);
       for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {
         List<BlockRecord> blocks =
-            state.listFileBlocks(Caller.getDefaultInstance(), dataset.getPath(fileIndex), 0, 10);
+            state.listFileBlocks(Caller.getDefaultInstance(), dataset.getPath(fileIndex), 0, 0, 10);
         assertThat(blocks).hasSize(2);
         for (BlockRecord block : blocks) {
           for (ReplicaRecord replica : block.getReplicasList()) {

@@ -132,7 +132,7 @@ class NamespaceTest {
       assertThat(offset - block.getFileOffset()).isBetween(0L, block.getLength() - 1);
       assertThat(page.getHasMore()).isEqualTo(index < 28);
     }
-    assertThat(fixture.state.listFileBlocks(StateFixture.ADMIN, "/file", 27, 10))
+    assertThat(fixture.state.listFileBlocks(StateFixture.ADMIN, "/file", 0, 27, 10))
         .extracting(BlockRecord::getLength)
         .containsExactly(28L, 29L, 30L);
   }

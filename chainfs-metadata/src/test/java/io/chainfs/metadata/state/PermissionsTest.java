@@ -3,6 +3,7 @@ package io.chainfs.metadata.state;
 import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
 import static io.chainfs.protocol.message.ErrorCode.PERMISSION_DENIED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.message.Caller;
@@ -124,6 +125,11 @@ class PermissionsTest {
                 .listTrash(MEMBER, TrashSelection.newBuilder().setPath("/").build())
                 .getEntriesList())
         .isEmpty();
+    long trashId = fixture.state.getSummary().getLastStamp();
+    assertThatNoException()
+        .isThrownBy(() -> fixture.state.listFileBlocks(OWNER, "/home/file", trashId, 0, 1));
+    assertThatThrownBy(() -> fixture.state.listFileBlocks(MEMBER, "/home/file", trashId, 0, 1))
+        .hasMessageContaining("not in the trash");
     fixture.applyCommand(Commands.purgeTrash("/").setCaller(MEMBER));
     fixture.assertRefused(
         Commands.restoreFromTrash("/home/file", 0, "/home/file").setCaller(MEMBER), FILE_NOT_FOUND);

@@ -206,7 +206,7 @@ class StatePropertyTest {
           path, 0, fixture.applyCommand(Commands.startRecovery(path, 0)).hasOpenFile());
     } else if (file.getBlockIdsCount() == 0 || random.nextInt(10) == 0) {
       fixture.addBlock(
-          handle, fixture.state.listFileBlocks(StateFixture.ADMIN, path, 0, 1000).size());
+          handle, fixture.state.listFileBlocks(StateFixture.ADMIN, path, 0, 0, 1000).size());
     } else {
       advanceBlock(handle, path, fixture.state.getBlock(file.getBlockIds(0)));
     }

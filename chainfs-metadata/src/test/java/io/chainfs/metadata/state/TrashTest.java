@@ -1,6 +1,5 @@
 package io.chainfs.metadata.state;
 
-import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import static io.chainfs.protocol.message.ErrorCode.FILE_ALREADY_EXISTS;
 import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
 import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
@@ -10,6 +9,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.ExpireFilesCommand;
 import io.chainfs.metadata.message.ExpireTrashCommand;
 import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import io.chainfs.metadata.state.deletion.TrashTable;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ListTrashResponse;
@@ -129,7 +129,8 @@ class TrashTest {
     for (String path : List.of("/first", "/second")) {
       fixture.createClosedFile(path, 1);
       fixture.applyCommand(Commands.moveToTrash(path));
-      MetadataState.prepareRestore(fixture.store, 2 * fixture.state.getSummary().getLastReplicaId());
+      MetadataState.prepareRestore(
+          fixture.store, 2 * fixture.state.getSummary().getLastReplicaId());
       fixture.reloadState();
       purgeQuarantine(1);
       expireTrash();
@@ -144,7 +145,9 @@ class TrashTest {
 
   private void purgeQuarantine(long storageId) {
     var purge = ReleaseQuarantineCommand.newBuilder().setStorageId(storageId);
-    fixture.state.listQuarantine(storageId, 0, 100)
+    fixture
+        .state
+        .listQuarantine(storageId, 0, 100)
         .forEach(record -> purge.addPurgedReplicaIds(record.getReplica().getReplicaId()));
     fixture.applyCommand(Command.newBuilder().setReleaseQuarantine(purge));
   }

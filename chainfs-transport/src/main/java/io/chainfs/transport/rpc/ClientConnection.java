@@ -112,7 +112,8 @@ final class ClientConnection implements ConnectionHandler {
     List<PendingCall<?, ?>> failedCalls = List.copyOf(pendingCalls.values());
     pendingCalls.clear();
     failedCalls.forEach(
-        call -> call.fail(cause.getCode(), address, cause.toResponse().getMessage(), cause.getCause()));
+        call ->
+            call.fail(cause.getCode(), address, cause.toResponse().getMessage(), cause.getCause()));
   }
 
   private void scheduleTimer(long nowNanos, long delayNanos) {

@@ -1,6 +1,5 @@
 package io.chainfs.transport.rpc;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.chainfs.protocol.ChainFsException;
@@ -10,6 +9,7 @@ import io.chainfs.protocol.message.ErrorResponse;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An unanswered call with response type {@code R}, whose future has the value type {@code T}. */
 final class PendingCall<R extends MessageLite, T> {

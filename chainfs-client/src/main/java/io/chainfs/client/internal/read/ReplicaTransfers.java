@@ -88,9 +88,9 @@ final class ReplicaTransfers {
       ReadReplicaRequest request,
       Duration timeout) {
     try {
-    return rpc.callWithAttachment(
-            address, trafficClass, StorageMethods.READ_REPLICA, request, timeout)
-        .thenCompose(reply -> verifyReply(request, reply));
+      return rpc.callWithAttachment(
+              address, trafficClass, StorageMethods.READ_REPLICA, request, timeout)
+          .thenCompose(reply -> verifyReply(request, reply));
     } catch (OutOfMemoryError e) {
       return failedFuture(e);
     }

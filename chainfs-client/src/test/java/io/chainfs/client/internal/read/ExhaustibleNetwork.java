@@ -40,7 +40,8 @@ final class ExhaustibleNetwork implements Network {
     getEventLoop()
         .execute(
             () -> {
-              handler.onClosed(new ChainFsException(ErrorCode.UNAVAILABLE, error.getMessage(), error));
+              handler.onClosed(
+                  new ChainFsException(ErrorCode.UNAVAILABLE, error.getMessage(), error));
               connection.close();
             });
     return connection;

@@ -222,6 +222,7 @@ public final class AdminService {
             .listFileBlocks(
                 Permissions.createCaller(peer),
                 request.getPath(),
+                request.getTrashId(),
                 request.getStartBlockIndex(),
                 Limits.MAX_PAGE_ENTRIES + 1)
             .stream()

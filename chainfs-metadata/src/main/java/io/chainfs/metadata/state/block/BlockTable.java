@@ -144,8 +144,8 @@ public final class BlockTable {
 
   /**
    * The history that a restore discarded may have filled a block that is open here, even if its
-   * pipeline is only pending, or kept a block that is removed here. Such replicas are quarantined, so
-   * the restore can be undone.
+   * pipeline is only pending, or kept a block that is removed here. Such replicas are quarantined,
+   * so the restore can be undone.
    */
   private void releaseReplica(BlockRecord block, ReplicaRecord replica, boolean blockRemoved) {
     replicas.removeReplica(replica);

@@ -110,7 +110,7 @@ public final class TrashTable {
             : ByteString.copyFrom(rows.get(PAGE_SIZE - 1).key().getSuccessor().getBytes()));
   }
 
-  private @Nullable TrashRecord findEntry(Caller caller, FilePath path, long trashId) {
+  public @Nullable TrashRecord findEntry(Caller caller, FilePath path, long trashId) {
     Key prefix = createPrefix(getScope(caller), path + "\0");
     if (trashId != 0) {
       return records.get(Table.TRASH_INDEX, appendTrashId(prefix, trashId));

@@ -61,9 +61,14 @@ public final class Namespace {
 
   /** Looks up as much of the path as exists, with execute access to each searched directory. */
   public ResolvedPath resolvePath(Caller caller, String text) throws ChainFsException {
-    FilePath path = FilePath.parse(text);
+    return resolvePath(caller, getRoot(), FilePath.parse(text));
+  }
+
+  /** Looks up {@code path} relative to {@code root}. */
+  ResolvedPath resolvePath(Caller caller, DirectoryEntry root, FilePath path)
+      throws ChainFsException {
     List<DirectoryEntry> entries = new ArrayList<>(path.getDepth() + 1);
-    DirectoryEntry entry = getRoot();
+    DirectoryEntry entry = root;
     entries.add(entry);
     for (String name : path.names()) {
       if (!entry.isDirectory()) {

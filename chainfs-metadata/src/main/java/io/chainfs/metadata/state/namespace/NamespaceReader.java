@@ -1,6 +1,8 @@
 package io.chainfs.metadata.state.namespace;
 
+import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
 import static io.chainfs.protocol.message.ErrorCode.FILE_TRUNCATED;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.chainfs.metadata.message.BlockRecord;
@@ -65,7 +67,7 @@ public final class NamespaceReader {
       throws ChainFsException {
     int pageSize = getPageSize(request.getLimit());
     Arguments.checkTextLength("startAfter", request.getStartAfter(), Limits.MAX_NAME_BYTES);
-    ResolvedPath resolved = tables.namespace.resolvePath(caller, request.getPath());
+    ResolvedPath resolved = resolvePath(caller, request.getPath(), request.getTrashId());
     Inode directory = resolved.requireDirectory().inode();
     Permissions.checkAccess(
         caller, directory, Permissions.READ | Permissions.EXECUTE, resolved.path());
@@ -173,9 +175,10 @@ public final class NamespaceReader {
   }
 
   public List<BlockRecord> listFileBlocks(
-      Caller caller, String path, int startBlockIndex, int limit) throws ChainFsException {
+      Caller caller, String path, long trashId, int startBlockIndex, int limit)
+      throws ChainFsException {
     Arguments.checkRange("startBlockIndex", startBlockIndex, 0, Integer.MAX_VALUE);
-    Inode file = requireReadableFile(caller, tables.namespace.resolvePath(caller, path));
+    Inode file = requireReadableFile(caller, resolvePath(caller, path, trashId));
     long offset = tables.fileBlocks.getFileOffset(file, startBlockIndex);
     return Stream.concat(
             tables.fileBlocks.listExtents(file, offset, limit).stream()
@@ -183,6 +186,27 @@ public final class NamespaceReader {
             getOpenBlocks(file).stream().filter(block -> block.getBlockIndex() >= startBlockIndex))
         .limit(limit)
         .toList();
+  }
+
+  /** With a {@code trashId} other than 0, the result is relative to that entry of the trash. */
+  private ResolvedPath resolvePath(Caller caller, String path, long trashId)
+      throws ChainFsException {
+    if (trashId == 0) {
+      return tables.namespace.resolvePath(caller, path);
+    }
+    List<String> names = FilePath.parse(path).names();
+    for (int depth = 1; depth <= names.size(); depth++) {
+      TrashRecord record =
+          tables.trash.findEntry(caller, new FilePath(names.subList(0, depth)), trashId);
+      if (record != null) {
+        return tables.namespace.resolvePath(
+            caller,
+            requireNonNull(tables.namespace.findEntry(record.getFileId())),
+            new FilePath(names.subList(depth, names.size())));
+      }
+    }
+    throw new ChainFsException(
+        FILE_NOT_FOUND, "not in the trash: " + path + " with trashId=" + trashId);
   }
 
   private LocatedBlock.Builder locateBlock(FileBlockIndex.Extent extent, LongPredicate isDegraded) {

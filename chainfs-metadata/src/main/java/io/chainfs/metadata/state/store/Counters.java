@@ -53,7 +53,10 @@ public final class Counters {
     raiseIdentifiers(floor);
     // The increment orders the source's own quarantine records before the restore.
     long restoreMillis = summary.getElapsedMillis() + 1;
-    summary.setRestoreFloor(floor).setElapsedMillis(restoreMillis).setReversibleRestoreMillis(restoreMillis);
+    summary
+        .setRestoreFloor(floor)
+        .setElapsedMillis(restoreMillis)
+        .setReversibleRestoreMillis(restoreMillis);
   }
 
   /** Returns whether the history that the latest restore discarded still has its replicas. */
