@@ -40,3 +40,11 @@ of a run without warm-up showed a start-up backlog of 2.3 s. After it, the worst
 - The first peer driver appended ChainFS's class path to the peer's. With two Netty versions present,
   BookKeeper logged one warning and did not use epoll. The driver now adds only its own libraries.
 - The HDFS client had no log4j configuration, and log4j's default level is DEBUG. It is now WARN.
+
+## Sustained runs and device bytes
+
+Windows of 10 to 20 s hid a collapse that starts after 20 to 40 s, so the default measurement is now 120 s.
+
+Device bytes were first summed from `write_bytes` in each server's `/proc/PID/io`, to exclude other programs. That gave
+1.85 bytes per replica byte in a run where the device counted 1.07: the kernel charges a whole large folio for each small
+buffered write, probably those of the Raft logs. The report now uses the block devices' own counters.
