@@ -10,6 +10,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.simulation.cluster.ClientHost;
+import io.chainfs.simulation.cluster.MetadataHost;
 import io.chainfs.simulation.cluster.StorageHost;
 import java.time.Duration;
 import java.util.List;
@@ -73,6 +74,18 @@ class MonotonicLengthScenarioTest extends Scenario {
     network.heal();
 
     assertThat(simulation.await(status).length()).isEqualTo(150);
+  }
+
+  @Test
+  void listingWaitsForALeaderThatRecordsTheLengthLate() {
+    flushUntilTheTailAcks();
+    var page = startReaderWithout(head, middle).listDirectory("/", "", 0, LengthMode.FLUSHED);
+    holdNextFrame(frame -> frame.isRequest(NamespaceMethods.RECORD_VISIBLE_LENGTH)).release();
+    cluster.getMetadataHosts().forEach(MetadataHost::pause);
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.getMetadataHosts().forEach(MetadataHost::resume);
+
+    assertThat(simulation.await(page).entries().get(0).length()).isEqualTo(150);
   }
 
   @Test

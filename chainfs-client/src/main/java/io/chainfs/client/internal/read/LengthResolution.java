@@ -18,6 +18,7 @@ final class LengthResolution {
 
   private final ReadContext context;
   private final BlockMap blocks;
+  private final Duration retryTimeout;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
 
   /** The start of the first block whose length is not established. */
@@ -29,6 +30,12 @@ final class LengthResolution {
   private @Nullable ReplicaLength longestRestartedAnswer;
 
   LengthResolution(ReadContext context, BlockMap blocks) {
+    this(context, blocks, context.readTimeout());
+  }
+
+  /** {@code retryTimeout} limits the retries of storage nodes, but no metadata call. */
+  LengthResolution(ReadContext context, BlockMap blocks, Duration retryTimeout) {
+    this.retryTimeout = retryTimeout;
     this.context = context;
     this.blocks = blocks;
     retries = new RetrySchedule(context.loop());
@@ -71,8 +78,7 @@ final class LengthResolution {
         (length, error) -> {
           if (error == null) {
             finishBlock(block, length);
-          } else if (LengthQuery.isSignatureRefused(error)
-              && !retries.hasElapsed(context.readTimeout())) {
+          } else if (LengthQuery.isSignatureRefused(error) && !retries.hasElapsed(retryTimeout)) {
             longestRestartedAnswer = null;
             retries.awaitBackoff().thenRun(this::startRound);
           } else {
@@ -102,7 +108,7 @@ final class LengthResolution {
     if (longestRestartedAnswer != null
         && (delayElapsed || query.getRestartedAnswerCount() == block.getReplicasCount())) {
       acceptLength(block, query.publishLength(longestRestartedAnswer, /* restartSettled= */ true));
-    } else if (retries.hasElapsed(context.readTimeout())) {
+    } else if (retries.hasElapsed(retryTimeout)) {
       result.completeExceptionally(
           new ChainFsException(
               ErrorCode.BLOCK_UNAVAILABLE,
@@ -110,7 +116,7 @@ final class LengthResolution {
                   .formatted(
                       blockId,
                       blocks.getFile().getPath(),
-                      context.readTimeout().toMillis(),
+                      retryTimeout.toMillis(),
                       error.getMessage())));
     } else {
       retries

@@ -14,11 +14,4 @@ record ReadContext(
     ReplicaTransfers transfers,
     ReadAheadBudget readAheadBudget,
     Duration readTimeout,
-    long maxReadAheadBytes) {
-  ReadContext limitTimeout(Duration timeout) {
-    return timeout.compareTo(readTimeout) >= 0
-        ? this
-        : new ReadContext(
-            loop, rpc, metadata, selector, transfers, readAheadBudget, timeout, maxReadAheadBytes);
-  }
-}
+    long maxReadAheadBytes) {}

@@ -10,6 +10,7 @@ import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.PinnedNetwork;
 import io.chainfs.transport.rpc.RpcClient;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -52,6 +53,7 @@ public final class ReadSession {
    * Like {@link #resolveLength(FileInfo)}, but retries storage nodes for at most {@code timeout}.
    */
   public CompletableFuture<Long> resolveLength(FileInfo file, Duration timeout) {
+    Duration retryTimeout = Collections.min(List.of(timeout, context.readTimeout()));
     return BlockMap.load(
             context,
             LocateBlocksRequest.newBuilder()
@@ -60,7 +62,7 @@ public final class ReadSession {
                 .setOffset(file.getSealedLength()))
         .thenCompose(
             blocks ->
-                new LengthResolution(context.limitTimeout(timeout), blocks)
+                new LengthResolution(context, blocks, retryTimeout)
                     .start()
                     .thenApply(resolved -> blocks.getLength()));
   }
