@@ -4,11 +4,16 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summarizingLong;
 
 import io.chainfs.cli.audit.HistoryChecker.Outage;
+import io.chainfs.cli.audit.Violation.Check;
+import io.chainfs.client.ChainFsClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -17,6 +22,9 @@ import java.util.stream.Stream;
 
 /** The command line of the independent check. Faults come from outside; see docs/testing.md. */
 public final class Audit {
+  /** The client of release 0.1.0 has no truncate, concat or lower bounds of lengths. */
+  static final boolean USES_VERSION_1_API = Boolean.getBoolean("audit.version1.api");
+
   private Audit() {}
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -27,6 +35,13 @@ public final class Audit {
               arguments[2],
               Integer.parseInt(arguments[3]),
               Duration.ofSeconds(Long.parseLong(arguments[4]))));
+    } else if (arguments.length == 3 && arguments[0].equals("continue")) {
+      List<Call> history = parseFile(arguments[1], Call::parseLine);
+      try (Recorder recorder = new Recorder(Path.of(arguments[1]), StandardOpenOption.APPEND);
+          ChainFsClient client = connectClient(arguments[2])) {
+        Continuation.recordFinalState(history, recorder, client);
+      }
+      System.exit(0);
     } else if (arguments.length == 3 && arguments[0].equals("check")) {
       System.exit(
           checkHistory(
@@ -34,14 +49,27 @@ public final class Audit {
               parseFile(arguments[2], Outage::parseLine)));
     }
     System.err.println("usage: Audit record HISTORY_FILE URI WRITER_COUNT SECONDS");
+    System.err.println("       Audit continue HISTORY_FILE URI");
     System.err.println("       Audit check HISTORY_FILE OUTAGES_FILE");
     System.exit(2);
   }
 
+  /** Connects with default settings, and with TLS if audit.tls.directory is set. */
+  static ChainFsClient connectClient(String uri) throws IOException {
+    return ChainFsClient.connect(
+        uri, Map.of("tls.directory", System.getProperty("audit.tls.directory", "")));
+  }
+
   private static int recordHistory(Path historyFile, String uri, int writerCount, Duration duration)
       throws InterruptedException {
-    try (Recorder recorder = new Recorder(historyFile)) {
-      new Workload(recorder, uri, writerCount).run(duration);
+    try (Recorder recorder = new Recorder(historyFile, StandardOpenOption.CREATE_NEW)) {
+      Thread shutdownHook = new Thread(() -> abandonCalls(recorder));
+      Runtime.getRuntime().addShutdownHook(shutdownHook);
+      try {
+        new Workload(recorder, uri, writerCount).run(duration);
+      } finally {
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      }
       System.out.printf(
           "flushCount=%d writtenBytes=%d%n",
           recorder.flushCount.sum(), recorder.writtenBytes.sum());
@@ -49,6 +77,14 @@ public final class Audit {
     } catch (IOException | ExecutionException | TimeoutException e) {
       System.out.println("The run is incomplete: " + e);
       return 1;
+    }
+  }
+
+  private static void abandonCalls(Recorder recorder) {
+    try {
+      recorder.abandonCalls();
+    } catch (IOException e) {
+      System.out.println("The history is incomplete: " + e);
     }
   }
 
@@ -64,7 +100,12 @@ public final class Audit {
                 System.out.printf(
                     "%-32s count=%-8d maxMillis=%d%n",
                     kind, durations.getCount(), durations.getMax() / 1_000_000));
-    List<Violation> violations = HistoryChecker.findViolations(history, outages);
+    StallReport.findStalls(history).forEach(System.out::println);
+    List<Violation> violations = new ArrayList<>(HistoryChecker.findViolations(history, outages));
+    if (USES_VERSION_1_API) {
+      // That release did not promise monotonic lengths of unflushed bytes.
+      violations.removeIf(violation -> violation.check() == Check.P2_LENGTH_NEVER_DECREASES);
+    }
     violations.stream()
         .collect(groupingBy(Violation::check))
         .forEach(

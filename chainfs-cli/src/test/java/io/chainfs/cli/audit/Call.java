@@ -22,6 +22,12 @@ record Call(
   static final String OK = "OK";
   static final String PENDING = "PENDING";
 
+  /** The outcome of a call that was running when the recorder was stopped on purpose. */
+  static final String ABANDONED = "ABANDONED";
+
+  /** The detail of a directory entry that declares that its length may omit flushed bytes. */
+  static final String LOWER_BOUND = "open lower-bound";
+
   static Call parseLine(String line) {
     String[] fields = line.split(" ", 8);
     return new Call(
@@ -37,6 +43,10 @@ record Call(
 
   boolean isSuccessful() {
     return outcome.equals(OK);
+  }
+
+  boolean hasFailed() {
+    return !isSuccessful() && !outcome.equals(PENDING) && !outcome.equals(ABANDONED);
   }
 
   boolean isBefore(Call other) {

@@ -11,6 +11,10 @@ record Content(long seed) {
   /** More runs than a file has writers. Decoding stops there, because the bytes are wrong. */
   private static final int MAX_RUN_COUNT = 300;
 
+  static Content forSubject(String subject) {
+    return new Content((long) subject.hashCode() << 32);
+  }
+
   byte[] generateBytes(int writerId, long offset, int byteCount) {
     byte[] bytes = new byte[byteCount];
     Arrays.fill(bytes, (byte) writerId);

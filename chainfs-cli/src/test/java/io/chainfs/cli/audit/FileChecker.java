@@ -48,9 +48,7 @@ final class FileChecker {
     checker.checkBlocks();
     checker.checkExistence();
     checker.getSuccesses(FINAL_READ).forEach(checker::checkFinalContent);
-    calls.stream()
-        .filter(call -> !call.isSuccessful() && !call.outcome().equals(Call.PENDING))
-        .forEach(checker::checkError);
+    calls.stream().filter(Call::hasFailed).forEach(checker::checkError);
     return checker.violations;
   }
 
@@ -59,7 +57,7 @@ final class FileChecker {
         Stream.concat(getSuccesses(FLUSH).stream(), getClosedLengths().stream()).toList();
     for (Call call : getSuccesses(STATUS, LOCATE, READ, FOLLOW, FINAL_READ, OPEN_WRITER)) {
       durableLengths.stream()
-          .filter(durable -> durable.isBefore(call) && durable.length() > call.length())
+          .filter(durable -> isShorter(call, durable))
           .findFirst()
           .ifPresent(
               durable ->
@@ -79,7 +77,7 @@ final class FileChecker {
     List<Call> observations = getSuccesses(STATUS, LOCATE, READ, FOLLOW);
     for (Call later : observations) {
       observations.stream()
-          .filter(earlier -> earlier.isBefore(later) && earlier.length() > later.length())
+          .filter(earlier -> isShorter(later, earlier))
           .filter(
               earlier ->
                   writers.values().stream()
@@ -90,6 +88,12 @@ final class FileChecker {
               earlier ->
                   addViolation(Check.P2_LENGTH_NEVER_DECREASES, later, "shorter than " + earlier));
     }
+  }
+
+  private static boolean isShorter(Call later, Call earlier) {
+    return earlier.isBefore(later)
+        && earlier.length() > later.length()
+        && !later.detail().equals(Call.LOWER_BOUND);
   }
 
   private boolean keepsLeaseThrough(Call writer, Call call) {
@@ -291,7 +295,7 @@ final class FileChecker {
   /** Returns the calls that report the length of the file at a time when it had no writer. */
   private List<Call> getClosedLengths() {
     return getSuccesses(CLOSE, OPEN_WRITER, STATUS, FINAL_READ).stream()
-        .filter(call -> !call.detail().equals("open"))
+        .filter(call -> !call.detail().startsWith("open"))
         .toList();
   }
 

@@ -30,7 +30,9 @@ final class HistoryChecker {
 
   private static List<Violation> checkSubject(List<Call> calls, List<Outage> outages) {
     List<Violation> violations = new ArrayList<>();
-    if (calls.get(0).operation() != Operation.NAMESPACE) {
+    if (calls.get(0).operation() == Operation.EXTEND) {
+      violations.addAll(EditChecker.findViolations(calls));
+    } else if (calls.get(0).operation() != Operation.NAMESPACE) {
       violations.addAll(FileChecker.findViolations(calls));
     } else if (!NamespaceSearch.isLinearizable(calls)) {
       violations.add(
@@ -41,6 +43,7 @@ final class HistoryChecker {
       if (call.outcome().equals(Call.PENDING)) {
         violations.add(new Violation(Check.CALL_RETURNS, call, "pending at the end of the run"));
       } else if (call.operation() == Operation.NAMESPACE
+          && call.hasFailed()
           && !NamespaceSearch.DEFINITE_OUTCOMES.contains(call.outcome())) {
         violations.add(new Violation(Check.NO_UNEXPECTED_ERROR, call, "no definite outcome"));
       } else if (call.operation() == Operation.FLUSH && call.isSuccessful()) {

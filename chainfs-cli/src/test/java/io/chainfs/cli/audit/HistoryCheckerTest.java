@@ -36,6 +36,11 @@ class HistoryCheckerTest {
       NAMESPACE /d 0 2 5 OK 0 CREATE a - 7=
       NAMESPACE /d 0 1 4 OK 0 RENAME a b 0=
       NAMESPACE /d 0 6 7 OK 0 LIST - - 0=b:7
+      EXTEND /e 0 1 2 OK 0 5
+      EXTEND /e 0 3 4 OK 40 6
+      TRUNCATE /e 0 50 53 OK 0
+      READ_VERSION /e 0 51 52 OK 0 0
+      READ_VERSION /e 0 51 52 FILE_TRUNCATED 0
       """;
 
   @Test
@@ -64,6 +69,7 @@ class HistoryCheckerTest {
           case P6_BLOCK_NEVER_REVERTS -> editHistory("7:3:120", "7:1:120");
           case P7_LINEARIZABLE -> editHistory("=b:7", "=a:7");
           case P7_DELETED_FILE_IS_ABSENT -> editHistory("FILE_NOT_FOUND 0", "OK 200 closed");
+          case READER_SEES_ONE_VERSION -> editHistory("51 52 OK", "48 49 OK");
           case CALL_RETURNS -> editHistory("27 28 OK", "27 28 PENDING");
           case NO_UNEXPECTED_ERROR -> editHistory("23 24 LEASE_LOST", "8 9 LEASE_LOST");
           case FILE_IS_VERIFIED -> VALID_HISTORY + "OPEN_WRITER /g 1 1 2 OK 0";
@@ -83,6 +89,25 @@ class HistoryCheckerTest {
     assertThat(findFailedChecks(history)).containsOnly(Check.NO_UNEXPECTED_ERROR);
     assertThat(findFailedChecks(history.replace("=b:7", "=a:7")))
         .containsOnly(Check.NO_UNEXPECTED_ERROR);
+  }
+
+  @Test
+  void detectsWrongContentOfEditedFile() {
+    assertThat(findFailedChecks(editHistory("51 52 OK 0 0", "51 52 OK 40 0")))
+        .containsOnly(Check.READER_SEES_ONE_VERSION);
+  }
+
+  @Test
+  void detectsTruncationErrorWithoutTruncation() {
+    assertThat(findFailedChecks(editHistory("51 52 FILE_TRUNCATED", "54 55 FILE_TRUNCATED")))
+        .containsOnly(Check.NO_UNEXPECTED_ERROR);
+  }
+
+  @Test
+  void acceptsShortDirectoryEntryOnlyAsLowerBound() {
+    assertThat(findFailedChecks(editHistory("100 open", "0 " + Call.LOWER_BOUND))).isEmpty();
+    assertThat(findFailedChecks(editHistory("100 open", "0 open")))
+        .containsOnly(Check.P2_LENGTH_COVERS_FLUSHES);
   }
 
   @Test

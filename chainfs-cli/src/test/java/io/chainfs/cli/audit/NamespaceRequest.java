@@ -103,6 +103,18 @@ record NamespaceRequest(Kind kind, String name, String destination, int mode) {
     return "";
   }
 
+  void recordRequest(Recorder recorder, ChainFsClient client, String directory) {
+    recorder.writeCall(
+        recorder.runCall(
+            Operation.NAMESPACE,
+            directory,
+            0,
+            invocation -> {
+              invocation.detail = this + "=";
+              invocation.detail += sendRequest(client, directory);
+            }));
+  }
+
   @Override
   public String toString() {
     return kind + " " + name + " " + destination + " " + mode;

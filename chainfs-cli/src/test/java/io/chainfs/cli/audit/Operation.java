@@ -14,7 +14,7 @@ enum Operation {
   RECOVER_LEASE,
   RENAME,
   DELETE,
-  /** A status or a directory entry. The detail is "open" or "closed". */
+  /** A status or a directory entry. The detail is "open", "closed" or {@link Call#LOWER_BOUND}. */
   STATUS,
   /** The detail lists {@code blockId:stamp:sealedLength:replicaCount:distinctAddressCount}. */
   LOCATE,
@@ -26,6 +26,11 @@ enum Operation {
   FINAL_READ,
   /** The length is the number of missing, corrupt and under-replicated blocks after repair. */
   CHECK_REPLICAS,
+  /** Adds bytes to a closed file, by a concat or an append. The detail is their seed. */
+  EXTEND,
+  TRUNCATE,
+  /** A whole read, or a checksum call, of a file that is being edited. The detail is the CRC32C. */
+  READ_VERSION,
   /** The detail is a {@link NamespaceRequest}, "=", and the response. */
   NAMESPACE
 }

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -31,15 +30,21 @@ final class RecordedFile {
 
   private final Recorder recorder;
   private final String subject;
-  private final Content content = new Content(ThreadLocalRandom.current().nextLong());
+  private final Content content;
   private final Map<Integer, RecordedWriter> writers = new ConcurrentHashMap<>();
   private final AtomicInteger lastWriterId = new AtomicInteger();
   private volatile String path;
 
   RecordedFile(Recorder recorder, String pathPrefix) {
+    this(recorder, pathPrefix + ".a", false, 0);
+  }
+
+  RecordedFile(Recorder recorder, String subject, boolean renamed, int lastWriterId) {
     this.recorder = recorder;
-    subject = pathPrefix + ".a";
-    path = subject;
+    this.subject = subject;
+    this.lastWriterId.set(lastWriterId);
+    content = Content.forSubject(subject);
+    path = renamed ? subject + ".b" : subject;
   }
 
   long getWrittenLength() {
@@ -91,6 +96,9 @@ final class RecordedFile {
             throw new ChainFsException(ErrorCode.FILE_NOT_FOUND, "the listing omits " + path);
           }
           setStatus(invocation, entries.get(0));
+          if (!Audit.USES_VERSION_1_API && entries.get(0).lengthIsLowerBound()) {
+            invocation.detail = Call.LOWER_BOUND;
+          }
         });
   }
 

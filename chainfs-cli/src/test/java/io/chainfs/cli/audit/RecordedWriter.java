@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * An output stream whose calls are recorded. One thread writes, and any thread may record progress.
  *
  * <p>A successful flush implies all earlier ones. The history therefore gets only one per second,
- * the last one before each other call on the file, and the last one of all.
+ * the first of each stall, the last one before each other call on the file, and the last one of
+ * all.
  */
 final class RecordedWriter {
   private static final long SAMPLE_INTERVAL_NANOS = 1_000_000_000;
@@ -38,6 +39,7 @@ final class RecordedWriter {
     this.writerId = writerId;
     this.stream = stream;
     writtenLength = stream.getLength();
+    recorder.openWriters.add(this);
   }
 
   long getWrittenLength() {
@@ -103,11 +105,19 @@ final class RecordedWriter {
               stream.close();
             });
     recorder.writeCall(call);
+    recordEnd();
     return call.isSuccessful();
   }
 
   void abort() {
     stream.abort();
+    recordEnd();
+  }
+
+  void recordEnd() {
+    recorder.openWriters.remove(this);
+    recordLastFlush();
+    recordWrittenLength();
   }
 
   synchronized void recordLastFlush() {
@@ -134,7 +144,9 @@ final class RecordedWriter {
     if (flush.length() > flushedLength) {
       flushedLength = flush.length();
       unrecordedFlush = flush;
-      if (flush.endNanos() - lastSampleNanos >= SAMPLE_INTERVAL_NANOS) {
+      if (flush.endNanos() - lastSampleNanos >= SAMPLE_INTERVAL_NANOS
+          || (flush.getDurationNanos() >= StallReport.THRESHOLD_NANOS
+              && flush.startNanos() > lastSampleNanos)) {
         recordLastFlush();
       }
     }

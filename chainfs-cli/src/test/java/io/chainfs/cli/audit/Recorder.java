@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -58,12 +59,13 @@ final class Recorder implements Closeable {
 
   final LongAdder flushCount = new LongAdder();
   final LongAdder writtenBytes = new LongAdder();
+  final Set<RecordedWriter> openWriters = ConcurrentHashMap.newKeySet();
   private final long clockOffsetNanos = System.currentTimeMillis() * 1_000_000 - System.nanoTime();
   private final Set<Invocation> pendingInvocations = ConcurrentHashMap.newKeySet();
   private final Writer output;
 
-  Recorder(Path historyFile) throws IOException {
-    output = Files.newBufferedWriter(historyFile);
+  Recorder(Path historyFile, StandardOpenOption openOption) throws IOException {
+    output = Files.newBufferedWriter(historyFile, StandardOpenOption.WRITE, openOption);
   }
 
   long getTimeNanos() {
@@ -93,6 +95,20 @@ final class Recorder implements Closeable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Records a length that bounds all calls on the file, because its writer has ended. */
+  void writeFinalLength(String subject, int writerId, long length) {
+    long timeNanos = Long.MAX_VALUE;
+    writeCall(
+        new Call(Operation.WRITTEN, subject, writerId, timeNanos, timeNanos, Call.OK, length, ""));
+  }
+
+  /** Ends the history so that {@link Continuation} can extend it. All servers must be down. */
+  void abandonCalls() throws IOException {
+    openWriters.forEach(RecordedWriter::recordEnd);
+    pendingInvocations.forEach(invocation -> writeCall(invocation.createCall(Call.ABANDONED)));
+    output.close();
   }
 
   /** Records the calls that have not returned as {@link Call#PENDING}. */

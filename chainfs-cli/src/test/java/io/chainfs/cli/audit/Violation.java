@@ -18,6 +18,7 @@ record Violation(Check check, Call call, String reason) {
     P6_BLOCK_NEVER_REVERTS,
     P7_LINEARIZABLE,
     P7_DELETED_FILE_IS_ABSENT,
+    READER_SEES_ONE_VERSION,
     CALL_RETURNS,
     NO_UNEXPECTED_ERROR,
     FILE_IS_VERIFIED

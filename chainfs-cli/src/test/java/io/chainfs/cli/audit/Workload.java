@@ -33,8 +33,11 @@ final class Workload {
       Long.getLong("audit.max.batch.records", Long.MAX_VALUE);
 
   private static final long COMPLETION_TIMEOUT_NANOS = SECONDS.toNanos(90);
-  private static final long MAX_RETAINED_BYTES = 2L << 30;
-  private static final long STREAM_BYTES = 2_000_000_000;
+  private static final long MAX_RETAINED_BYTES = Long.getLong("audit.retained.bytes", 2L << 30);
+  private static final long STREAM_BYTES = Long.getLong("audit.stream.bytes", 2_000_000_000);
+
+  /** The host:port of each gateway, separated by commas. */
+  private static final String GATEWAYS = System.getProperty("audit.gateways", "");
 
   private final Recorder recorder;
   private final String uri;
@@ -47,6 +50,7 @@ final class Workload {
   private final AtomicLong retainedBytes = new AtomicLong();
   private final Queue<RecordedFile> permanentFiles = new ConcurrentLinkedQueue<>();
   private final Queue<String> namespaceDirectories = new ConcurrentLinkedQueue<>();
+  private final Queue<EditedFile> editedFiles = new ConcurrentLinkedQueue<>();
   private volatile long endNanos;
 
   Workload(Recorder recorder, String uri, int writerCount) {
@@ -70,6 +74,9 @@ final class Workload {
     addActors(2, 4, clients -> raceInDirectory(clients, NamespaceRequest.SUBDIRECTORY_KINDS));
     addActors(2, 4, clients -> raceInDirectory(clients, NamespaceRequest.OPEN_FILE_KINDS));
     addActors(16, 1, clients -> deleteOldestFile(clients.get(0)));
+    addActors(6, 2, this::changeWriteRate);
+    addActors(Audit.USES_VERSION_1_API ? 0 : 4, 3, this::editFile);
+    addActors(GATEWAYS.isEmpty() ? 0 : 6, 1, clients -> writeThroughGateways(clients.get(0)));
     List<ChainFsClient> verifiers = connectClients(32);
 
     endNanos = recorder.getTimeNanos() + duration.toNanos();
@@ -163,6 +170,75 @@ final class Workload {
             });
   }
 
+  /** Alternates between small flushes, bulk bursts and idle periods within one block. */
+  private void changeWriteRate(List<ChainFsClient> clients) {
+    RecordedFile file = new RecordedFile(recorder, createPath("mixed"));
+    file.create(clients.get(0), 0)
+        .ifPresent(
+            writer -> {
+              for (int phase = 0; phase < 12 && isRunning() && !writer.hasFailed(); phase++) {
+                switch (drawInteger(0, 3)) {
+                  case 0 -> writer.writeBytes(drawInteger(1, 6 << 20));
+                  case 1 -> sleepMillis(drawInteger(0, 8000));
+                  default -> {
+                    for (int count = 0;
+                        count < 100 && isRunning() && !writer.hasFailed();
+                        count++) {
+                      writer.writeBytes(drawInteger(1, 1 << drawInteger(1, 17)));
+                      writer.flush();
+                    }
+                  }
+                }
+                observeFile(file, clients.get(1));
+              }
+              if (drawInteger(0, 2) == 0 || !writer.close()) {
+                writer.abort();
+                file.recoverLease(clients.get(1));
+              }
+              retainFile(file);
+            });
+  }
+
+  /** One client truncates and extends a closed file while two others read it. */
+  private void editFile(List<ChainFsClient> clients) {
+    EditedFile file = new EditedFile(recorder, createPath("edited"), clients.get(0));
+    if (!file.create()) {
+      return;
+    }
+    CompletableFuture<Void> editing =
+        runConcurrently(
+            Stream.of(
+                () -> {
+                  for (int count = 0;
+                      count < 60 && isRunning() && file.applyRandomEdit();
+                      count++) {
+                    sleepMillis(drawInteger(0, 200));
+                  }
+                }));
+    runConcurrently(
+            clients.stream()
+                .skip(1)
+                .map(
+                    client ->
+                        () -> {
+                          while (!editing.isDone()) {
+                            file.readVersion(client);
+                            sleepMillis(drawInteger(0, 100));
+                          }
+                        }))
+        .join();
+    editing.join();
+    editedFiles.add(file);
+  }
+
+  private void writeThroughGateways(ChainFsClient client) {
+    String subject = createPath("gateway");
+    new GatewayLog(recorder, subject, List.of(GATEWAYS.split(","))).writeLog(this::isRunning);
+    RecordedFile file = new RecordedFile(recorder, subject, false, 1);
+    file.readFinalContent(client);
+    permanentFiles.add(file);
+  }
+
   /** Three clients take the lease from each other, while one follows and one observes the file. */
   private void contendForFile(List<ChainFsClient> clients) {
     RecordedFile file = new RecordedFile(recorder, createPath("contended"));
@@ -246,27 +322,12 @@ final class Workload {
                     client ->
                         () -> {
                           for (int count = 0; count < 100 && isRunning(); count++) {
-                            recordRequest(
-                                client,
-                                path,
-                                NamespaceRequest.generateRequest(
-                                    kinds, ThreadLocalRandom.current()));
+                            NamespaceRequest.generateRequest(kinds, ThreadLocalRandom.current())
+                                .recordRequest(recorder, client, path);
                             sleepMillis(drawInteger(0, 10));
                           }
                         }))
         .join();
-  }
-
-  private void recordRequest(ChainFsClient client, String path, NamespaceRequest request) {
-    recorder.writeCall(
-        recorder.runCall(
-            Operation.NAMESPACE,
-            path,
-            0,
-            invocation -> {
-              invocation.detail = request + "=";
-              invocation.detail += request.sendRequest(client, path);
-            }));
   }
 
   private void useRandomLog(Consumer<RecordedFile> action) {
@@ -318,8 +379,11 @@ final class Workload {
       file.readFinalContent(client);
       file.awaitRepair(client, repairDeadlineNanos);
     }
+    for (EditedFile file; (file = editedFiles.poll()) != null; ) {
+      file.readVersion(client);
+    }
     for (String path; (path = namespaceDirectories.poll()) != null; ) {
-      recordRequest(client, path, NamespaceRequest.LISTING);
+      NamespaceRequest.LISTING.recordRequest(recorder, client, path);
     }
   }
 
@@ -335,7 +399,7 @@ final class Workload {
   private List<ChainFsClient> connectClients(int clientCount) throws IOException {
     List<ChainFsClient> clients = new ArrayList<>();
     for (int index = 0; index < clientCount; index++) {
-      ChainFsClient client = ChainFsClient.connect(uri);
+      ChainFsClient client = Audit.connectClient(uri);
       client.getStatus("/");
       clients.add(client);
     }
