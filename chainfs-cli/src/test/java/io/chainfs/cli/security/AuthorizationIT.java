@@ -15,6 +15,7 @@ import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.CreateRequest;
@@ -33,6 +34,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -147,10 +149,8 @@ class AuthorizationIT extends SecureClusterTestBase {
     String directory = createDirectory(0755);
     ChainFsClient owner = connectClient(Role.USER, "ingest");
     ChainFsClient other = connectClient(Role.USER, "guest");
-    writeFile(owner, directory + "/private", 0600, CONTENT);
-    writeFile(owner, directory + "/public", 0644, CONTENT);
-    LocatedBlock block = locateFirstBlock(owner, directory + "/private");
-    LocatedBlock publicBlock = locateFirstBlock(other, directory + "/public");
+    LocatedBlock block = writeBlockOfFirstShard(owner, owner, directory, 0600);
+    LocatedBlock publicBlock = writeBlockOfFirstShard(owner, other, directory, 0644);
     ReplicaLocation replica = block.getReplicas(0);
 
     assertThat(getReplicaLength(owner, replica, block).getLength()).isEqualTo(CONTENT.length);
@@ -167,12 +167,7 @@ class AuthorizationIT extends SecureClusterTestBase {
   void writeRequiresTokenOfThatPipeline() throws IOException {
     Path identity = issueCertificate(Role.USER, "ingest");
     ChainFsAdmin client = connectClient(identity.toString()).getAdmin();
-    CreateRequest create =
-        CreateRequest.newBuilder()
-            .setCall(CallId.newBuilder().setClientId("token-test").setSequence(1))
-            .setPath(createDirectory(0755) + "/file")
-            .build();
-    Pipeline pipeline = client.callLeader(NamespaceMethods.CREATE, create).getPipeline();
+    Pipeline pipeline = createPipelineOfFirstShard(client);
     String headAddress = pipeline.getMembers(0).getAddress();
 
     try (FramePeer head = new FramePeer(new TlsClients(identity).openSocket(headAddress))) {
@@ -209,6 +204,35 @@ class AuthorizationIT extends SecureClusterTestBase {
             client
                 .getAdmin()
                 .callServer(address, method, Empty.getDefaultInstance(), CALL_TIMEOUT));
+  }
+
+  /** A connection to a node's plain address belongs to its first shard. */
+  private Pipeline createPipelineOfFirstShard(ChainFsAdmin client) throws IOException {
+    String directory = createDirectory(0755);
+    for (int sequence = 1; ; sequence++) {
+      CreateRequest create =
+          CreateRequest.newBuilder()
+              .setCall(CallId.newBuilder().setClientId("token-test").setSequence(sequence))
+              .setPath(directory + "/" + sequence)
+              .build();
+      Pipeline pipeline = client.callLeader(NamespaceMethods.CREATE, create).getPipeline();
+      if (Shards.getShardIndex(pipeline.getBlockId(), pipeline.getMembers(0).getShardCount())
+          == 0) {
+        return pipeline;
+      }
+    }
+  }
+
+  private static LocatedBlock writeBlockOfFirstShard(
+      ChainFsClient writer, ChainFsClient reader, String directory, int mode) throws IOException {
+    while (true) {
+      String path = directory + "/" + UUID.randomUUID();
+      writeFile(writer, path, mode, CONTENT);
+      LocatedBlock block = locateFirstBlock(reader, path);
+      if (Shards.getShardIndex(block.getBlockId(), block.getReplicas(0).getShardCount()) == 0) {
+        return block;
+      }
+    }
   }
 
   private static LocatedBlock locateFirstBlock(ChainFsClient client, String path)
