@@ -244,7 +244,7 @@ public final class ChainFsInputStream extends InputStream {
   /** Also fails the sequential reads and {@link #awaitData} calls of other threads. */
   @Override
   public void close() {
-    LoopCalls.checkMayBlock();
+    LoopCalls.checkMayBlock(loop);
     closed = true;
     loop.execute(
         () -> {
@@ -313,7 +313,7 @@ public final class ChainFsInputStream extends InputStream {
 
   private void lockPosition() {
     if (!positionLock.tryLock()) {
-      LoopCalls.checkMayBlock();
+      LoopCalls.checkMayBlock(loop);
       positionLock.lock();
     }
   }

@@ -91,7 +91,7 @@ public final class ChainFsOutputStream extends OutputStream {
   public void flush() throws IOException {
     LoopCalls.checkMayBlock(writer.getEventLoop());
     if (!WakeupQueue.supportsThread(Thread.currentThread())) {
-      LoopCalls.await(writer.flush());
+      LoopCalls.await(writer.getEventLoop(), writer.flush());
       return;
     }
     try {
@@ -124,7 +124,7 @@ public final class ChainFsOutputStream extends OutputStream {
     } finally {
       writeLock.unlock();
     }
-    LoopCalls.await(closed);
+    LoopCalls.await(writer.getEventLoop(), closed);
   }
 
   /**
@@ -155,7 +155,7 @@ public final class ChainFsOutputStream extends OutputStream {
   /** An event loop waits for a holder that is copying, but not for one that needs the loop. */
   private boolean tryLockWithoutBlocking() {
     while (!writeLock.tryLock()) {
-      if (lockHolderWaiting || !ClientRuntime.isEventLoopThread()) {
+      if (lockHolderWaiting || !LoopCalls.isOnEventLoop(writer.getEventLoop())) {
         return false;
       }
       Thread.onSpinWait();
@@ -175,7 +175,7 @@ public final class ChainFsOutputStream extends OutputStream {
     LoopCalls.checkMayBlock(writer.getEventLoop());
     lockHolderWaiting = true;
     try {
-      LoopCalls.await(writer.whenWritable());
+      LoopCalls.await(writer.getEventLoop(), writer.whenWritable());
     } finally {
       lockHolderWaiting = false;
     }

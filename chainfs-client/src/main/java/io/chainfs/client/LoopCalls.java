@@ -85,15 +85,7 @@ final class LoopCalls {
     }
   }
 
-  static <T> T await(CompletableFuture<T> future) throws IOException {
-    try {
-      return future.get();
-    } catch (ExecutionException e) {
-      throw Errors.createTypedException(e);
-    } catch (InterruptedException e) {
-      throw translateInterrupt(e);
-    }
-  }
+  
 
   private static <T> CompletableFuture<T> countWaiter(
       EventLoop loop, CompletableFuture<T> operation) {
@@ -128,17 +120,13 @@ final class LoopCalls {
     return future.exceptionallyCompose(error -> failedFuture(Errors.createTypedException(error)));
   }
 
-  static void checkMayBlock() {
-    refuseBlockingIf(ClientRuntime.isEventLoopThread());
+  /** Includes an application thread that has borrowed {@code loop}. */
+  static boolean isOnEventLoop(EventLoop loop) {
+    return ClientRuntime.isEventLoopThread() || loop.inEventLoop();
   }
 
-  /** Also refuses a recovery listener that runs on a thread that has borrowed {@code loop}. */
   static void checkMayBlock(EventLoop loop) {
-    refuseBlockingIf(ClientRuntime.isEventLoopThread() || loop.inEventLoop());
-  }
-
-  private static void refuseBlockingIf(boolean onEventLoop) {
-    if (onEventLoop) {
+    if (isOnEventLoop(loop)) {
       throw new IllegalStateException(
           "a blocking ChainFS call would deadlock the event loop thread %s; run the callback on an executor, for example with thenRunAsync"
               .formatted(Thread.currentThread().getName()));

@@ -88,6 +88,17 @@ class StreamClassScenarioTest extends Scenario {
   }
 
   @Test
+  void nearlyFullBulkBlockEndsWhenItsStreamBecomesALog() {
+    simulation.await(log.startWrite(7 << 20));
+    log.writeAndFlush(300);
+
+    flushRecords(100);
+
+    assertThat(listSealedLengths()).hasSize(1);
+    log.closeAndVerify();
+  }
+
+  @Test
   void classChangesInBothDirectionsWithoutMetadata() {
     List<Boolean> resumedAsBulk = new ArrayList<>();
     log.writeAndFlush(300);

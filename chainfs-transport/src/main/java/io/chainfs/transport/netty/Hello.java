@@ -46,9 +46,7 @@ record Hello(VersionRange versions, TrafficClass trafficClass, int shardIndex, S
         frame.toString(UTF_8));
   }
 
-  static void sendRefusal(Connection connection, ChainFsException reason) {
-    RefusalFrames.sendRefusal(connection, reason);
-  }
+  
 
   static ChainFsException decodeRefusal(ByteBuf frame) throws IOException {
     return new ChainFsException(ErrorResponse.parseFrom(ByteBufUtil.getBytes(frame.skipBytes(1))));

@@ -1,5 +1,7 @@
 package io.chainfs.transport.netty;
 
+import io.chainfs.transport.RefusalFrames;
+
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Shards;
@@ -133,7 +135,7 @@ final class NettyNetwork implements Network {
         connection.setPeer(
             identifyPeer(hello.userName()).withAddress(connection.getSocket().getRemoteAddress()));
       } catch (ChainFsException e) {
-        Hello.sendRefusal(connection, e);
+        RefusalFrames.sendRefusal(connection, e);
         throw e;
       }
       timer.cancel();

@@ -28,6 +28,10 @@ final class BlockPlanner {
   private long tickLength;
 
   private long previousTickLength;
+
+ /** Only a bulk stream that continues after a flush is likely to flush across a block boundary. */
+ private long firstFlushLength = Long.MAX_VALUE;
+
   private boolean quorumCheckAllowed = true;
 
   BlockPlanner(WriteContext context, BlockSequence file, WriteDemand demand, long blockSize) {
@@ -54,12 +58,15 @@ final class BlockPlanner {
     if (demand.closing) {
       return demand.sendLength > last.getEndOffset();
     }
-    if (demand.bulk) {
+    if (demand.flushed) {
+ firstFlushLength = Math.min(firstFlushLength, demand.sendLength);
+ }
+ if (demand.bulk) {
       tickLength = demand.sendLength;
       previousTickLength = tickLength;
       // The window already runs ahead of the disks, and a block with a successor cannot be
       // shortened.
-      long lookaheadBytes = demand.flushed ? FLUSHED_BULK_LOOKAHEAD_BYTES : LOG_LOOKAHEAD_BYTES;
+      long lookaheadBytes = Math.max(LOG_LOOKAHEAD_BYTES, Math.min(FLUSHED_BULK_LOOKAHEAD_BYTES, demand.sendLength - firstFlushLength));
       return demand.sendLength + Math.min(lookaheadBytes, blockSize / 2) > last.getEndOffset();
     }
     long expectedLength = demand.sendLength + getLookaheadBytes(LOG_LOOKAHEAD_BYTES);
