@@ -85,8 +85,6 @@ final class LoopCalls {
     }
   }
 
-  
-
   private static <T> CompletableFuture<T> countWaiter(
       EventLoop loop, CompletableFuture<T> operation) {
     loop.addWaiters(1);

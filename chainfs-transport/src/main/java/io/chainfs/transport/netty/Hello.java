@@ -8,7 +8,6 @@ import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ErrorResponse;
 import io.chainfs.transport.Connection;
-import io.chainfs.transport.RefusalFrames;
 import io.chainfs.transport.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -45,8 +44,6 @@ record Hello(VersionRange versions, TrafficClass trafficClass, int shardIndex, S
         route >> 1,
         frame.toString(UTF_8));
   }
-
-  
 
   static ChainFsException decodeRefusal(ByteBuf frame) throws IOException {
     return new ChainFsException(ErrorResponse.parseFrom(ByteBufUtil.getBytes(frame.skipBytes(1))));

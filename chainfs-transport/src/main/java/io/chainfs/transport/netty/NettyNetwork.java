@@ -1,7 +1,5 @@
 package io.chainfs.transport.netty;
 
-import io.chainfs.transport.RefusalFrames;
-
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Shards;
@@ -11,6 +9,7 @@ import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.RefusalFrames;
 import io.chainfs.transport.TrafficClass;
 import io.chainfs.transport.TransportSettings;
 import io.netty.buffer.ByteBuf;

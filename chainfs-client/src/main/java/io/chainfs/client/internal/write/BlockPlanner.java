@@ -29,8 +29,8 @@ final class BlockPlanner {
 
   private long previousTickLength;
 
- /** Only a bulk stream that continues after a flush is likely to flush across a block boundary. */
- private long firstFlushLength = Long.MAX_VALUE;
+  /** Only a bulk stream that continues after a flush is likely to flush across a block boundary. */
+  private long firstFlushLength = Long.MAX_VALUE;
 
   private boolean quorumCheckAllowed = true;
 
@@ -59,14 +59,17 @@ final class BlockPlanner {
       return demand.sendLength > last.getEndOffset();
     }
     if (demand.flushed) {
- firstFlushLength = Math.min(firstFlushLength, demand.sendLength);
- }
- if (demand.bulk) {
+      firstFlushLength = Math.min(firstFlushLength, demand.sendLength);
+    }
+    if (demand.bulk) {
       tickLength = demand.sendLength;
       previousTickLength = tickLength;
       // The window already runs ahead of the disks, and a block with a successor cannot be
       // shortened.
-      long lookaheadBytes = Math.max(LOG_LOOKAHEAD_BYTES, Math.min(FLUSHED_BULK_LOOKAHEAD_BYTES, demand.sendLength - firstFlushLength));
+      long lookaheadBytes =
+          Math.max(
+              LOG_LOOKAHEAD_BYTES,
+              Math.min(FLUSHED_BULK_LOOKAHEAD_BYTES, demand.sendLength - firstFlushLength));
       return demand.sendLength + Math.min(lookaheadBytes, blockSize / 2) > last.getEndOffset();
     }
     long expectedLength = demand.sendLength + getLookaheadBytes(LOG_LOOKAHEAD_BYTES);
