@@ -72,4 +72,32 @@ failed. Not tried: raising the load gradually, and this cadence on 1,000 nodes a
 One restarted node logged "its file is missing" for a replica that had already become obsolete. A
 deletion may remove the file before its journal record is durable, which would explain it.
 
-[docs/sizing.md](../docs/sizing.md) has the current figures.
+## Measurements before e5083e0
+
+Real processes on a 32-core, 125 GiB virtual machine with one disk and Java 17, with the launcher's
+[settings for large clusters](../docs/cli.md#local-clusters). Each column is one run with 2,000 writers.
+
+```sh
+chainfs-bench/measure-large-cluster results 1000 --writers 2000 --interval 1s --roll-interval 0s
+```
+
+| Nodes; a writer's record interval | 1,000; 2 s | 1,000; 1 s | 400; 1 s | 400; 5 ms |
+|---|---|---|---|---|
+| Ready after, s | 57 | 66 | 23 | 25 |
+| Cores used when idle | 1.84 | 1.89 | 0.98 | |
+| Highest PSS of a node after the load, MiB | 46 | 46 | 55 | 79 |
+| Most threads of a node after the load | 19 | 19 | 19 | 20 |
+| Flushes/s | 1,000 | 2,002 | 2,001 | **115** |
+| p50 / p99, ms | 4.7 / 153 | 20 / 631 | 9.7 / 80 | 13,107 / 34,603 |
+| Highest latency before any fault, ms | 100 | 276 | 164 | 41,943 |
+| One node killed: highest latency, ms | 103 | 201 | 362 | 37,224 |
+| Its chains; the longest rebuild, ms | 7; 177 | 5; 107 | 15; 246 | 14; 25,485 |
+| 5% killed within 12 s: highest latency, ms | 135 | 293 | 191 | 33,817 |
+| All of them return: highest latency, ms | 733 | 1,704 | 195 | 29,098 |
+| Stale replicas that they discarded | 336 | 314 | 326 | 347 |
+| Metadata leader and one node killed: highest latency, ms | 537 | 1,286 | 1,253 | 15,401 |
+
+No writer saw an error, every byte verified, and the history of `chainfs chaos` beside each run had no
+violation. The host cannot carry a 5 ms interval on hundreds of JVMs: it stored 400,000 records/s, but
+in flushes of 1 MB, and writers replaced healthy nodes that waited for the disk. That run used the
+JVM's default timers and compilation thresholds.
