@@ -1,5 +1,6 @@
 package io.chainfs.metadata.service;
 
+import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
 import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
 
 import com.google.protobuf.ByteString;
@@ -288,6 +289,13 @@ final class NamespaceHandlers {
               : Limits.resolveCapacity(request.getCapacity(), state.getBlockSize(file));
       allocate.addAllStorageIds(leader.choosePipeline(block, capacity, request));
     } catch (ChainFsException e) {
+      if (e.getCode() == LEASE_LOST) {
+        // The loss is permanent, so it needs no log entry. The barrier stops a deposed leader,
+        // which does not know newer leases.
+        return context
+            .awaitReadBarrier(RequestClass.RECOVERY)
+            .thenCompose(confirmed -> CompletableFuture.failedFuture(e));
+      }
       allocate.setPlacementError(e.toResponse());
     }
     return context

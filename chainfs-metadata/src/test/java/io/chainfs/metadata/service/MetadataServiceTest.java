@@ -1,6 +1,7 @@
 package io.chainfs.metadata.service;
 
 import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
+import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
 import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
 import static io.chainfs.protocol.message.ErrorCode.NOT_LEADER;
 import static io.chainfs.protocol.message.ErrorCode.OVERLOADED;
@@ -210,6 +211,29 @@ class MetadataServiceTest {
             TIMEOUT);
     assertThat(simulation.awaitFailure(read).getCode()).isEqualTo(NOT_LEADER);
     assertThat(simulation.awaitFailure(mutation).getCode()).isEqualTo(NOT_LEADER);
+  }
+
+  @Test
+  void lostLeaseIsReportedWithoutALogEntryButOnlyWithAQuorum() {
+    OpenWriterResponse writer = simulation.await(createFile("/file"));
+    commitBlock(writer, true);
+    AllocatePipelineRequest request =
+        AllocatePipelineRequest.newBuilder()
+            .setCall(createCall())
+            .setHandle(writer.getHandle())
+            .build();
+    String address = group.getLeaderAddress();
+    long appliedIndex = leader.context.getView().getAppliedIndex();
+    var withQuorum = rpcClient.call(address, NamespaceMethods.ALLOCATE_PIPELINE, request, TIMEOUT);
+    assertThat(simulation.awaitFailure(withQuorum).getCode()).isEqualTo(LEASE_LOST);
+    assertThat(leader.context.getView().getAppliedIndex()).isEqualTo(appliedIndex);
+
+    ADDRESSES.stream()
+        .filter(other -> !other.equals(address))
+        .forEach(other -> processes.get(other).pause());
+    var withoutQuorum =
+        rpcClient.call(address, NamespaceMethods.ALLOCATE_PIPELINE, request, TIMEOUT);
+    assertThat(simulation.awaitFailure(withoutQuorum).getCode()).isEqualTo(NOT_LEADER);
   }
 
   @Test
