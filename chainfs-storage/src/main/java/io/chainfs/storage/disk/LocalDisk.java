@@ -58,7 +58,9 @@ public final class LocalDisk implements Disk {
   }
 
   static ByteBuffer allocatePages(int capacity) {
-    return ByteBuffer.allocateDirect(capacity + PAGE_BYTES)
+    // alignedSlice drops the partial pages at both ends.
+    int pageCount = (capacity + PAGE_BYTES - 1) / PAGE_BYTES;
+    return ByteBuffer.allocateDirect((pageCount + 1) * PAGE_BYTES)
         .alignedSlice(PAGE_BYTES)
         .slice(0, capacity);
   }
