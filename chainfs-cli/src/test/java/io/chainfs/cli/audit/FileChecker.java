@@ -24,6 +24,9 @@ import java.util.stream.Stream;
 
 /** Checks the calls on one file. */
 final class FileChecker {
+  /** A listing may report a lower bound only after it has tried the storage nodes for this long. */
+  private static final long LISTING_RETRY_NANOS = 500_000_000;
+
   /** The default lease.timeout. No lease can expire earlier after it was granted. */
   private static final long LEASE_TIMEOUT_NANOS = 60_000_000_000L;
 
@@ -93,7 +96,7 @@ final class FileChecker {
   private static boolean isShorter(Call later, Call earlier) {
     return earlier.isBefore(later)
         && earlier.length() > later.length()
-        && !later.detail().equals(Call.LOWER_BOUND);
+        && !(later.detail().equals(Call.LOWER_BOUND) && later.getDurationNanos() >= LISTING_RETRY_NANOS);
   }
 
   private boolean keepsLeaseThrough(Call writer, Call call) {
