@@ -96,7 +96,8 @@ final class FileChecker {
   private static boolean isShorter(Call later, Call earlier) {
     return earlier.isBefore(later)
         && earlier.length() > later.length()
-        && !(later.detail().equals(Call.LOWER_BOUND) && later.getDurationNanos() >= LISTING_RETRY_NANOS);
+        && !(later.detail().equals(Call.LOWER_BOUND)
+            && later.getDurationNanos() >= LISTING_RETRY_NANOS);
   }
 
   private boolean keepsLeaseThrough(Call writer, Call call) {

@@ -105,7 +105,8 @@ class HistoryCheckerTest {
 
   @Test
   void acceptsShortDirectoryEntryOnlyAsLowerBound() {
-    assertThat(findFailedChecks(editHistory("6 OK 100 open", "600000000 OK 0 " + Call.LOWER_BOUND))).isEmpty();
+    assertThat(findFailedChecks(editHistory("6 OK 100 open", "600000000 OK 0 " + Call.LOWER_BOUND)))
+        .isEmpty();
     assertThat(findFailedChecks(editHistory("100 open", "0 " + Call.LOWER_BOUND)))
         .containsOnly(Check.P2_LENGTH_COVERS_FLUSHES);
     assertThat(findFailedChecks(editHistory("100 open", "0 open")))

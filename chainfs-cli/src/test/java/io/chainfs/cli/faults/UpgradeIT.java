@@ -19,6 +19,7 @@ import io.chainfs.metadata.server.MetadataBackup;
 import io.chainfs.metadata.server.MetadataServer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -27,7 +28,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,8 +42,28 @@ class UpgradeIT {
   private static final Path FIXTURE = Path.of("src/test/fixtures/format-1.tar.gz");
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  private static FileChannel portLock;
+
   @TempDir Path directory;
   private LocalCluster cluster;
+
+  /** The fixture fixes the ports and the cluster's UUID, so concurrent builds must take turns. */
+  @BeforeAll
+  static void lockPorts() throws IOException {
+    portLock =
+        FileChannel.open(
+            Path.of(
+                System.getProperty("java.io.tmpdir"),
+                "chainfs-upgrade-" + System.getProperty("user.name") + ".lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    portLock.lock();
+  }
+
+  @AfterAll
+  static void unlockPorts() throws IOException {
+    portLock.close();
+  }
 
   @BeforeEach
   void extractFixture() throws Exception {
