@@ -3,6 +3,7 @@ package io.chainfs.simulation.cluster;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.control.NodeSettings;
 import io.chainfs.storage.control.StorageNode;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.SimulatedDisk;
@@ -167,8 +168,15 @@ public final class StorageHost extends SimulatedHost {
     }
   }
 
+  /** The copy keeps this node's host name, so that no block has replicas on both. */
   StorageHost createCopy(Simulation simulation, String name) {
-    StorageHost copy = new StorageHost(simulation, name, options, settings, meters);
+    StorageHost copy =
+        new StorageHost(
+            simulation,
+            name,
+            options,
+            settings.withOverrides(Map.of(NodeSettings.HOST.key(), getName())),
+            meters);
     copy.rollBack(takeSnapshot());
     return copy;
   }
