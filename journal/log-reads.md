@@ -35,7 +35,7 @@ A quarter of the kept bytes were still in open logs at the end, so that column's
 - One file per block misses the goal of 1.4, and does not help kept logs.
 - The page cache would survive a restart and need no setting, but costs a system call per record and read. Its written bytes
   are unknown: `/proc/self/io` reported 74 to 183, presumably because this kernel charges a whole large folio for
-  each small write. That counter is usable only for processes that write with `O_DIRECT` or in large units.
+  each small write. On a whole cluster the same counter gave 1.1 to 3.0, so `/proc/diskstats` is the better source.
 - The index is small in every design: a checkpoint had 0.9 to 1.2 MB for 540 MB of live bytes, at 21 bytes per
   extent, of which memory holds 12.
 

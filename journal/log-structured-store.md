@@ -49,3 +49,11 @@ operations and 100 MiB per second, with default settings. 200 logs rolled every 
 | New | 8,900 | 34 / 99 | 5.6 MB |
 
 A log write took 0.18 ms, so the latency is not the engine's. The expected collapse of version 1 did not occur at this load.
+
+## Small nodes and collections
+
+66 nodes on 8 cores with journals of 4 MiB, after 13 s of 132 logs: a median of 54 MiB PSS against 51 for e5083e0, and 20 to 21
+threads against 19. A node with one directory and one disk thread now shares its threads with the journal, which saves two.
+
+The append path allocates so little that a node collected once in 40 s. That collection copied 9 MB, probably the cache pages' buffer
+objects, and pauses on 12 nodes reached 73 ms. Larger pages would shorten them, but waste memory on slow logs; this was not tried.

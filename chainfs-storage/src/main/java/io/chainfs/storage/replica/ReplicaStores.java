@@ -43,7 +43,11 @@ public final class ReplicaStores {
                         threadCount,
                         Math.max(1, MAX_RETAINED_FILE_COUNT / dataDirectories.size())))
             .toList();
-    Disk journalDisk = new LocalDisk(Path.of(journalDirectory), threadCount, 1);
+    // The smallest nodes save two threads. Elsewhere, preparing a segment never waits for a file
+    // write.
+    boolean sharesThreads = threadCount == 1 && dataDirectories.equals(List.of(journalDirectory));
+    Disk journalDisk =
+        sharesThreads ? dataDisks.get(0) : new LocalDisk(Path.of(journalDirectory), threadCount, 1);
     return openShards(shardCountIfNew, loops, allocator, journalDisk, dataDisks, settings, meters);
   }
 

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the store on real threads and files. */
 class LocalStoreTest {
@@ -32,6 +34,7 @@ class LocalStoreTest {
 
   @TempDir Path directory;
   private Network network;
+  private int diskThreadCount = 4;
 
   @AfterEach
   void closeTransport() {
@@ -39,8 +42,10 @@ class LocalStoreTest {
     assertThat(uncaughtErrors).isEmpty();
   }
 
-  @Test
-  void mixedAppendsSurviveJournalRecyclingAndReopening() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void mixedAppendsSurviveJournalRecyclingAndReopening(int threadCount) throws Exception {
+    diskThreadCount = threadCount;
     ReplicaStore store = openStore();
     for (long replicaId = 1; replicaId <= 3; replicaId++) {
       writeReplica(store, replicaId);
@@ -165,6 +170,8 @@ class LocalStoreTest {
                 "2MiB",
                 "storage.rewrite.delay",
                 "10ms",
+                "storage.disk.threads",
+                Integer.toString(diskThreadCount),
                 "storage.reserved.size",
                 "1MiB"));
     network = transport.createNetwork(settings);
