@@ -129,10 +129,15 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
         sealReplica();
         return;
       }
+      boolean flush = (flags & ChainFrames.FLUSH) != 0;
+      if (payloadBytes == 0
+          && (!flush || appender.getSyncLength() == appender.getReceivedLength())) {
+        return; // Credit does not limit empty packets, so one without effect is not forwarded.
+      }
       if (downstream != null) {
         downstream.forwardPacket(frame);
       }
-      appender.appendPacket(frame, (flags & ChainFrames.FLUSH) != 0, bulk);
+      appender.appendPacket(frame, flush, bulk);
     } catch (ChainFsException e) {
       cancel(e);
       return;

@@ -23,10 +23,15 @@ import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -48,6 +53,8 @@ import org.slf4j.LoggerFactory;
 final class WarmUp implements Shard.Listener {
   private static final Logger logger = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final String DIRECTORY_PREFIX = "chainfs-warm-up-";
+  private static final Duration ABANDONED_DIRECTORY_AGE = Duration.ofMinutes(10);
   private static final int BLOCK_COUNT = 16;
   private static final long BUFFER_BYTES = 4 << 20;
 
@@ -82,7 +89,7 @@ final class WarmUp implements Shard.Listener {
 
   /** Returns the number of bytes that all three shards have acked. */
   static long runWorkload(Settings settings, Duration stepTimeout) throws IOException {
-    Path directory = Files.createTempDirectory("chainfs-warm-up-");
+    Path directory = Files.createTempDirectory(DIRECTORY_PREFIX);
     try (PortReservations ports = new PortReservations();
         NettyTransport transport =
             NettyTransport.create(
@@ -102,10 +109,32 @@ final class WarmUp implements Shard.Listener {
         warmUp.shards.forEach(warmUp::closeShard);
       }
     } finally {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
+      deleteDirectories(directory);
+    }
+  }
+
+  /** Also deletes the directories of processes that were killed during their warm-up. */
+  private static void deleteDirectories(Path ownDirectory) throws IOException {
+    UserPrincipal owner = Files.getOwner(ownDirectory);
+    deleteTree(ownDirectory);
+    Instant cutoff = Instant.now().minus(ABANDONED_DIRECTORY_AGE);
+    try (DirectoryStream<Path> directories =
+        Files.newDirectoryStream(ownDirectory.getParent(), DIRECTORY_PREFIX + "*")) {
+      for (Path directory : directories) {
+        if (Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS).equals(owner)
+            && Files.getLastModifiedTime(directory).toInstant().isBefore(cutoff)) {
+          deleteTree(directory);
         }
+      }
+    } catch (IOException | UncheckedIOException e) {
+      logger.debug("Another process may be deleting the same directories", e);
+    }
+  }
+
+  private static void deleteTree(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
       }
     }
   }

@@ -2,6 +2,7 @@ package io.chainfs.storage.shard;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ChecksumReplicaResponse;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
@@ -59,7 +60,8 @@ public final class ReadService {
           "offset=%d must not be negative, and length=%d must be in [1, %d]"
               .formatted(offset, length, Limits.MAX_READ_BYTES));
     }
-    Duration delay = request.getCopy() ? Duration.ZERO : pacer.reserveDelay(length);
+    Duration delay =
+        request.getCopy() && peer.role() == Role.NODE ? Duration.ZERO : pacer.reserveDelay(length);
     if (delay.isZero()) {
       return startRead(request);
     }

@@ -187,7 +187,7 @@ public final class ChainLink implements ConnectionHandler {
     var listeners = new ArrayList<>(streams.values());
     streams.clear();
     liveness.stop();
-    if (!listeners.isEmpty() || liveness.isPingPending()) {
+    if (!isSilent() && (!listeners.isEmpty() || liveness.isPingPending())) {
       livenessListener.accept(this);
     }
     listeners.forEach(listener -> listener.onLinkClosed(cause));

@@ -1,0 +1,36 @@
+# A live log never reads shorter
+
+## Problem
+
+Each member raises its visible length before it acks, so the tail is ahead of the head while acks travel. A reader that
+hedged to the tail, followed by one that asked the head, saw the file shrink (1 of 9,900 opens under load). Reading the
+code found three more cases of the kind: a follower's long poll hedges too, a restarted member reports its durable
+length, and a new member starts at the *client's* acked length, which is below the old head's if that ack was lost.
+`MonotonicLengthScenarioTest` has all four, and each gives 100 after 150 on e5083e0.
+
+## Options
+
+None was timed; they differ in what they can guarantee.
+
+| Option | Result |
+|---|---|
+| Ask only the head | A log whose head and writer are dead could not be read until lease recovery. |
+| Members answer with a length that they know to be on all three | They learn it at different times, so the problem only moves. |
+| A member waits until its own length is confirmed, as in CRAQ | It waits forever on a broken chain. |
+| Read two members and write the maximum back | It fails with two members down, which the promises allow, and doubles every open. |
+| **Record in metadata what the head has not acked** | Kept |
+
+If any one member may answer alone, two isolated members must give equal answers at all times, which they cannot. So a
+third party is needed, and every reader already makes a linearizable metadata read. The usual open costs nothing extra.
+A hedged one costs a Raft write, and so does each new length of a fan-out stream, where no member knows the others'
+lengths. The node signs its answer, so a reader cannot record a length that does not exist.
+
+For new members, the first idea was that they refuse to answer until they have caught up. That state would not survive a
+restart. Committing the pipeline only after the resend needs no state, and puts one sync before the commit.
+
+The record also notes that a reader has waited 10 s for the members that did not restart, so later opens do not wait again.
+
+## Limit
+
+A recorded length can include bytes that only one member had made durable. If that member and the writer both die, a
+read of those bytes waits or fails until lease recovery sets the length.
