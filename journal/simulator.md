@@ -99,6 +99,6 @@ passed on `96ef658`, and 6,000,000 to 6,199,999 on `c83384d`.
 - The planted bug "absent replica treated as empty" became rare once open logs had no file to damage: `Visibility` found it in 1 of
   1,000 seeds, and one build missed it. A rollback after dropped heartbeats gave 3 of 2,000. Also dropping the inventory requests, and
   rolling back at half of the burst, gave 5 of 1,500. The bug and the seed count are unchanged.
-- Two of 46,000 new seeds failed, both because an operator fault exceeded the budget. One unmounted the disk of a node that was not
-  yet formatted, which then rightly refused the real disk. In the other, an empty mount point and a copy of the same machine's disks
-  were two members of one chain, so two damaged machines lost all three replicas. A copy now keeps its original's host name.
+- Three of 58,000 new seeds failed, each because an operator fault exceeded the budget. One unmounted the disk of a node that was not
+  yet formatted, which then rightly refused the real disk. In the others, a machine and copies of its disks were members of one chain,
+  so at most two damaged machines lost all three replicas. A copy now keeps its original's host name.
