@@ -46,13 +46,14 @@ final class NodesCommand extends ClientCommand {
             "REASON");
     for (NodeInfo node : nodes) {
       NodeLoad load = node.getLoad();
+      boolean reported = node.getHeartbeatAgeMillis() >= 0;
       table.addRow(
           node.getAddress(),
           node.getHost(),
           node.getRack().isEmpty() ? "-" : node.getRack(),
           MessageSerializer.formatEnumName(node.getState().name()),
-          Units.formatSize(load.getUsedBytes()),
-          Units.formatSize(load.getAvailableBytes()),
+          reported ? Units.formatSize(load.getUsedBytes()) : "-",
+          reported ? Units.formatSize(load.getAvailableBytes()) : "-",
           load.getReplicaCount(),
           load.getStreamCount(),
           node.getStorageId(),

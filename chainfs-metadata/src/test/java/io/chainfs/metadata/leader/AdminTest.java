@@ -27,6 +27,22 @@ class AdminTest {
   private final LeaderFixture cluster = new LeaderFixture(4);
 
   @Test
+  void reportsReplicasOfNodeThatTheNewLeaderHasNotHeard() {
+    LeaderFixture small = new LeaderFixture(3);
+    var replica = small.writeClosedFile("/file").getMembers(0);
+    small.getNode(replica).process.crash();
+    small.changeLeader();
+
+    assertThat(
+            small
+                .call(AdminMethods.LIST_NODES, ListNodesRequest.getDefaultInstance())
+                .getNodesList())
+        .filteredOn(node -> node.getAddress().equals(replica.getAddress()))
+        .extracting(node -> node.getLoad().getReplicaCount())
+        .containsExactly(1L);
+  }
+
+  @Test
   void checkFileCountsUnreachableAndCorruptReplicas() {
     Pipeline pipeline = cluster.writeClosedFile("/file");
     CheckFileRequest request = CheckFileRequest.newBuilder().setPath("/file").build();

@@ -130,8 +130,11 @@ public final class NodeRegistry {
                 !node.hasSentHeartbeat() ? -1 : runtime.getTimeMillis() - node.heartbeatMillis)
             .setLoad(node.load.toBuilder().clearLinks());
     boolean decommissioning = node.record.getDecommissioning();
-    long replicaCount =
-        decommissioning ? runtime.getView().getReplicaCount(node.getStorageId()) : 0;
+    long replicaCount = runtime.getView().getReplicaCount(node.getStorageId());
+    if (!node.hasSentHeartbeat()) {
+      // Zero would suggest that the node is safe to erase.
+      info.getLoadBuilder().setReplicaCount(replicaCount);
+    }
     if (decommissioning && replicaCount == 0) {
       info.setState(NodeState.NODE_DECOMMISSIONED);
     } else if (node.inMaintenance && !node.isDead()) {
