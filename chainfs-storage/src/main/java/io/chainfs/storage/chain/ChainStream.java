@@ -35,6 +35,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private final Context context;
   private final ActiveReplica active;
   private final StreamAppender appender;
+  private final FlushTimer flushTimer = new FlushTimer();
   private final long stamp;
   private final long capacity;
   private final Pipeline pipeline;
@@ -48,6 +49,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
 
   private long ackedLength = AckFrames.NOT_ACKED;
   private long windowStart;
+  private long sendLimit;
   private long highestSendLimit;
   private int leavingMemberMask;
   private boolean ackQueued;
@@ -62,11 +64,6 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private int downstreamFlags;
   private long downstreamTimings;
 
-  /** The head times one packet at a time from its arrival to its ack; 0 if it times none. */
-  private long sampledLength;
-
-  private long sampleStartNanos;
-
   ChainStream(Context context, OpenStream request, ActiveReplica active, UpstreamLink upstream) {
     this.context = context;
     this.upstream = upstream;
@@ -79,7 +76,8 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     forwarding = !request.getFanOut() && memberIndex + 1 < pipeline.getMembersCount();
     window = context.flowControl().createWindow(request);
     windowStart = request.getStartLength();
-    highestSendLimit = windowStart + Limits.INITIAL_CREDIT_BYTES;
+    sendLimit = windowStart + Limits.INITIAL_CREDIT_BYTES;
+    highestSendLimit = sendLimit;
     downstreamAckedLength = forwarding ? AckFrames.NOT_ACKED : Long.MAX_VALUE;
     downstreamSendLimit = forwarding ? highestSendLimit : Long.MAX_VALUE;
     appender = new StreamAppender(context.loop(), active, windowStart, this);
@@ -144,9 +142,11 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     }
 
     context.statistics().recordPacket(payloadBytes);
-    if (memberIndex == 0 && !bulk && sampledLength == 0 && getUnackedBytes() > 0) {
-      sampledLength = appender.getReceivedLength();
-      sampleStartNanos = context.loop().nanoTime();
+    if (memberIndex == 0 && !bulk && !flushTimer.isRunning() && getUnackedBytes() > 0) {
+      flushTimer.startSample(appender.getReceivedLength(), context.loop().nanoTime());
+    }
+    if (appender.getReceivedLength() >= sendLimit) {
+      flushTimer.recordExhaustedCredit();
     }
     if (window.recordUse(getUnackedBytes())) {
       requestAck();
@@ -155,13 +155,13 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   }
 
   @Override
-  public void onAck(long length, long sendLimit, int flags, long timings) {
+  public void onAck(long length, long limit, int flags, long timings) {
     // Without new bytes, the ack reports credit or a stall, which the writer must learn at once.
     if (length == downstreamAckedLength || flags != downstreamFlags) {
       requestAck();
     }
     downstreamAckedLength = length;
-    downstreamSendLimit = sendLimit;
+    downstreamSendLimit = limit;
     downstreamFlags = flags;
     downstreamTimings = timings;
     updateAckedLength();
@@ -214,9 +214,8 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     }
     active.raiseVisibleLength(length);
     requestAck();
-    if (sampledLength != 0 && length >= sampledLength) {
-      sampledLength = 0;
-      context.statistics().recordFlushLatency(context.loop().nanoTime() - sampleStartNanos);
+    if (flushTimer.isCompletedBy(length)) {
+      context.statistics().recordFlushLatency(flushTimer.finishSample(context.loop().nanoTime()));
     }
   }
 
@@ -230,7 +229,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   void writeAck(ByteBuf frame) {
     ackQueued = false;
     setCreditWithheld(!ended && active.getReplica().isSaturated(bulk));
-    long sendLimit =
+    sendLimit =
         Math.min(windowStart + (creditWithheld ? 0 : window.grantBytes()), downstreamSendLimit);
     highestSendLimit = Math.max(highestSendLimit, sendLimit);
     int flags =
