@@ -61,7 +61,12 @@ public final class Overload {
     String directory = "/overload-" + UUID.randomUUID();
     var outputs = new ChainFsOutputStream[writerCount];
     Task create =
-        index -> outputs[index] = clients.get(index % clients.size()).create(directory + "/" + index);
+        index -> {
+          outputs[index] = clients.get(index % clients.size()).create(directory + "/" + index);
+          // The first flush opens the pipeline, so that no TLS handshake falls into the run.
+          outputs[index].write(CONTENT, getContentOffset(index, 0), 1);
+          outputs[index].flush();
+        };
     awaitTasks(startTasks(writerCount, 64, create));
 
     AtomicLongArray flushedLengths = new AtomicLongArray(writerCount);
@@ -104,7 +109,7 @@ public final class Overload {
       ChainFsOutputStream output, int index, int recordBytes, AtomicLongArray flushedLengths)
       throws IOException {
     long startNanos = System.nanoTime();
-    long length = 0;
+    long length = output.getLength();
     try {
       while (!stopped) {
         long dueCount = (System.nanoTime() - startNanos) / INTERVAL_NANOS + 1;
