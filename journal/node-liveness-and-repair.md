@@ -54,3 +54,16 @@ cluster management's own tasks under 8%.
 
 Lease recovery of 2,000 files took 544 to 1,020 ms at afac1f0. In the two faster runs the leader's loop was the limit: 60 to 120 ms
 to start them, 230 ms for 6,000 fence calls, and 130 to 190 ms to finish. One fence call per node and batch is the next step.
+
+That guess was wrong. In a wall-clock profile of the loop (about 700 busy samples), applying entries took 38%, sending 16%,
+logging 6%, exceptions 6% and issuing fences 5%. The benchmark's writers are alive, and each reacts to its fence by asking for a
+new pipeline on its own connection. Each such request went through the log only to be refused, ahead of the commands that close
+the files. A lost lease never returns, so 0275985 refuses it after a read barrier. Fence calls were not batched.
+
+| 12 nodes, three alternating runs, ms | Before | After |
+|---|---|---|
+| 200 files | 117, 56, 52 | 54, 55, 46 |
+| 2,000 files | 1,067, 596, 654 | 525, 486, 446 |
+| 2,000 files, fourth time on the same cluster | 391, 308, 346 | 384, 311, 351 |
+
+It helps only a cold leader, and 300 ms is still missed. The rest of the profile is flat.

@@ -138,3 +138,93 @@ The guess that early compilation caused the collapse was wrong. Alternately, on 
 Both bad runs had an exclusion. During the collapse, the leader also logged nine replicas as damaged,
 but no storage node logged damage. A node reports an absent survivor the same way, so the likely cause is a
 late `OpenStream` for a replica that was already replaced and deleted. This was not reproduced.
+
+# After the redesigns
+
+The same kind of machines, with Java 17 and default settings. Unless stated otherwise there are six 2-core storage
+machines, three 4-core metadata machines and an 8-core driver. Windows of 5 to 30 s show no long-term disk effects.
+Cells list every run in order. No ChainFS writer saw an error, and every byte that was read back verified.
+
+## BookKeeper in both client topologies
+
+b8e498b without TLS, `bench compare --target ... --workload 'wal --writers 1000 --warmup 8s --duration 12s'`.
+
+| System | Thousand flushes/s | p50, ms | p99, ms |
+|---|---|---|---|
+| ChainFS, own clients | 52.9, 53.2, 51.2 | 28, 29, 30 | 89, 68, 86 |
+| BookKeeper, own clients | 13.0, 11.1, failed | 118, 143 | 387, 569 |
+| BookKeeper, shared client | 43.3, 32.1, 41.0 | 36, 48, 38 | 170, 434, 142 |
+
+With own clients on both sides ChainFS has four times the rate at a fifth of the p99, which meets T20. Against the
+shared client it has 1.3 times the rate. It had no rebuild, and its cold first round no longer collapses. In BookKeeper's
+failed run all writers got `BKNotEnoughBookiesException` during the warm-up. The cause was not examined, and may lie in the setup.
+
+## Scale-out still misses
+
+The earlier method, without TLS, on 8effaae with the change of 5d3d03b. Each of the 48 machines ran one node of a
+small cluster and one of the large one, and the load alternated between them.
+
+| Total of all clusters | 4 × 12 | 1 × 48 |
+|---|---|---|
+| Thousand flushes/s | 225, 276, 289 | 177, 237, 178: **79%, 86%, 62%** |
+| Median driver's p99, ms | 89, 59, 56 | 187, 72, 140 |
+| Rebuilds, all without an injected fault | 134, 298, 23 | 140, 0, 921 |
+
+The one large run without an exclusion reached the target. In the others, the leader excluded four machines whose shortest
+round trips were 10 to 26 ms against medians of 2 to 4, and one link. One of those machines was also excluded three
+times by its small cluster, so it probably was slow. Whether the slow machines or the moves cost the
+throughput was not separated; a control run with `slow.node.max.percent=0` would do that. One suspect is
+that replacements ignore the rings, so moved chains use links that batch almost nothing.
+
+Two nodes were also excluded for 10 s while the cluster was idle, for syncs of 3 ms against 1.2. That moved nothing.
+
+## A kill and a slow disk, with TLS
+
+b8e498b, `bench wal --writers 60 --prefill staggered --roll-interval 0s`, with six faults on different machines in one run.
+Blocks were filled uniformly up to 8 MiB, the default for logs. Only the faulty nodes were excluded.
+
+| Fault | Highest latency, ms | Excluded after, s | Within twice the normal latency after, s |
+|---|---|---|---|
+| SIGKILL | **1,294, 1,597, 1,130** | | 1.7, 1.6, 1.2 |
+| Disk limited to 100 operations/s | 537, 403, 303 | 1.2, 1.0, 3.1 | **2.4, 2.1, 4.4** |
+
+Both miss their targets of 250 ms and 1 s. The slowest rebuild spent 1,412 of 1,575 ms copying. A node had 30 or more
+chains, so a kill copies at least 125 MB through tunnels that carry about 80 MB/s per machine.
+
+With 1,000 writers and 5d3d03b's change, all six disks were limited from 434–647 MB/s to 60 MiB/s, twice what the logs need.
+Over 30 s p99 was 109 ms, against 102 ms in the 12 s run before it, with 44,000 flushes/s and no rebuild. That is one pair of runs.
+
+## Overload, with TLS
+
+[`Overload.java`](programs/Overload.java) ran 1,000 writers for 12 s and read back every tenth file. The peak was about 165 MB/s.
+A share is a writer's goodput divided by the mean.
+
+| Offered | Version | Goodput, MB/s | Least share | Rebuilds |
+|---|---|---|---|---|
+| 300 MB/s | b8e498b | 132 | 0.70 | **46** |
+| | With 5d3d03b's change | 110 (cold JVMs), 151, 165 | 0.79, 0.81, 0.71 | 0, 0, 0 |
+| 1,500 MB/s | b8e498b | 154 | 0.58 | 0 |
+| | With 5d3d03b's change | 148, 165, 153 | 0.74, 0.78, 0.67 | 0, 0, 0 |
+
+The 46 came from one excluded link; [slow-node-detection.md](slow-node-detection.md#overload) has the cause.
+
+**A greedy client still hurts.** Its 64 streams wrote 200 MB/s beside 20 logs, whose p50 rose from 12 to 60, 63 and 135 ms
+and whose p99 rose from 22, 24 and 24 to **170, 175 and 799 ms**. One link was excluded, but no chain was rebuilt. The client
+ran on the logs' machine, so they also shared its tunnel.
+
+**A cold start with TLS is slow.** In seconds 4 to 12 of a new cluster's first load, 1,000 writers got 8,000 flushes/s at a p99 of
+2.9 s, without a rebuild (one run).
+
+## Four nodes on one core
+
+Defect E3's setup still fails. Each run had its own 4-core machine, on which 1,000 writers offered 200 MB/s to four cold nodes
+for 30 to 50 s. Five runs had 5d3d03b's change and five did not, which made no clear difference to these figures.
+
+| Variant | Goodput, MB/s | Least share | Rebuilds on the writers' own suspicion |
+|---|---|---|---|
+| No TLS, `bench wal` | Not recorded | Not recorded | 0 to 327, most for "no progress for 15 s" |
+| TLS, pipelines opened beforehand | 6 to 13 | 0 to 0.68 | 5 to 347, most for "no answer to a ping" |
+| TLS, pipelines opened under the load | 4 to 18 | 0, **also for the median writer** | 0 to 17 |
+
+Pings between nodes took up to 10 s, so credit allows far longer queues than such nodes can serve. Its budget is in
+bytes and does not follow the service rate. The likely cause of the last row is that handshakes wait behind open streams.

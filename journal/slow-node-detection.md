@@ -118,3 +118,26 @@ report delays, and `OutlierRule` judges all of them.
   2 to 3 ms while flushes took 13.
 - After a severe pause the next heartbeat comes after a third of the interval. That is safe only for the
   queue delay, which reports a pause once; a running sync would appear in every sample.
+
+## Overload
+
+Pure overload excluded healthy nodes and links. Credit keeps a fixed number of bytes in flight, and they all gather at the
+bottleneck, even if it is only slightly slower than its peers. The tolerance was meant to rise with the flush latency, but
+the head timed single packets, and missed the much longer wait for credit in the writer.
+
+- **Suppress exclusions while streams are backlogged.** Not built: it is a rule that only suppresses another, and healthy
+  streams with large flushes are backlogged too.
+- **Divide a link's delay by its traffic**, as for syncs. Not built: by calculation it hides a link with 50 ms of delay at
+  the main job's load, and does nothing for slow nodes with little traffic.
+- **Add the wait for credit to the flush latency.** Chosen (5d3d03b). The head sums consecutive round trips that used all credit.
+  Logs that avoid a really slow node do not wait, so they keep the tolerance low.
+
+The sum stops at 1 s, because the tolerance takes about 20 s to fall back even from there. The price is that an overloaded
+cluster keeps a node whose delay is below 0.5 s.
+
+| Case in [separate-machines.md](separate-machines.md#overload-with-tls) | Runs with an exclusion; chains moved, before | After |
+|---|---|---|
+| Six machines at 2 and 10 times their capacity | 1 of 2; 46 | 0 of 6; 0 |
+| Four nodes on one core, no TLS | 3 of 5; 139 | 1 of 5; 26 |
+
+These are few runs. The remaining exclusion was of a link with 10 s of delay against a median of 2.9 s.
