@@ -102,3 +102,4 @@ passed on `96ef658`, and 6,000,000 to 6,199,999 on `c83384d`.
 - Three of 58,000 new seeds failed, each because an operator fault exceeded the budget. One unmounted the disk of a node that was not
   yet formatted, which then rightly refused the real disk. In the others, a machine and copies of its disks were members of one chain,
   so at most two damaged machines lost all three replicas. A copy now keeps its original's host name.
+- Seed 603750 found a read that the fair queue was delaying when the store closed. It never completed; `close` now waits for it.

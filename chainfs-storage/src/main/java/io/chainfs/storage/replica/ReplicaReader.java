@@ -6,6 +6,8 @@ import io.chainfs.storage.volume.Volume;
 import io.chainfs.storage.volume.WorkClass;
 import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each read where its bytes are: on the event loop, the log's volume or a data volume. */
 final class ReplicaReader {
@@ -31,6 +33,8 @@ final class ReplicaReader {
   private final ByteBufAllocator allocator;
   private final Volume logVolume;
   private final long storageId;
+  private int pendingReadCount;
+  private @Nullable CompletableFuture<Void> idle;
 
   ReplicaReader(EventLoop loop, ByteBufAllocator allocator, Volume logVolume, long storageId) {
     this.loop = loop;
@@ -41,6 +45,8 @@ final class ReplicaReader {
 
   void startRead(StoredReplica replica, ReplicaRead.Request request) {
     ReplicaRead read = new ReplicaRead(replica, request, allocator, storageId);
+    pendingReadCount++;
+    request.result().whenComplete((chunks, error) -> finishRead());
     if (replica.getWriter() == null
         && request.workClass() == WorkClass.READ
         && request.length() >= MIN_BULK_BYTES) {
@@ -57,6 +63,19 @@ final class ReplicaReader {
     } else {
       read.finishData();
       loop.execute(() -> read.complete(null));
+    }
+  }
+
+  /** A read that waits in a volume's queue would never complete on a closed disk. */
+  CompletableFuture<Void> awaitPendingReads() {
+    idle =
+        pendingReadCount == 0 ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
+    return idle;
+  }
+
+  private void finishRead() {
+    if (--pendingReadCount == 0 && idle != null) {
+      idle.complete(null);
     }
   }
 }

@@ -580,6 +580,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
               .thenCompose(unused -> log.sync())
               .handle((unused, error) -> cause)
               .thenAccept(this::stop)
+              .thenCompose(unused -> reader.awaitPendingReads())
               .thenCompose(unused -> diskCloser.get())
               .whenCompleteAsync((unused, error) -> {}, loop);
     }

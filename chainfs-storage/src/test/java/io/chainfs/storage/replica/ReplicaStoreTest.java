@@ -11,7 +11,9 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,25 @@ class ReplicaStoreTest {
   @AfterEach
   void closeStore() {
     fixture.closeStore();
+  }
+
+  @Test
+  void closeWaitsForQueuedReads() throws Exception {
+    StoreFixture shared = new StoreFixture(1, 0).startStore();
+    Replica replica = shared.createFinalizedReplica(1, 1000);
+    // Frequent flushes make the volume's queue delay the reads while its disk is idle.
+    Replica log = shared.createReplica(2, 10, false);
+    for (int index = 0; index < 100; index++) {
+      shared.appendDurably(log, 10, false);
+    }
+    List<CompletableFuture<Boolean>> reads =
+        Stream.generate(() -> replica.read(0, 1000).thenApply(chunks -> chunks.data().release()))
+            .limit(500)
+            .toList();
+
+    shared.closeStore();
+
+    assertThat(reads).allMatch(CompletableFuture::isDone);
   }
 
   @Test
