@@ -9,6 +9,8 @@ code that can lose data, and the known defects A1 to D3. No other reviewer has c
 |---|---|---|
 | **Data loss.** An old backup has trash entries and retention rules. Restored by mistake, it deletes all replicas of files that the newer history had undeleted or moved. | `TrashTest`; `WrongRestoreIT` now covers it too | Blocks that are removed after a restore enter the quarantine, until its first purge. |
 | A read that cannot allocate a receive buffer blames the replica. One that cannot allocate a send buffer leaves its range pending. | `ReadCursorTest` | The read fails at once, with the `OutOfMemoryError` as its cause. |
+| **Data loss.** A leader whose wall clock jumps ahead permanently deletes every closed file under a retention policy that skips the trash. | `TrashTest` | Permanent expiry uses a replicated clock with a limited slew rate. |
+| A callback on a thread that has borrowed the client's loop was not recognized as running on the loop. | None; found by reading | `LoopCalls.isOnEventLoop` |
 | `fsck` skips the trash, so nothing names the files of missing blocks there. | Known; `NamespaceCommandsIT` covers it | Listings and checks accept a trash ID. |
 
 Options for the first:
@@ -32,6 +34,7 @@ Options for the first:
 | `SlowNodeTest` reports queue time in place of pauses | The same pauses in another unit. The backpressure case went with paused sockets. |
 | `InventoryTest`'s orphans, `StoreFaultTest`'s unreadable disk, `StatusScenarioTest`'s long path | Replaced in `QuarantineTest`, `MissingDirectoryTest` and `NamespaceTest`. |
 | `BulkWritePacerTest`, `SocketRelayTest`, the write-back tests | Mechanisms gone. See `FairQueueTest`, `NettyNetworkTest` and `CompactionTest`. |
+| A simulated copy of a node keeps its host name | Accepted: otherwise one block can lose three replicas, which exceeds the promises. |
 | Simulator, chaos checkers, `StoreCrashTest`, Raft tests | No fewer seeds; more faults, settings and planted bugs. |
 
 ## Tests of the known defects
@@ -67,7 +70,5 @@ Each was matched by its name or its code. None was run against e5083e0 again.
 
 ## Open
 
-- A retention policy with `--skip-trash` trusts the leader's wall clock, so a clock that is ahead deletes files early and permanently.
 - A restore takes its identifier floor from the wall clock.
-- A callback can run on a thread that has borrowed the client's loop, which `ClientRuntime.isEventLoopThread` does not
-  recognize. A contended `write` there throws `IllegalStateException`. Found by reading, not reproduced.
+- While a leader's clock stays ahead, retention without the trash gains 6 minutes per hour.

@@ -70,10 +70,12 @@ final class NamespaceMaintenance {
     if (retentionScan == null || retentionScan.isFinished()) {
       retentionScan = reader.createRetentionScan();
     }
+    boolean hasRules = !retentionScan.isFinished();
     List<Long> fileIds =
         retentionScan.findExpiredFileIds(context.getEventLoop().currentTimeMillis());
     Duration delay = retentionScan.isFinished() ? interval : SCAN_PAGE_DELAY;
-    if (fileIds.isEmpty()) {
+    // Each pass ends with a command, because only log entries advance the state's clock.
+    if (fileIds.isEmpty() && !(hasRules && retentionScan.isFinished())) {
       return completedFuture(delay);
     }
     return proposeCommand(

@@ -109,7 +109,7 @@ final class CommandDispatcher {
       case TRUNCATE -> extents.truncateFile(caller, command.getTruncate(), timeMillis);
       case CONCAT -> extents.concatFiles(caller, command.getConcat(), timeMillis);
       case SET_QUOTA -> tables.quotas.setQuota(caller, command.getSetQuota());
-      case SET_RETENTION -> retention.setRetention(caller, command.getSetRetention());
+      case SET_RETENTION -> retention.setRetention(caller, command.getSetRetention(), timeMillis);
       case EXPIRE_FILES -> retention.expireFiles(command.getExpireFiles(), timeMillis);
       case RESTORE_TRASH -> namespace.restoreEntry(caller, command.getRestoreTrash(), timeMillis);
       case PURGE_TRASH -> result.setPurge(trash.purgeEntries(caller, command.getPurgeTrash()));

@@ -139,6 +139,31 @@ class TrashTest {
     assertThat(fixture.listDeletions(2)).isEmpty();
   }
 
+  @Test
+  void wallClockJumpDeletesNoFilePermanently() throws ChainFsException {
+    fixture.createClosedFile("/logs/file", 1);
+    fixture.applyCommand(
+        Command.newBuilder()
+            .setSetRetention(
+                SetRetentionRequest.newBuilder()
+                    .setPath("/logs")
+                    .setRetention(
+                        RetentionRule.newBuilder().setMaxAgeMillis(50_000).setSkipTrash(true))));
+    long wrongTimeMillis =
+        fixture.locateBlocks("/logs/file").getFile().getModificationTimeMillis()
+            + Duration.ofDays(365).toMillis();
+
+    fixture.advanceClock(Duration.ofSeconds(40));
+    fixture.reloadState();
+    requestExpiryOfAllInodes(wrongTimeMillis);
+    requestExpiryOfAllInodes(wrongTimeMillis);
+    assertThat(fixture.listDeletions(1)).isEmpty();
+
+    fixture.advanceClock(Duration.ofSeconds(10));
+    requestExpiryOfAllInodes(wrongTimeMillis);
+    assertThat(fixture.listDeletions(1)).hasSize(1);
+  }
+
   private void expireTrash() {
     fixture.applyCommand(Command.newBuilder().setExpireTrash(ExpireTrashCommand.newBuilder()));
   }

@@ -24,12 +24,14 @@ public final class RetentionCommands {
     this.reclaimer = reclaimer;
   }
 
-  public void setRetention(Caller caller, SetRetentionRequest request) throws ChainFsException {
+  public void setRetention(Caller caller, SetRetentionRequest request, long timeMillis)
+      throws ChainFsException {
     long directoryId =
         tables.namespace.resolvePath(caller, request.getPath()).requireDirectory().getFileId();
     if (request.hasRetention()) {
       Arguments.checkRange(
           "maxAgeMillis", request.getRetention().getMaxAgeMillis(), MIN_AGE_MILLIS, Long.MAX_VALUE);
+      tables.counters.setSlewedTime(timeMillis);
       tables.retention.storeRule(directoryId, request.getRetention());
     } else {
       tables.retention.removeRule(directoryId);
@@ -38,6 +40,8 @@ public final class RetentionCommands {
 
   /** Checks each file again, because it or its rule may have changed since the leader's scan. */
   public void expireFiles(ExpireFilesCommand command, long timeMillis) throws ChainFsException {
+    // One leader's wrong wall clock must not delete anything permanently.
+    long slewedMillis = Math.min(timeMillis, tables.counters.advanceSlewedTime(timeMillis));
     for (long fileId : command.getFileIdsList()) {
       ResolvedPath resolved = tables.namespace.findPath(fileId);
       if (resolved == null || resolved.isInTrash() || tables.leases.isOpen(fileId)) {
@@ -45,12 +49,14 @@ public final class RetentionCommands {
       }
       Inode file = resolved.getLastEntry().inode();
       RetentionRule rule = tables.retention.findEffectiveRule(resolved);
-      if (rule == null || !RetentionTable.isExpired(file, rule, timeMillis)) {
+      boolean useTrash = rule != null && command.getUseTrash() && !rule.getSkipTrash();
+      if (rule == null
+          || !RetentionTable.isExpired(file, rule, useTrash ? timeMillis : slewedMillis)) {
         continue;
       }
       tables.audit.recordMutation(
           Caller.getDefaultInstance(), "ExpireFile", resolved.path().toString());
-      if (command.getUseTrash() && !rule.getSkipTrash()) {
+      if (useTrash) {
         trash.moveToTrash(resolved, file.getOwner(), /* expired= */ true, timeMillis);
       } else {
         tables.namespace.unlinkChild(resolved.requireParent(), resolved.getLastEntry(), timeMillis);

@@ -118,6 +118,18 @@ public final class Counters {
         .clearNextTokenKey();
   }
 
+  /** Returns a clock that follows {@code wallMillis}, but gains at most 10% on the elapsed time. */
+  public long advanceSlewedTime(long wallMillis) {
+    long previousMillis = summary.getSlewedTimeMillis();
+    long maxStepMillis = (getElapsedMillis() - summary.getSlewedElapsedMillis()) * 11 / 10;
+    setSlewedTime(Math.max(previousMillis, Math.min(wallMillis, previousMillis + maxStepMillis)));
+    return summary.getSlewedTimeMillis();
+  }
+
+  public void setSlewedTime(long timeMillis) {
+    summary.setSlewedTimeMillis(timeMillis).setSlewedElapsedMillis(getElapsedMillis());
+  }
+
   public long getElapsedMillis() {
     return summary.getElapsedMillis();
   }
