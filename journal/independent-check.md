@@ -1,154 +1,123 @@
 # Independent check of the promises
 
 The simulator and the fault test were written together with the system, so they can share its wrong
-assumptions. This check is model-written, by a model that had not written the system. The list comes
-from P1 to P7, the README and `docs/`. The recorder and checker were written before any code of the
-fault test was read.
+assumptions. This check is model-written, by a model that wrote none of the rewritten engine, node, writer, failure
+handling or metadata before it. It made two of the fixes below. The check of release 0.1.0, with its ten defects, is
+this file at e5083e0.
 
 ## Promises
 
+The list comes from the design's P1 to P7 and from `docs/`.
+
 | Promise | Check |
 |---|---|
-| P1: bytes survive once a flush or close has returned, also the loss of two machines and a power loss of all | `P1_FLUSHED_BYTES_SURVIVE` |
+| P1: flushed bytes survive the loss of two machines, a power loss of all, and an upgrade | `P1_FLUSHED_BYTES_SURVIVE` |
 | A closed file's length is exact, and `append` continues there | `P1_CLOSED_LENGTH_IS_FINAL` |
-| P2: EOF, a status, a listing and block locations cover every earlier flush | `P2_LENGTH_COVERS_FLUSHES` |
-| P2: every byte read was written at that offset, also after a rename of the open file | `P2_BYTES_WERE_WRITTEN` |
-| P3: a second writer is refused until a close, a recovery or an expiry | `P3_SECOND_WRITER_IS_REFUSED` |
-| P3: bytes written after `recoverLease`, `delete` or another `append` are never flushed or read | `P3_OLD_WRITER_IS_FENCED` |
-| P3: the same for every writer below a recursively deleted directory, also after a retry | [A separate program](#recursive-delete) |
-| P4: what survives of each writer is a prefix of what it wrote | `P4_PREFIX_SURVIVES`, `P4_LENGTH_WAS_WRITTEN` |
-| A follower continues across blocks, recoveries and appends, but not past discarded bytes | `P4_READER_STOPS_AT_DISCARDED_BYTES` |
-| P5: no flush returns with fewer than three machines | `P5_NO_FLUSH_DURING_OUTAGE` |
-| Replicas are on distinct nodes, and repair restores three | `P5_THREE_REPLICAS` |
+| P2: EOF, a status, block locations and a listing cover every earlier flush. Only a listing may declare a lower bound, after its retries. | `P2_LENGTH_COVERS_FLUSHES` |
+| No length decreases while the writer keeps its lease | `P2_LENGTH_NEVER_DECREASES` |
+| P2: every byte read was written at that offset, whether it comes from the cache, the log or a file | `P2_BYTES_WERE_WRITTEN` |
+| P3: a second writer is refused, and the old one is fenced by a recovery or a delete | `P3_SECOND_WRITER_IS_REFUSED`, `P3_OLD_WRITER_IS_FENCED` |
+| P4: a prefix survives, and no follower continues past discarded bytes | `P4_PREFIX_SURVIVES`, `P4_LENGTH_WAS_WRITTEN`, `P4_READER_STOPS_AT_DISCARDED_BYTES` |
+| P5: no flush returns with fewer than three machines, and repair restores three | `P5_NO_FLUSH_DURING_OUTAGE`, `P5_THREE_REPLICAS` |
 | P6: stale replicas are not served and decide no length | `P6_BLOCK_NEVER_REVERTS`, and P1 and P2 after a disk rollback |
-| P7: namespace calls are linearizable, atomic, durable and applied once | `P7_LINEARIZABLE`, `P7_DELETED_FILE_IS_ABSENT` |
-| Failed nodes are replaced without an error, any one member suffices to connect, and servers restart in any order | `NO_UNEXPECTED_ERROR`, `CALL_RETURNS`, `FILE_IS_VERIFIED` |
-| Bad paths, modes and sizes are refused; `put` and `get` copy trees exactly; listings page correctly | About 75 single calls of the command line and the Java API |
-| TLS, permissions and tokens; Hadoop's contract; backup and restore; membership changes; decommissioning; racks; rebalancing; scrubbing; full disks; slow-node eviction and its pacing; slow data disks; write priorities; whom a stall blames; corruption in transit; every latency | Not checked here |
-
-The public API cannot address one replica, so P6 is checked only by its effects. A process that is
-killed on one host keeps its page cache, so only the runs on separate machines test syncs.
+| P7: namespace calls are linearizable, durable and applied once | `P7_LINEARIZABLE`, `P7_DELETED_FILE_IS_ABSENT` |
+| Truncate and concat are durable and applied once. A read or a checksum covers one version, or fails with `FILE_TRUNCATED`. | `READER_SEES_ONE_VERSION` |
+| A gateway's ack is a flush, and a resumed stream stores nothing twice | P1, P2 and P4, on logs written through two gateways |
+| Faults cause no error in a client, and no server exits by itself | `NO_UNEXPECTED_ERROR`, `CALL_RETURNS`, `FILE_IS_VERIFIED`, the script |
+| Stalls meet T8, T9 and T19 | [`StallReport`](#stalls) |
+| No single mistake or damaged file destroys data | [Replayed with the command line](#operator-mistakes) |
 
 ## Method
 
-One JVM runs all clients, so one monotonic clock orders all calls. It has 2,000 log writers (300 bytes
-per 5 ms, a quarter ending in a crash), 8 readers, 8 followers, 8 files with three competing writers
-each, 2 writers whose files are deleted, one 2 GB stream, and 4 directories with four racing clients each.
+One JVM runs all clients, so one clock orders all calls. Beside the log writers it has readers, followers, files with three
+competing writers, deleted open files, a bulk stream and racing namespace calls. This check added streams that alternate
+between small flushes, bursts and idling, edited files, and gateway logs that drop one connection in 100 messages.
 
-A byte is a hash of its file and offset, XOR its writer's ID. Whatever is read is therefore recorded
-exactly, as runs of writer IDs, and the recorder judges nothing. Of each writer's flushes, the history
-keeps one per second, the last one before every other call on that file, and the last of all. Every closed file
-is read completely before it is deleted or at the end. `HistoryCheckerTest` makes each check fail alone.
+A byte is a hash of its file and offset, XOR its writer's ID, so the recorder describes whatever it reads and judges
+nothing. `HistoryCheckerTest` makes each check fail alone. On e5083e0, the checker found that release's known decreasing
+lengths in two of three runs, so `audit-upgrade` now skips that one check.
 
-## Defects found and fixed
+## Findings
 
-| Defect | Found by | Regression test |
-|---|---|---|
-| A listing dropped an open file that was deleted while its length was resolved. A directory listed as empty during a log roll, and a replaced file appeared twice. | Reading the client; then `P7_LINEARIZABLE`, in 5 directories | `StatusScenarioTest` |
-| A delete succeeded after 2 s although the leader reached no member, and the writer's later flushes still returned. It now waits or fails. | `P3_OLD_WRITER_IS_FENCED` | `LeaseRecoveryScenarioTest` |
-| A repeated recursive delete waited only for the first 256 open files. | Reading the code; then [reproduced](#recursive-delete) | `MetadataServiceTest` |
-| Block locations named a wiped node twice after a repair onto it. | `P5_THREE_REPLICAS` | `StatusScenarioTest` |
-| A recursive delete removed a protected directory that was moved in during its permission check. | A documented limit | `MetadataServiceTest` |
-| A paused client resent a mutation after its timeout, and the timeout could exceed the retry cache's hour. | A documented limit | `MetadataChannelTest` |
-| A path with an unpaired surrogate named, and deleted, the file with `?` in that position. | Single calls | `JavaApiIT` |
-| `mv -f a/x b/x directory` destroyed `a/x`. `put` and `get` also kept only one. | Single calls | `FileCommandsIT` |
-| Renames built a 12 MB path, which failed that file's readers and everybody's `admin open-files`. | Single calls | `StatusScenarioTest` |
-| The leader counted 444 replicas as damaged on b6b6f02, although no store logged damage, and the runbook then advises replacing the disk. It now ignores unreferenced replicas in that count, and logged no report in either run on c83384d. | The leader's log | `MembershipTest` |
-
-One suspicion was wrong: the status of an open file without a reachable member fails. It has only
-the sealed length if the caller may not read the file, as documented.
-
-## Review of changed fault tests
-
-| Commit | Change | As strict? |
-|---|---|---|
-| 6308086 | The simulator repeats deletions after the faults | No: it also repeated successful ones, which would hide a lost deletion. Now only unconfirmed ones. |
-| 03b6f6f | Fewer, denser bursts, and no new calls between them | No: little load met a running repair. Every eighth seed now keeps its load. |
-| d03923a | The fault test connects all clients first | Yes for connected clients. A new client fails after 3 s of an outage; that has its own test but was undocumented. |
-| 67490a8 | Clock jumps end; nodes may refuse tokens | Yes: tokens are new in that commit, and a refusal still must not reach the application. |
-| 17be252 | Another error code after a failed handshake | Yes: the refusal is still asserted, and now its message. |
-| 1ac9337 | The fault test refuses partitions beyond the open file limit | Yes, but a limit of 20,000 allows them for only 1,333 writers. |
-| e7ee728 | Only adds tests | Yes |
-| 30c785a, 333adb3, 16fa3be, cc48ef1, fc78c25, 1bf769c, e40296e, 0356fa3, 63c6ddc, cb14de6, 4dc3deb | Shared verifiers, more faults and checks, ports, renames | Yes |
-| b9f07fb, 82f9821..225538a | A moved scenario; tests edited with the changes to fencing, disk scheduling and stall diagnosis | Yes, or stricter, according to a separate model-written review |
-
-## Runs before the fixes
-
-All had 6 storage nodes and 3 members. The first three ran bac9e9a, and the last f8bdea7.
-
-| Run | Faults | Flushes | Violations |
+| Finding | Seen on | Found by | State |
 |---|---|---|---|
-| One host, 120 s | Kill, freeze, SIGTERM, wipe and rollback of two nodes and a member; four nodes frozen | 568,421 | 1 (block locations) |
-| 10 virtual machines, 360 s | Power loss of one, two, six and all nine servers; five two-way and two one-way partitions | 3,138,196 | 0 |
-| The same machines, now with open files in the raced directories | Power loss of all servers | Incomplete | 5 (listings) |
-| 10 virtual machines, 360 s, a record per 50 ms | Three power losses of all servers, one with two nodes and a member wiped; five two-way and two one-way partitions | 8,567,751 | 2 (deletes) |
+| All storage nodes stopped without a fault, with three shards and a cache of 16 MiB. A cache slab was no multiple of a page, which only the real disk refused. | 343f052 | The script | Fixed in 8cf0f43, `AlignedBufferTest` |
+| A listing failed after 500 ms if it had to record a length while the leader was paused or changed. | e9da989 | `NO_UNEXPECTED_ERROR`, in three runs | Fixed in 089da01, `MonotonicLengthScenarioTest` |
+| Removing a live member while another was down stopped the metadata service. | e9da989 | The command line | Fixed in a99806b |
+| A removed member exited with "an internal error". `--restore` printed every replayed audit record. | e9da989 | The command line | Fixed in a99806b |
+| After an election, `admin nodes` showed 0 replicas for an unreachable node that held thousands. | 065be5d | Separate machines | Fixed in 7c979c1; not replayed |
+| A node that is killed during its warm-up leaves 14 MB in the temporary directory. | 065be5d | Separate machines | Open |
+| A node with none of its directories mounted joins as a new one and accepts writes. If three do, those blocks are missing after the disks are mounted over them. | e9da989 | The command line | Documented |
+| A restored member waits while another still has its old directory, and its log does not name that cause. | 5d98cda | The command line | Documented |
+| An upgrade quarantined 23 to 168 replicas. | e9da989 to d0a67e3 | `audit-upgrade` | Documented |
 
-In the third run the restart command wrongly left the servers down for 140 s, so its timeouts and
-unverified files say nothing about the system.
+The last looked like a migration that undoes deletions. But 0.1.0 itself deletes such unreferenced open replicas when it
+restarts, and an upgrade after that restart quarantined none. Another suspicion was also wrong: a recovery that "needs an
+answer from" one unreachable node was only in its 10 s wait, and finished without that node.
 
-## Runs after the fixes
+## Recorded runs
 
-| Commit | Run | Faults | Flushes | Violations |
-|---|---|---|---|---|
-| e14f34c | One host, 90 s, late writers skip records | Rollback, kill, freeze and SIGTERM of two nodes and a member; kill of all servers | 4,955,590 | 0 |
-| a0c6794 | One host, 175 s | Kill, freeze, SIGTERM, wipe and rollback of two nodes and a member; four nodes frozen; kill of all servers | 2,653,394 | 0 |
-| a0c6794 | 10 virtual machines, 360 s | Power loss of one, two, six and all nine servers; five two-way and two one-way partitions | 4,535,072 | 0 |
-| a0c6794 | The same machines, 170 s, a record per 50 ms | Members cut off from all nodes, both ways and one way; two power losses of all servers, one with two nodes and a member wiped | 3,953,883 | 0 |
-| 4dc3deb | 10 virtual machines, 360 s | As in the 360 s run above | 7,099,187 | 0 |
-| b6b6f02 | One host, 175 s | Kill, freeze, SIGTERM, wipe and rollback of two nodes and a member; four nodes frozen | 3,070,335 | 0 |
-| b6b6f02 | One host, 70 s | Kill of all servers, which the previous run did not reach; kill and freeze of two nodes and a member | 790,791 | 0 |
-| b6b6f02 | 10 virtual machines, 360 s | Power loss of one, two, six and all nine servers; five two-way and two one-way partitions | 7,612,393 | 0 |
-| c83384d | 10 virtual machines, 240 s | Power loss of one, two and all nine servers; four two-way and two one-way partitions | 3,062,112 | 0 |
-| c83384d | One virtual machine with 8 cores, 175 s, a record per 50 ms | Kill, freeze, SIGTERM, wipe and rollback of two nodes and a member; four nodes frozen; kill of all servers | 2,317,978 | 0 |
+The local faults hit two storage nodes and a member at once: kill, a second kill during the start, SIGTERM, pause, wipe,
+rollback and random bytes in their files. The others are a pause of four nodes, a kill of all servers or of a gateway, and
+a decommission across a member's kill. Each one-host run had a subset, with 2 to 7 shards, journals of 64 KiB to 10 MB and
+rewrite delays from 10 ms. Separate machines were 3 members, 8 storage nodes and a client, with TLS and default settings.
+A power loss of all servers hit nodes and members up to 2 s apart.
 
-The runs on a0c6794 wrote 60 GB, read 32,506 files completely, and made 9,670 `recoverLease` calls
-and 271,246 racing namespace calls. Storage machines had 4 cores, members 2, and the clients 8.
-Those on b6b6f02 wrote 63 GB, read 36,514 files completely, and made 10,543 `recoverLease` calls and
-226,246 racing namespace calls. Its one-host runs had 16 cores and shared the host with other tests.
-Those on c83384d wrote 27 GB, read 15,033 files completely, and made 4,798 `recoverLease` calls and
-167,178 racing namespace calls. The virtual machines' processor speeds vary by up to a factor of 2, and their
-network uses their cores.
+| Commit | Run | Writers | Violations |
+|---|---|---|---|
+| e9da989 | One host, 170 s | 200 | 2 failed listings. Two short statuses during the kill of all servers were not judged: the recorder did not yet tell a listing's lower bound from a length. |
+| 065be5d | One host, three runs of 150 s | 100 | 1 failed listing |
+| 065be5d | Separate machines, 265 s: kill, pause, five partial partitions, power loss of one node, of all servers and of all nodes | 60 | None of safety. The restart script wrongly left the members down for 38 s and two nodes to the end, so 6 recoveries timed out and 406 files were not repaired. |
+| 065be5d | The same, 150 s: two partial partitions, two power losses of all servers and two of all nodes, one during their start | 300 | 1 failed listing |
+| e9da989, 065be5d | Three upgrades from e5083e0 with its example configurations and TLS, killed under load, and killed six more times 1 to 4 s into the new release's start | 30, 100 | None, apart from the old release's decreasing lengths |
+| 343f052 with the fix of 8cf0f43 | One host, three runs of 110 to 170 s: damaged files; sizes that are no multiple of a page; the smallest sizes | 30 to 100 | 0 |
+| d0a67e3 | One host, 200 s with every local fault, and 130 s | 200, 100 | 0 in 2.2 million flushes |
+| d0a67e3 | The upgrade | 30 | 0 |
+| d0a67e3 | Separate machines, 205 s: kill, pause, five partial partitions, power loss of one node and of all servers | 60 | 0 in 824,657 flushes |
+| d2a16e7 | The same with a 16 MiB journal and a 2 s rewrite delay, 160 s: a partition, two power losses of all servers and two of all nodes, and all nodes' disks full for 11 s | 300 | 0 in 1,542,730 flushes |
+| d2a16e7 | One host, 95 s: SIGTERM, kills, a pause and damaged files | 100 | 0 in 591,969 flushes |
 
-## Recursive delete
+## Stalls
 
-A program that is not in the repository deletes a directory with up to 1,000 writers, each with its own
-client and 20 ms between flushes. A violation is a writer with a flushed write that began after the delete
-returned. On the 10 virtual machines, the members are cut off from storage nodes 2 s before the delete,
-for 15 s (all nodes) or 20 s (three), and lose power during it. With three nodes cut off, every chain of the first
-500 files keeps a reachable node, so fencing only the first 256 succeeds.
+The longest flush of a log in milliseconds, on the separate virtual machines, under the whole mixed load. Each figure is one
+event. The round trip is at least 2 ms, processor speeds vary by up to a factor of 2, and flushes of 240 ms also occur
+without a fault.
 
-| Commit | `lease.timeout` | Nodes cut off | Power loss | Writers | Delete | Flushing in its last 2 s | Violations |
-|---|---|---|---|---|---|---|---|
-| b6b6f02 | 60 s | 6 | Leader | 1,000 | 14.8 s | 0 | 0 |
-| b6b6f02 | 60 s | 3 | All members | 927 | 18.7 s | 0 | 0 |
-| b6b6f02 | 1 h | 6 | Leader | 1,000 | 13.0 s | 1,000 | 0 |
-| b6b6f02 | 1 h | 3 | All members | 924 | 18.2 s | 70 | 0 |
-| 82f9821, before the fix | 1 h | 3 | All members | 945 | 9.4 s | 38 | 38 |
+| Fault, with 60 writers | Target | 065be5d | d0a67e3 |
+|---|---|---|---|
+| A node is killed; loses power | T8: 250, **missed** | 383; 734 | 540; 388 |
+| A node pauses | T9: 300, **missed** | 452 | 388 |
+| Eight nodes split 4/4; one way | T19: 3,000 | 991; 874 | 1,180; 1,343 |
+| The client is cut off from three nodes | T19 | 661 | 1,805 |
+| The leader is cut off from all nodes; from the client | T19 | 391; under 200 | 221; under 200 |
 
-The first two runs say little about fencing: lease renewals, every 15 s, stopped the last writers before the delete
-returned. With the long timeout, only fencing stops them. On 82f9821, they flushed for 8.6 s after the delete.
-In every run, 50 writers in another directory saw no error.
+With 300 writers the split took 1,479 ms on 065be5d and 1,482 ms on d2a16e7. No partition cost a lease. After a power loss of all
+servers, which were started again about 3 s later, the longest flush took 16 to 21 s. Full disks stalled flushes for up to 14 s
+and failed none.
 
-## Known defects and limits
+## Operator mistakes
 
-- **Stalls are long under these fault sequences.** On c83384d, the longest flush took 132 s on 10 machines,
-  and 25 s on one host at a tenth of the record rate, across the kill of all servers.
-  - The 10 machines had a fault every 20 to 47 s and wrote 93 MB/s, below the offered rate, at 13,000 flushes/s.
-    Of 144,889 recorded successful flushes, 2,837 took over 30 s and 492 over 60 s. No earlier run had this
-    fault schedule, so the run neither shows nor excludes a regression.
-  - The two longest flushes carried backlogs of 2.4 and 2.5 MB through four faults, including the power loss of all
-    servers. Before that power loss, the second one's visible length grew by 6 KB/s for 74 s. The limiting
-    resource is still not identified.
-  - 878 pipelines were rebuilt after 15 s without an ack, although all three nodes answered probes.
-- Earlier commits also had long stalls. The longest flush of the three runs on b6b6f02 took 96, 54
-  and 56 s, and of the four runs before them 84, 107, 55 and 102 s. The three wrote 92 to 110 MB/s, below the offered
-  rate, at 11,000 to 21,000 flushes/s, so late records shared flushes.
-  - The 96 s flush carried a backlog of 805 KB through a wipe, four frozen nodes and a rollback. After 17 s its
-    stamp no longer changed, but its visible length grew by only about 10 KB/s. The limiting resource was not identified.
-    In that run, 263 recorded flushes took over 60 s.
-  - The 56 s flush began at the power loss of all servers. They were down for 11 s, had a leader 13 s later, and
-    all nodes were registered after 26 s. Only two logs took over 42 s; their flushes lasted into the next partition.
-- Such an overload also excludes nodes as slow. In one 360 s run each, 11 exclusions rebuilt 13,504
-  pipelines on bac9e9a, 2 rebuilt 2,211 on 4dc3deb, and 3 rebuilt 995 on b6b6f02. In 240 s on c83384d, 3 rebuilt 508.
-- A rename can still move entries beyond the path limits.
-- A client that has never reached a member fails after 3 s instead of `client.metadata.timeout`.
+Each case ran once on a local cluster, on e9da989 or 5d98cda. Where it could lose bytes, the files were then compared
+with their sources. Only the findings above deviated from the documents.
+
+| Subject | Cases |
+|---|---|
+| Damaged metadata | A bit in a snapshot's MANIFEST; a gap and records after two members' logs; a table of two members, then a restore from a damaged and from the intact one |
+| Wrong restore and its undo | With newer files, appends, a concat and a truncate; with lease recoveries, writes, a delete, a truncate and a restart of all nodes in between; with a backup of 0.1.0 |
+| Other restores | Another cluster's backup; on all three members; on one member of a running group; with one member not moved aside |
+| Identity | A second format under running nodes; a format of one member; a copy of a node beside the original; another cluster's URI or name with this one's addresses |
+| Disks | All nodes on empty directories and then on the intact ones; a damaged checkpoint, logs and replica files on two nodes |
+| Membership | Moving a member; removing the wrong one |
+| Versions | Servers of 0.1.0 on migrated directories; its client against new servers |
+| Gateway | Interrupted uploads and appends, a download across a truncate, ranges, and about 20 invalid calls |
+
+## Not covered
+
+- The main job's 2,000 writers, and runs longer than five minutes. With default settings, few replicas reached `storage.rewrite.delay`.
+- Power loss during a migration. A killed process keeps its page cache, and the virtual machines tear no page.
+- Delayed Raft messages, as in a snapshot that arrives after a membership change.
+- A failing or blocked disk, corruption in transit, clock jumps, racks and the eviction of slow nodes.
+- Permissions, tokens and revocation, quotas, the trash and retention, Hadoop and Flink, `client.write.fan.out`, and the gateway's
+  `FOLLOW` and TLS.
+- That a concat's added bytes appear at once: the checker accepts a prefix of them, as for an append.
+- A single replica's content, which the public API cannot address.
