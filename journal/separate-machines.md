@@ -192,7 +192,9 @@ Both miss their targets of 250 ms and 1 s. The slowest rebuild spent 1,412 of 1,
 chains, so a kill copies at least 125 MB through tunnels that carry about 80 MB/s per machine.
 
 With 1,000 writers and 5d3d03b's change, all six disks were limited from 434–647 MB/s to 60 MiB/s, twice what the logs need.
-Over 30 s p99 was 109 ms, against 102 ms in the 12 s run before it, with 44,000 flushes/s and no rebuild. That is one pair of runs.
+Over 30 s p99 was 109 ms, against 102 ms in the 12 s run before it, with 44,000 flushes/s and no rebuild.
+Two more runs with ec2707c on other machines gave **239** and 93 ms, against 85. In the first a link was excluded, and 337 chains
+moved. So p99 stayed within twice its normal value in two of three runs.
 
 ## Overload, with TLS
 
@@ -210,10 +212,13 @@ The 46 came from one excluded link; [slow-node-detection.md](slow-node-detection
 
 **A greedy client still hurts.** Its 64 streams wrote 200 MB/s beside 20 logs, whose p50 rose from 12 to 60, 63 and 135 ms
 and whose p99 rose from 22, 24 and 24 to **170, 175 and 799 ms**. One link was excluded, but no chain was rebuilt. The client
-ran on the logs' machine, so they also shared its tunnel.
+ran on the logs' machine, but the guess that their shared tunnel was the cause proved wrong. From its own machine
+(ec2707c, 111 to 141 MB/s) it raised the p99 of 30 logs from 32, 27 and 22 to **237, 766 and 381 ms**, and one excluded link moved
+29 chains. Their p50 alone was 15.7, 12.6 and 10.9 ms. Bulk bytes probably queue in the storage machines' tunnels, because
+nodes schedule their disks but not their network.
 
 **A cold start with TLS is slow.** In seconds 4 to 12 of a new cluster's first load, 1,000 writers got 8,000 flushes/s at a p99 of
-2.9 s, without a rebuild (one run).
+2.9 s, without a rebuild. A second cluster, with ec2707c, gave 12,000 and 0.8 s.
 
 ## Four nodes on one core
 

@@ -141,3 +141,5 @@ cluster keeps a node whose delay is below 0.5 s.
 | Four nodes on one core, no TLS | 3 of 5; 139 | 1 of 5; 26 |
 
 These are few runs. The remaining exclusion was of a link with 10 s of delay against a median of 2.9 s.
+Links are also still excluded at delays of 20 to 60 ms when logs do not wait for credit: in two of six runs beside a greedy
+client, and in one of three with limited disks.
