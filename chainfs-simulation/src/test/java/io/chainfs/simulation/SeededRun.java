@@ -85,7 +85,7 @@ public final class SeededRun {
       liveness.awaitLeaseExpiry();
     }
     if (contentClients) {
-      workload.verifyAndDeleteContent();
+      workload.verifyAndDeleteContent(liveness);
     }
     liveness.verifyFiles();
     new CleanShutdown(cluster).verifyShutdown();

@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PlantedBugTest {
+  private static final int BATCH_SEED_COUNT = 32;
 
   @Test
   void ackBeforeSyncLosesFlushedBytes() {
@@ -69,13 +70,23 @@ class PlantedBugTest {
     assertDetected(UnreplicatedLengthNotRecorded::new, MonotonicLength.class);
   }
 
+  /** Completes each batch, so that the result does not depend on the number of cores. */
   private static void assertDetected(Supplier<PlantedBug> bugFactory, Class<?> expectedInvariant) {
-    boolean detected =
-        LongStream.rangeClosed(1, SeedRunner.CI_SEED_COUNT)
-            .parallel()
-            .anyMatch(
-                seed ->
-                    violatesInvariant(new SeededRun(seed, bugFactory.get()), expectedInvariant));
+    boolean detected = false;
+    for (long start = 1;
+        !detected && start <= SeedRunner.CI_SEED_COUNT;
+        start += BATCH_SEED_COUNT) {
+      detected =
+          LongStream.rangeClosed(
+                      start, Math.min(start + BATCH_SEED_COUNT - 1, SeedRunner.CI_SEED_COUNT))
+                  .parallel()
+                  .filter(
+                      seed ->
+                          violatesInvariant(
+                              new SeededRun(seed, bugFactory.get()), expectedInvariant))
+                  .count()
+              > 0;
+    }
     assertThat(detected).as("a seed violates %s", expectedInvariant.getSimpleName()).isTrue();
   }
 

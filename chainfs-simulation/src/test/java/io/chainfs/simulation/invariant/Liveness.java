@@ -228,4 +228,8 @@ public final class Liveness {
     }
     return call.join();
   }
+
+  public void failFinalRead(String path, String error) {
+    throw new Violation(this, "the final read of " + path + " failed with " + error);
+  }
 }

@@ -1,7 +1,5 @@
 package io.chainfs.simulation.workload;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.chainfs.bench.chaos.history.Event.NamespaceCall;
 import io.chainfs.bench.chaos.history.NamespaceOperation;
 import io.chainfs.bench.chaos.workload.NamespaceCalls;
@@ -16,6 +14,7 @@ import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.history.History;
 import io.chainfs.simulation.invariant.LinearizableContent;
+import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
@@ -79,7 +78,7 @@ public final class Workload {
   }
 
   /** Reads the files of the content clients, and deletes them so that no replica may remain. */
-  public void verifyAndDeleteContent() {
+  public void verifyAndDeleteContent(Liveness liveness) {
     ContentCalls calls = new ContentCalls(cluster.getDefaultClient());
     for (String path : NamespaceCalls.getPaths()) {
       NamespaceCall read =
@@ -91,12 +90,10 @@ public final class Workload {
               "",
               0,
               0);
-      assertThat(
-              simulation
-                  .await(contentInvariant.checkCall(read, () -> calls.sendCall(read)))
-                  .filter(LinearizableContent::isOutcomeUnknown))
-          .as("the error of the final read of " + path)
-          .isEmpty();
+      simulation
+          .await(contentInvariant.checkCall(read, () -> calls.sendCall(read)))
+          .filter(LinearizableContent::isOutcomeUnknown)
+          .ifPresent(error -> liveness.failFinalRead(path, error.toString()));
     }
     AsyncClient client = cluster.getDefaultClient().getClient();
     simulation.await(client.delete(ContentCalls.ROOT, /* recursive= */ true));
