@@ -30,8 +30,12 @@ The flush rounds are 6 s with 10 writers. The transfers are 1 GiB, with curl as 
 | Cached read, MB/s | 2,327, 2,664, 2,571 | 1,244, 1,708, 2,303 |
 
 A flush gains 0.2 to 0.4 ms, against a bound of 1 ms. Reads reach 53, 64 and 90% of the Java client, against 80%.
-The rise fits compilation, because the Java driver has a warm-up file and the gateway has none, but that was not
-isolated. The gateway also copies each byte twice more, on one thread.
+The rise suggested compilation, but a second series on d2a16e7 disproved that: nine reads with curl gave 1,115 to 2,514 MB/s
+without a trend. Their median of 1,653 is 61% of the Java client's (2,378, 3,222, 2,697). The gateway copies each byte twice
+more, on one thread that also waits for each write; that has not been profiled.
+
+In that series, `bench stream --backend gateway` wrote 448, 520 and 410 MB/s through the WebSocket, against 239, 530 and 596.
+It read only 436 to 512 MB/s with the JDK's HTTP client.
 
 ## Wrong guesses
 
