@@ -11,12 +11,17 @@
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>${project.parent.basedir}/chainfs-examples/src/main/python/append_log.py</source>
+      <outputDirectory>examples</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>
       <directory>${project.parent.basedir}</directory>
       <outputDirectory/>
       <includes>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>

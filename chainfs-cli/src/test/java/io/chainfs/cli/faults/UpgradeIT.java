@@ -12,7 +12,9 @@ import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.client.DirectoryUsage;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.Quota;
 import io.chainfs.client.error.LeaseHeldException;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.metadata.server.MetadataBackup;
@@ -35,15 +37,22 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens the killed cluster and the backup that {@code create-upgrade-fixture} got from e5083e0. */
+/**
+ * Opens the killed cluster and the backup that {@code create-upgrade-fixture} got from a release.
+ */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 @Timeout(300)
 class UpgradeIT {
-  private static final Path FIXTURE = Path.of("src/test/fixtures/format-1.tar.gz");
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private static FileChannel portLock;
 
+  @Parameter int formatVersion;
   @TempDir Path directory;
   private LocalCluster cluster;
 
@@ -67,8 +76,8 @@ class UpgradeIT {
 
   @BeforeEach
   void extractFixture() throws Exception {
-    Process tar =
-        new ProcessBuilder("tar", "-xzf", FIXTURE.toString(), "-C", directory.toString()).start();
+    String fixture = "src/test/fixtures/format-%d.tar.gz".formatted(formatVersion);
+    Process tar = new ProcessBuilder("tar", "-xzf", fixture, "-C", directory.toString()).start();
     String errorOutput = new String(tar.getErrorStream().readAllBytes(), UTF_8);
     assertThat(tar.waitFor()).as(errorOutput).isZero();
     cluster =
@@ -95,6 +104,9 @@ class UpgradeIT {
       assertThatThrownBy(() -> client.open("/deleted")).isInstanceOf(PathNotFoundException.class);
       assertThatThrownBy(() -> client.append("/open/small")).isInstanceOf(LeaseHeldException.class);
       await().atMost(TIMEOUT).until(() -> !client.getStatus("/open/recovering").open());
+      if (formatVersion >= 2) {
+        verifyPoliciesAndTrash(client);
+      }
     }
 
     // The second start reads the migrated state, with files still open.
@@ -146,6 +158,17 @@ class UpgradeIT {
           Arrays.copyOf(content, content.length - 1),
           StandardOpenOption.APPEND);
       verifyFile(client, "/sealed/small");
+    }
+  }
+
+  private void verifyPoliciesAndTrash(ChainFsClient client) throws IOException {
+    DirectoryUsage usage = client.getUsage("/managed");
+    assertThat(usage.quota()).isEqualTo(new Quota(1L << 30, 100L));
+    assertThat(usage.retention()).isNotNull();
+    client.getTrash().restore("/managed/trashed");
+    try (InputStream input = client.open("/managed/trashed")) {
+      assertThat(input.readAllBytes())
+          .isEqualTo(Files.readAllBytes(getExpectedFile("/sealed/blocks")));
     }
   }
 
