@@ -41,3 +41,23 @@ reports its error after 3 s instead of at once.
 At first, any certificate could read every HTTP path. The status page names files in recovery, whatever
 their directories' modes, so it now needs the role `admin`. Requiring that for `/metrics` too would put
 a key with access to all files on the monitoring server.
+
+## Revocation and expiry
+
+In 0.2.0 a certificate was checked at a full handshake, and a revocation at `admin reload`. That missed the gateway, which
+the command does not reach, clients of a running JVM, resumed sessions, and expiry on open connections. `RevocationIT`
+failed in all five cases on that code.
+
+| Option | Result |
+|---|---|
+| Register gateways with the cluster, so that `admin reload` reaches them | Rejected: it gives a stateless server a registration, and still misses clients |
+| Turn resumption off and limit a connection's age | Rejected: every reconnection of a chain link would cost a full handshake |
+| Every process checks the versions of four files, and its open connections, once a second | Kept: one mechanism for all listeners and clients, and one thread per JVM that uses TLS |
+| The gateway names its user's certificate in the delegated subject | Also kept: after `admin reload` the user is refused even by a gateway whose list is old. Servers of 0.2.0 ignore the attribute |
+
+- Closing a channel from the handshake's listener is not enough: the rest of the same read would still be delivered.
+  The monitor fires an exception, after which the last handler ignores input.
+- A directory whose key does not match still contributes its revocations. Otherwise a client whose own certificate is in the
+  new list would keep accepting a server from the same list.
+- Wrong guess: that Jetty's handshake event names the socket. It names the decrypted endpoint, whose connection closes at the
+  upgrade to a WebSocket, so the first version stopped monitoring exactly the WebSockets.

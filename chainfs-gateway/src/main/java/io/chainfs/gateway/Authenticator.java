@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Determines the user of a request: its certificate with TLS, and otherwise its own claim. */
 final class Authenticator {
-  private final SslContextFactory.@Nullable Server sslContextFactory;
+  private final @Nullable GatewayTls sslContextFactory;
   private final String defaultUserName;
   private final boolean insecure;
 
   Authenticator(Settings settings) throws IOException {
     String tlsDirectory = settings.get(TransportSettings.TLS_DIRECTORY);
-    sslContextFactory = tlsDirectory.isEmpty() ? null : createSslContextFactory(tlsDirectory);
+    sslContextFactory = tlsDirectory.isEmpty() ? null : new GatewayTls(Path.of(tlsDirectory));
     defaultUserName = TransportSettings.getUserName(settings);
     insecure = settings.get(TransportSettings.INSECURE);
   }
@@ -71,14 +71,5 @@ final class Authenticator {
           ErrorCode.PERMISSION_DENIED,
           "without TLS or --insecure, Host=%s must be localhost or an IP address".formatted(host));
     }
-  }
-
-  private static SslContextFactory.Server createSslContextFactory(String directory)
-      throws IOException {
-    SslContextFactory.Server factory = new SslContextFactory.Server();
-    factory.setSslContext(TlsContext.createJdkServerContext(Path.of(directory)));
-    factory.setIncludeProtocols("TLSv1.3");
-    factory.setNeedClientAuth(true);
-    return factory;
   }
 }

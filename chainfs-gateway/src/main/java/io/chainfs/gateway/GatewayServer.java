@@ -84,6 +84,9 @@ public final class GatewayServer implements Closeable {
     ServerConnector connector =
         new ServerConnector(
             server, authenticator.getSslContextFactory(), new HttpConnectionFactory(http));
+    if (authenticator.getSslContextFactory() != null) {
+      connector.addBean(authenticator.getSslContextFactory());
+    }
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
     connector.setAcceptQueueSize(MAX_CONNECTION_COUNT);

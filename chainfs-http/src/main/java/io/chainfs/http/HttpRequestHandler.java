@@ -30,7 +30,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
   private static final Set<String> MONITORING_PATHS = Set.of("/metrics", "/health", "/ready");
 
   private final Map<String, Supplier<CompletableFuture<Page>>> routes;
-  private boolean requestReceived;
+  private boolean awaitingRequest = true;
 
   HttpRequestHandler(Map<String, Supplier<CompletableFuture<Page>>> routes) {
     this.routes = routes;
@@ -48,8 +48,8 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message)
       throws IOException {
-    if (message instanceof HttpRequest request && !requestReceived) {
-      requestReceived = true;
+    if (message instanceof HttpRequest request && awaitingRequest) {
+      awaitingRequest = false;
       boolean admin = hasAdminAccess(context);
       CompletableFuture.completedFuture(request)
           .thenCompose(received -> renderPage(received, admin))
@@ -69,6 +69,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
     LOG.debug("HTTP connection failed", error);
+    awaitingRequest = false;
     context.close();
   }
 

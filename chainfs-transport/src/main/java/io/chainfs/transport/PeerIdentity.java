@@ -11,11 +11,17 @@ import java.util.List;
  * @param authenticated whether a certificate proves this identity. Without TLS the name is the
  *     peer's own claim, the role is {@link Role#NODE}, and no permission or token is checked.
  * @param address the remote socket address of an accepted connection, or empty
+ * @param certificateId the issuer and serial number of the certificate, or empty
  */
 public record PeerIdentity(
-    String name, List<String> groups, Role role, boolean authenticated, String address) {
+    String name,
+    List<String> groups,
+    Role role,
+    boolean authenticated,
+    String address,
+    String certificateId) {
   public PeerIdentity(String name, List<String> groups, Role role, boolean authenticated) {
-    this(name, groups, role, authenticated, "");
+    this(name, groups, role, authenticated, "", "");
   }
 
   public static PeerIdentity createUnauthenticated(String name) {
@@ -23,7 +29,11 @@ public record PeerIdentity(
   }
 
   public PeerIdentity withAddress(String address) {
-    return new PeerIdentity(name, groups, role, authenticated, address);
+    return new PeerIdentity(name, groups, role, authenticated, address, certificateId);
+  }
+
+  public PeerIdentity withCertificateId(String certificateId) {
+    return new PeerIdentity(name, groups, role, authenticated, address, certificateId);
   }
 
   /** Returns {@code delegated} if this peer has all of its privileges. */

@@ -61,6 +61,10 @@ public final class StreamClient implements WebSocket.Listener, AutoCloseable {
         .isEqualTo(expectedCode);
   }
 
+  public boolean isClosed() {
+    return socket.isInputClosed();
+  }
+
   public String getReceivedText() {
     return receivedBytes.toString(UTF_8);
   }

@@ -170,11 +170,11 @@ final class CallRelay {
     }
     PeerIdentity caller =
         new PeerIdentity(
-            call.getUser(),
-            call.getGroupsList(),
-            Role.valueOf(call.getRole()),
-            call.getAuthenticated(),
-            call.getAddress());
+                call.getUser(),
+                call.getGroupsList(),
+                Role.valueOf(call.getRole()),
+                call.getAuthenticated())
+            .withAddress(call.getAddress());
     return registration.handleCall(caller, call.getRequest());
   }
 

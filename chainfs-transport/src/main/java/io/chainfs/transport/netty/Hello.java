@@ -2,6 +2,7 @@ package io.chainfs.transport.netty;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.chainfs.config.ConfigurationException;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.VersionRange;
@@ -18,7 +19,8 @@ import java.io.IOException;
  * select a wire version above the client's lowest, so negotiation costs no round trip.
  */
 record Hello(VersionRange versions, TrafficClass trafficClass, int shardIndex, String userName) {
-  static final int MAX_FRAME_BYTES = 1024;
+  /** Holds the subject of a user in 1,000 groups with names of 250 bytes. */
+  static final int MAX_FRAME_BYTES = 256 << 10;
 
   /** "CHFS" in ASCII. */
   private static final int MAGIC = 0x43484653;
@@ -27,6 +29,16 @@ record Hello(VersionRange versions, TrafficClass trafficClass, int shardIndex, S
 
   /** No protobuf message, and so no refusal, starts with this byte. */
   private static final byte ACCEPTANCE_TAG = 0;
+
+  /** Throws {@link ConfigurationException} if no server would accept the frame. */
+  static void checkUserName(String userName) {
+    int byteCount = userName.getBytes(UTF_8).length;
+    if (byteCount > MAX_FRAME_BYTES - HEADER_BYTES) {
+      throw new ConfigurationException(
+          "the user's name and groups have byteCount=%d, which exceeds the limit of %d"
+              .formatted(byteCount, MAX_FRAME_BYTES - HEADER_BYTES));
+    }
+  }
 
   static Hello decode(ByteBuf frame) throws IOException {
     if (frame.readableBytes() < HEADER_BYTES

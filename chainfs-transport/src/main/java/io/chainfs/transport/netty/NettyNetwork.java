@@ -49,6 +49,7 @@ final class NettyNetwork implements Network {
         tls == null
             ? TransportSettings.getUserName(settings)
             : settings.get(TransportSettings.DELEGATED_SUBJECT);
+    Hello.checkUserName(userName);
   }
 
   @Override
@@ -158,7 +159,14 @@ final class NettyNetwork implements Network {
         return PeerIdentity.createUnauthenticated(claim);
       }
       PeerIdentity peer = connection.getPeer();
-      return claim.isEmpty() ? peer : peer.assumeIdentity(TlsContext.parseSubject(claim));
+      if (claim.isEmpty()) {
+        return peer;
+      }
+      PeerIdentity user = peer.assumeIdentity(TlsContext.parseSubject(claim));
+      if (!user.certificateId().isEmpty()) {
+        tls.monitorDelegation(connection.getSocket().getChannel(), user);
+      }
+      return user;
     }
 
     @Override

@@ -41,8 +41,6 @@ public final class NettyTransport implements AutoCloseable {
     }
   }
 
-  private record TlsFiles(Path directory, long modificationTimeMillis) {}
-
   private final IoBackend backend;
   private final BufferAllocator allocator;
   private final int loopCount;
@@ -55,7 +53,7 @@ public final class NettyTransport implements AutoCloseable {
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
 
   private final ThreadPoolExecutor resolverExecutor;
-  private final Map<TlsFiles, TlsContext> tlsContexts = new ConcurrentHashMap<>();
+  private final Map<Path, TlsContext> tlsContexts = new ConcurrentHashMap<>();
 
   private NettyTransport(
       String threadName,
@@ -160,6 +158,7 @@ public final class NettyTransport implements AutoCloseable {
   @Override
   public void close() {
     resolverExecutor.shutdownNow();
+    tlsContexts.values().forEach(TlsContext::close);
     List<NettyEventLoop> allLoops =
         Stream.concat(loops.values().stream(), Stream.of(backgroundLoop)).toList();
     List<? extends Future<?>> terminations =
@@ -182,17 +181,15 @@ public final class NettyTransport implements AutoCloseable {
     return resolverExecutor;
   }
 
-  /** Networks share a context until the certificate file is replaced. */
+  /** Networks share the context of their directory, which is brought up to date first. */
   @Nullable TlsContext getTlsContext(Settings settings) {
     String directoryName = settings.get(TransportSettings.TLS_DIRECTORY);
     if (directoryName.isEmpty()) {
       return null;
     }
-    Path directory = Path.of(directoryName);
-    TlsFiles files =
-        new TlsFiles(
-            directory, directory.resolve(TlsContext.CERTIFICATE_FILE).toFile().lastModified());
-    return tlsContexts.computeIfAbsent(files, key -> new TlsContext(key.directory()));
+    TlsContext context = tlsContexts.computeIfAbsent(Path.of(directoryName), TlsContext::new);
+    context.reloadChangedFiles();
+    return context;
   }
 
   private void scheduleBufferTrim(Runnable task) {

@@ -2,6 +2,7 @@ package io.chainfs.transport.netty;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -12,19 +13,22 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXCertPathChecker;
 import java.security.cert.X509CRL;
+import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import javax.security.auth.x500.X500Principal;
 
 /**
  * Refuses the certificates that a CA's CRL names. The JDK's own checker is not used, because it
  * refuses every certificate once the CRL is outdated, which would stop the cluster.
  */
 final class RevocationList extends PKIXCertPathChecker {
-  private final List<X509CRL> lists = new ArrayList<>();
+  private final Set<String> certificateIds = new HashSet<>();
 
   /** An absent {@code file} revokes nothing. */
   RevocationList(Path file, List<X509Certificate> authorities)
@@ -32,6 +36,7 @@ final class RevocationList extends PKIXCertPathChecker {
     if (Files.notExists(file)) {
       return;
     }
+    List<X509CRL> lists = new ArrayList<>();
     try (InputStream input = Files.newInputStream(file)) {
       for (CRL list : CertificateFactory.getInstance("X.509").generateCRLs(input)) {
         lists.add((X509CRL) list);
@@ -50,25 +55,38 @@ final class RevocationList extends PKIXCertPathChecker {
               .orElseThrow(
                   () -> new SignatureException(file.getFileName() + " was issued by another CA"))
               .getPublicKey());
+      for (X509CRLEntry entry :
+          Objects.requireNonNullElse(list.getRevokedCertificates(), Set.<X509CRLEntry>of())) {
+        certificateIds.add(formatId(list.getIssuerX500Principal(), entry.getSerialNumber()));
+      }
     }
   }
 
-  boolean isRevoked(Certificate certificate) {
-    return lists.stream().anyMatch(list -> list.isRevoked(certificate));
+  private RevocationList(RevocationList first, RevocationList second) {
+    certificateIds.addAll(first.certificateIds);
+    certificateIds.addAll(second.certificateIds);
+  }
+
+  static String getCertificateId(X509Certificate certificate) {
+    return formatId(certificate.getIssuerX500Principal(), certificate.getSerialNumber());
+  }
+
+  RevocationList merge(RevocationList other) {
+    return new RevocationList(this, other);
+  }
+
+  boolean isRevoked(String certificateId) {
+    return certificateIds.contains(certificateId);
   }
 
   int getRevokedCount() {
-    return lists.stream()
-        .map(X509CRL::getRevokedCertificates)
-        .filter(Objects::nonNull)
-        .mapToInt(Set::size)
-        .sum();
+    return certificateIds.size();
   }
 
   @Override
   public void check(Certificate certificate, Collection<String> unresolvedExtensions)
       throws CertPathValidatorException {
-    if (isRevoked(certificate)) {
+    if (isRevoked(getCertificateId((X509Certificate) certificate))) {
       throw new CertPathValidatorException("the certificate is revoked");
     }
   }
@@ -84,5 +102,10 @@ final class RevocationList extends PKIXCertPathChecker {
   @Override
   public Set<String> getSupportedExtensions() {
     return Set.of();
+  }
+
+  /** Serial numbers are unique only within their issuer. */
+  private static String formatId(X500Principal issuer, BigInteger serialNumber) {
+    return "%08x-%x".formatted(issuer.getName(X500Principal.CANONICAL).hashCode(), serialNumber);
   }
 }

@@ -208,6 +208,10 @@ final class SocketHandler extends ChannelInboundHandlerAdapter
     }
   }
 
+  Channel getChannel() {
+    return channel;
+  }
+
   String getRemoteAddress() {
     return channel.remoteAddress() instanceof InetSocketAddress address
         ? NetUtil.toSocketAddressString(address)
@@ -218,6 +222,9 @@ final class SocketHandler extends ChannelInboundHandlerAdapter
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
     if (!(event instanceof SslHandshakeCompletionEvent handshake)) {
       return;
+    }
+    if (failed) {
+      return; // The resumed session of a peer that is no longer trusted.
     }
     if (!handshake.isSuccess()) {
       exceptionCaught(context, handshake.cause());

@@ -10,23 +10,30 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.naming.InvalidNameException;
 import javax.naming.NamingException;
 import javax.naming.directory.Attribute;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +41,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Mutual TLS 1.3 under the cluster's CA, through BoringSSL if it loads and otherwise the JDK. The
  * subject of a certificate has one CN (the name), one OU (the role) and one O per group.
+ *
+ * <p>Until it is closed, a context follows changes of its files, and closes the connections whose
+ * peer has expired or is revoked. Thread-safe.
  */
-public final class TlsContext {
+public final class TlsContext implements AutoCloseable {
   public static final String CA_FILE = "ca.pem";
   public static final String CERTIFICATE_FILE = "certificate.pem";
 
@@ -47,13 +57,18 @@ public final class TlsContext {
 
   private static final Logger LOG = LoggerFactory.getLogger(TlsContext.class);
 
-  private final Path directory;
-  private final Map<Channel, Certificate> peerCertificates = new ConcurrentHashMap<>();
-  private volatile TlsCredentials credentials;
+  /** In a delegated subject, names the certificate that the delegating server has verified. */
+  private static final String CERTIFICATE_ID = "certificateId";
 
-  TlsContext(Path directory) {
-    this.directory = directory;
-    credentials = TlsCredentials.load(directory);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final ScheduledThreadPoolExecutor CHECK_EXECUTOR = createCheckExecutor();
+
+  private final TlsDirectory directory;
+  private final PeerMonitor peers;
+  private final Future<?> periodicCheck;
+
+  TlsContext(Path path) {
+    this(new TlsDirectory(path, SslContext.defaultServerProvider()));
     if (!OpenSsl.isAvailable()) {
       LOG.warn(
           "TLS uses the slower JDK provider, because BoringSSL did not load: {}",
@@ -61,9 +76,32 @@ public final class TlsContext {
     }
   }
 
+  private TlsContext(TlsDirectory directory) {
+    this.directory = directory;
+    peers = new PeerMonitor(directory::getCredentials);
+    long intervalMillis = CHECK_INTERVAL.toMillis();
+    periodicCheck =
+        CHECK_EXECUTOR.scheduleWithFixedDelay(
+            this::runPeriodicCheck, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns a context for a server that does not use Netty. */
+  public static TlsContext createForJdkServer(Path path) throws ChainFsException {
+    TlsDirectory directory = new TlsDirectory(path, SslProvider.JDK);
+    String subject = directory.getCredentials().subject();
+    if (parseSubject(subject).role() != Role.NODE) {
+      throw new ConfigurationException(
+          "a server needs a node certificate, but %s=%s has subject '%s'"
+              .formatted(TransportSettings.TLS_DIRECTORY, path, subject));
+    }
+    return new TlsContext(directory);
+  }
+
   /** Returns the identity in the peer's verified certificate. */
   public static PeerIdentity getPeerIdentity(SSLSession session) throws IOException {
-    return parseSubject(session.getPeerPrincipal().getName());
+    X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+    return parseSubject(certificate.getSubjectX500Principal().getName())
+        .withCertificateId(RevocationList.getCertificateId(certificate));
   }
 
   /** Converts a certificate's subject, in RFC 2253 syntax. */
@@ -72,7 +110,8 @@ public final class TlsContext {
       List<Rdn> attributes = new LdapName(subject).getRdns();
       Role role = Role.valueOf(getOnlyValue(attributes, "OU").toUpperCase(Locale.ROOT));
       return new PeerIdentity(
-          getOnlyValue(attributes, "CN"), getValues(attributes, "O"), role, true);
+              getOnlyValue(attributes, "CN"), getValues(attributes, "O"), role, true)
+          .withCertificateId(getValues(attributes, CERTIFICATE_ID).stream().findAny().orElse(""));
     } catch (NamingException | IllegalArgumentException e) {
       throw new ChainFsException(
           ErrorCode.PERMISSION_DENIED,
@@ -87,77 +126,126 @@ public final class TlsContext {
     StringBuilder subject =
         new StringBuilder("OU=" + identity.role() + ",CN=" + Rdn.escapeValue(identity.name()));
     identity.groups().forEach(group -> subject.insert(0, "O=" + Rdn.escapeValue(group) + ","));
+    if (!identity.certificateId().isEmpty()) {
+      subject.append(',').append(CERTIFICATE_ID).append('=').append(identity.certificateId());
+    }
     return subject.toString();
   }
 
-  /** Returns the same credentials and trust for a server that does not use Netty. */
-  public static SSLContext createJdkServerContext(Path directory) throws ChainFsException {
-    TlsCredentials loaded = TlsCredentials.load(directory, SslProvider.JDK);
-    if (parseSubject(loaded.subject()).role() != Role.NODE) {
-      throw new ConfigurationException(
-          "a server needs a node certificate, but %s=%s has subject '%s'"
-              .formatted(TransportSettings.TLS_DIRECTORY, directory, loaded.subject()));
-    }
-    return ((JdkSslContext) loaded.serverContext()).context();
-  }
-
-  public Instant getExpiry() {
-    return credentials.expiry();
-  }
-
-  public int getRevokedCount() {
-    return credentials.revocations().getRevokedCount();
+  /** Returns the current context of {@link #createForJdkServer}, for one new connection. */
+  public SSLContext getJdkServerContext() {
+    return ((JdkSslContext) directory.getCredentials().serverContext()).context();
   }
 
   /**
-   * Uses a server's current files for new connections, and closes those with revoked peers.
+   * Monitors the peer of a {@link #getJdkServerContext} session until the result has run.
    *
-   * @throws ConfigurationException if the files are invalid, in which case nothing changes
+   * @param closer closes the connection, on any thread
+   * @throws CertificateException if the peer is not trusted now, as a resumed session's may be
    */
-  synchronized void reloadFiles() {
-    TlsCredentials loaded = TlsCredentials.load(directory);
-    Throwable error = loaded.findHandshakeError();
-    if (error != null) {
-      throw new ConfigurationException(
-          "the files in %s=%s do not complete a handshake with each other: %s"
-              .formatted(TransportSettings.TLS_DIRECTORY, directory, error.getMessage()),
-          error);
+  public Runnable monitorPeer(SSLSession session, Consumer<CertificateException> closer)
+      throws IOException, CertificateException {
+    return peers.addPeer(new PeerCertificate(session, /* verifier= */ null), closer);
+  }
+
+  public Instant getExpiry() {
+    return directory.getCredentials().expiry();
+  }
+
+  public int getRevokedCount() {
+    return directory.getCredentials().revocations().getRevokedCount();
+  }
+
+  @Override
+  public void close() {
+    periodicCheck.cancel(false);
+  }
+
+  /** Throws {@link ConfigurationException} if the files are invalid. Nothing changes then. */
+  void reloadFiles() {
+    directory.reloadFiles();
+    peers.closeUntrustedPeers();
+  }
+
+  void reloadChangedFiles() {
+    if (directory.reloadChangedFiles()) {
+      peers.closeUntrustedPeers();
     }
-    credentials = loaded;
-    peerCertificates.forEach(this::closeIfRevoked);
   }
 
   SslHandler createClientHandler(ByteBufAllocator allocator) {
-    return trackPeer(credentials.clientContext().newHandler(allocator));
+    TlsCredentials credentials = directory.getCredentials();
+    return monitorHandshake(credentials.clientContext().newHandler(allocator), credentials);
   }
 
   SslHandler createServerHandler(ByteBufAllocator allocator) {
-    return trackPeer(credentials.serverContext().newHandler(allocator));
+    TlsCredentials credentials = directory.getCredentials();
+    return monitorHandshake(credentials.serverContext().newHandler(allocator), credentials);
   }
 
-  private SslHandler trackPeer(SslHandler handler) {
+  /** Applies this server's revocation list to the user on whose behalf a gateway acts. */
+  void monitorDelegation(Channel channel, PeerIdentity user) throws ChainFsException {
+    try {
+      monitorChannel(
+          channel,
+          credentials -> {
+            if (credentials.revocations().isRevoked(user.certificateId())) {
+              throw new CertificateException(
+                  "the certificate of user=%s is revoked".formatted(user.name()));
+            }
+          });
+    } catch (CertificateException e) {
+      throw new ChainFsException(ErrorCode.PERMISSION_DENIED, String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private SslHandler monitorHandshake(SslHandler handler, TlsCredentials credentials) {
     handler
         .handshakeFuture()
         .addListener(
             handshake -> {
               if (handshake.isSuccess()) {
                 Channel channel = handler.handshakeFuture().getNow();
-                Certificate certificate = handler.engine().getSession().getPeerCertificates()[0];
-                peerCertificates.put(channel, certificate);
-                channel.closeFuture().addListener(closure -> peerCertificates.remove(channel));
-                // The handshake may have started before a reload.
-                closeIfRevoked(channel, certificate);
+                try {
+                  monitorChannel(
+                      channel, new PeerCertificate(handler.engine().getSession(), credentials));
+                } catch (CertificateException | IOException e) {
+                  failChannel(channel, e);
+                }
               }
             });
     return handler;
   }
 
-  private void closeIfRevoked(Channel channel, Certificate certificate) {
-    if (credentials.revocations().isRevoked(certificate)) {
-      LOG.warn(
-          "Closing the connection with {}, whose certificate is revoked", channel.remoteAddress());
-      channel.close();
+  private void monitorChannel(Channel channel, PeerMonitor.Check check)
+      throws CertificateException {
+    Runnable removal = peers.addPeer(check, error -> failChannel(channel, error));
+    channel.closeFuture().addListener(closure -> removal.run());
+  }
+
+  /** After the exception, the last handler ignores the input that has already been read. */
+  private static void failChannel(Channel channel, Exception cause) {
+    channel.pipeline().fireExceptionCaught(new SSLException(cause));
+  }
+
+  private void runPeriodicCheck() {
+    try {
+      directory.reloadChangedFiles();
+      peers.closeUntrustedPeers();
+    } catch (RuntimeException e) {
+      // An exception would cancel all later checks.
+      LOG.error("Cannot check the certificates of open connections", e);
     }
+  }
+
+  private static ScheduledThreadPoolExecutor createCheckExecutor() {
+    ScheduledThreadPoolExecutor executor =
+        new ScheduledThreadPoolExecutor(
+            1, new DefaultThreadFactory("chainfs-certificates", /* daemon= */ true));
+    executor.setRemoveOnCancelPolicy(true);
+    executor.setKeepAliveTime(10 * CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
   }
 
   private static String getOnlyValue(List<Rdn> attributes, String type) throws NamingException {

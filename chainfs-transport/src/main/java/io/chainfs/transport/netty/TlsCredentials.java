@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** The content of {@code tls.directory} at one time. */
@@ -35,14 +36,12 @@ record TlsCredentials(
     SslContext serverContext,
     String subject,
     Instant expiry,
+    List<X509Certificate> authorities,
+    X509TrustManager trustManager,
     RevocationList revocations) {
   private static final String PROTOCOL = "TLSv1.3";
 
   /** Throws {@link ConfigurationException} if a file is missing or invalid. */
-  static TlsCredentials load(Path directory) {
-    return load(directory, SslContext.defaultServerProvider());
-  }
-
   static TlsCredentials load(Path directory, SslProvider serverProvider) {
     File ca = getReadableFile(directory, TlsContext.CA_FILE);
     File certificate = getReadableFile(directory, TlsContext.CERTIFICATE_FILE);
@@ -57,7 +56,7 @@ record TlsCredentials(
       List<X509Certificate> authorities = readCertificates(ca);
       RevocationList revocations =
           new RevocationList(directory.resolve(TlsContext.REVOCATION_FILE), authorities);
-      if (revocations.isRevoked(ownCertificate)) {
+      if (revocations.isRevoked(RevocationList.getCertificateId(ownCertificate))) {
         throw new CertificateException(TlsContext.CERTIFICATE_FILE + " is revoked");
       }
       TrustManagerFactory trust = createTrustManagers(authorities, revocations);
@@ -77,12 +76,32 @@ record TlsCredentials(
               .build(),
           ownCertificate.getSubjectX500Principal().getName(),
           expiry,
+          authorities,
+          (X509TrustManager) trust.getTrustManagers()[0],
           revocations);
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new ConfigurationException(
           "invalid files in %s=%s: %s"
               .formatted(TransportSettings.TLS_DIRECTORY, directory, e.getMessage()),
           e);
+    }
+  }
+
+  /** Returns credentials that also refuse what a valid CRL in {@code directory} names. */
+  TlsCredentials addRevocations(Path directory) {
+    try {
+      RevocationList added =
+          new RevocationList(directory.resolve(TlsContext.REVOCATION_FILE), authorities);
+      return new TlsCredentials(
+          clientContext,
+          serverContext,
+          subject,
+          expiry,
+          authorities,
+          trustManager,
+          revocations.merge(added));
+    } catch (IOException | GeneralSecurityException e) {
+      return this;
     }
   }
 

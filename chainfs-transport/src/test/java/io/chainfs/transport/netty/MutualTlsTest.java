@@ -1,6 +1,7 @@
 package io.chainfs.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
@@ -11,6 +12,7 @@ import io.chainfs.transport.Connection;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TrafficClass;
+import io.chainfs.transport.TransportSettings;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.nio.file.Files;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,7 +67,7 @@ class MutualTlsTest {
     assertThat(Arrays.mismatch(peer.takeFrame(), frame)).isEqualTo(-1);
     assertThat(acceptedPeer.get())
         .usingRecursiveComparison()
-        .ignoringFields("address")
+        .ignoringFields("address", "certificateId")
         .isEqualTo(new PeerIdentity("ingest", List.of("staff", "logs"), Role.ADMIN, true));
   }
 
@@ -132,6 +135,46 @@ class MutualTlsTest {
     awaitRefusal(issueCertificate("CN=a,OU=user", createAuthority()), address);
     awaitRefusal(issueCertificate("CN=a", authority), address);
     awaitRefusal(Settings.empty(), address);
+  }
+
+  @Test
+  void delegatedSubjectMayHaveManyGroups() throws Exception {
+    List<String> groups = IntStream.range(0, 1000).mapToObj("%0250d"::formatted).toList();
+    Settings admin = issueCertificate("CN=a,OU=admin", authority);
+    String subject = TlsContext.formatSubject(new PeerIdentity("b", groups, Role.USER, true));
+    String address = startServer("CN=c,OU=node", authority);
+
+    fixture.connect(delegateTo(admin, subject), address, TrafficClass.LOW_LATENCY).verifyEcho();
+
+    assertThat(acceptedPeer.get().groups()).containsExactlyInAnyOrderElementsOf(groups);
+    assertThatThrownBy(
+            () -> fixture.getTransport().createNetwork(delegateTo(admin, subject.repeat(2))))
+        .hasMessageContaining("name and groups");
+  }
+
+  @Test
+  void removingAnAuthorityClosesTheConnectionsOfItsCertificates() throws Exception {
+    X509Bundle newAuthority = createAuthority();
+    Settings server = issueCertificate("CN=b,OU=node", newAuthority);
+    Settings client = issueCertificate("CN=a,OU=user", authority);
+    String bothAuthorities = authority.getCertificatePEM() + newAuthority.getCertificatePEM();
+    Files.writeString(getAuthorityFile(server), bothAuthorities);
+    Files.writeString(getAuthorityFile(client), bothAuthorities);
+    String address = fixture.startServer(server, LoopbackFixture::createEchoHandler);
+    RecordingPeer peer = fixture.connect(client, address, TrafficClass.LOW_LATENCY);
+    peer.verifyEcho();
+
+    Files.writeString(getAuthorityFile(server), newAuthority.getCertificatePEM());
+
+    assertThat(peer.awaitClosure().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  private static Settings delegateTo(Settings settings, String subject) {
+    return settings.withOverrides(Map.of("security.delegated.subject", subject));
+  }
+
+  private static Path getAuthorityFile(Settings settings) {
+    return Path.of(settings.get(TransportSettings.TLS_DIRECTORY), TlsContext.CA_FILE);
   }
 
   private ChainFsException awaitRefusal(Settings client, String address) throws Exception {
