@@ -4,6 +4,7 @@ import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.cli.support.Table;
 import io.chainfs.config.Units;
+import io.chainfs.metadata.status.BlockCounts;
 import io.chainfs.protocol.message.ClusterSummary;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -34,8 +35,8 @@ final class StatusCommand extends ClientCommand {
             .addRow("Files:", summary.getFileCount())
             .addRow("Open files:", summary.getOpenFileCount())
             .addRow("Blocks:", summary.getBlockCount())
-            .addRow("Missing blocks:", summary.getMissingBlockCount())
-            .addRow("Under-replicated blocks:", summary.getUnderReplicatedBlockCount())
+            .addRow("Missing blocks:", BlockCounts.formatMissingCount(summary))
+            .addRow("Under-replicated blocks:", BlockCounts.formatUnderReplicatedCount(summary))
             .addRow("Quarantined replicas:", summary.getQuarantinedReplicaCount())
             .addRow("Repair backlog:", summary.getRepairBacklog())
             .addRow("Pending lease recoveries:", summary.getPendingRecoveryCount())

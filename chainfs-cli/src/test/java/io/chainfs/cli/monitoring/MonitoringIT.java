@@ -72,8 +72,10 @@ class MonitoringIT {
         "src/distribution/monitoring/grafana-dashboard.json"
       })
   void fileNamesOnlyExportedMetrics(Path file) throws IOException {
+    LocalNode leader = cluster.findLeader().orElseThrow();
+    awaitCondition("the leader's gauges", () -> readMetric(leader, "chainfs_leader_files") >= 0);
     String exported =
-        fetchPage(cluster.findLeader().orElseThrow(), "/metrics").body()
+        fetchPage(leader, "/metrics").body()
             + fetchPage(cluster.getNode("storage-0"), "/metrics").body();
 
     List<String> documentedNames =
@@ -256,6 +258,7 @@ class MonitoringIT {
     awaitCondition(node + " ready", () -> fetchPage(node, "/ready").statusCode() == 200);
   }
 
+  /** Returns NaN if the node does not export the series. */
   private double readMetric(LocalNode node, String series) {
     return fetchPage(node, "/metrics")
         .body()
@@ -263,7 +266,7 @@ class MonitoringIT {
         .filter(line -> line.startsWith(series + " "))
         .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
         .findFirst()
-        .orElseThrow(() -> new AssertionError(node + " does not export " + series));
+        .orElse(Double.NaN);
   }
 
   private HttpResponse<String> fetchPage(LocalNode node, String path) {

@@ -3,6 +3,7 @@ package io.chainfs.cli.monitoring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ class PromtoolTest {
   private static final Path DIRECTORY = Path.of("src/distribution/monitoring");
 
   @Test
-  void eachAlertFiresOnlyForItsCondition() throws Exception {
+  void eachAlertFiresFromItsConditionUntilItsSourceReportsNormal() throws Exception {
     runPromtool("check", DIRECTORY.resolve("alerts.yml"));
     runPromtool("test", Path.of("src/test/monitoring/alerts-test.yml"));
   }
@@ -44,6 +45,47 @@ class PromtoolTest {
         file.toFile(), Map.of("groups", List.of(Map.of("name", "dashboard", "rules", rules))));
 
     runPromtool("check", file);
+  }
+
+  /** By default Grafana would show the last value of the time range, however old. */
+  @Test
+  void statPanelsShowUnknownForAClusterThatIsDown(@TempDir Path workDirectory) throws Exception {
+    ObjectMapper mapper = new ObjectMapper();
+    List<Map<String, Object>> checks = new ArrayList<>();
+    List<Map<String, String>> series = new ArrayList<>();
+    series.add(Map.of("series", "up{job='chainfs-metadata',cluster='running'}", "values", "1 1"));
+    series.add(Map.of("series", "up{job='chainfs-metadata',cluster='down'}", "values", "1 0"));
+    for (JsonNode panel :
+        mapper.readTree(DIRECTORY.resolve("grafana-dashboard.json").toFile()).get("panels")) {
+      if (panel.get("type").asText().equals("stat")) {
+        assertThat(panel.at("/targets/0/instant").asBoolean()).isTrue();
+        assertThat(panel.findValuesAsText("text")).containsExactly("Unknown");
+        String query = panel.at("/targets/0/expr").asText().replace("$cluster", ".*");
+        String metric = query.replaceFirst(".*?(chainfs_\\w+).*", "$1");
+        series.add(Map.of("series", metric + "{cluster='running'}", "values", "0 0"));
+        series.add(Map.of("series", metric + "{cluster='down'}", "values", "0 stale"));
+        checks.add(
+            Map.of(
+                // Only NaN differs from itself.
+                "expr",
+                "(%1$s) != bool (%1$s)".formatted(query),
+                "eval_time",
+                "1m",
+                "exp_samples",
+                List.of(
+                    Map.of("labels", "{cluster='running'}", "value", 0),
+                    Map.of("labels", "{cluster='down'}", "value", 1))));
+      }
+    }
+    assertThat(checks).isNotEmpty();
+    Path file = workDirectory.resolve("panels-test.yml");
+    mapper.writeValue(
+        file.toFile(),
+        Map.of(
+            "tests",
+            List.of(Map.of("interval", "1m", "input_series", series, "promql_expr_test", checks))));
+
+    runPromtool("test", file);
   }
 
   private static void runPromtool(String command, Path file) throws Exception {

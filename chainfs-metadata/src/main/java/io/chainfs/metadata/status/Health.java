@@ -66,6 +66,9 @@ record Health(List<String> outages, List<String> warnings) {
       outages.add(
           "writes are impossible, because fewer than 3 storage hosts are up with free space");
     }
+    if (summary.getBlockCountsIncomplete()) {
+      warnings.add("the new leader has not checked all nodes and blocks yet");
+    }
     addCount(outages, summary.getMissingBlockCount(), "missing block");
     addCount(warnings, summary.getUnderReplicatedBlockCount(), "under-replicated block");
     for (NodeState state : FAULT_STATES) {

@@ -92,8 +92,8 @@ final class StatusPage {
     figures.put("Files", Figures.formatCount(summary.getFileCount()));
     figures.put("Open files", Figures.formatCount(summary.getOpenFileCount()));
     figures.put("Blocks", Figures.formatCount(summary.getBlockCount()));
-    figures.put("Under-replicated", Figures.formatCount(summary.getUnderReplicatedBlockCount()));
-    figures.put("Missing blocks", Figures.formatCount(summary.getMissingBlockCount()));
+    figures.put("Under-replicated", BlockCounts.formatUnderReplicatedCount(summary));
+    figures.put("Missing blocks", BlockCounts.formatMissingCount(summary));
     html.appendMarkup("<dl>");
     figures.forEach(
         (label, value) -> html.appendMarkup("<div><dt>{}</dt><dd>{}</dd></div>", label, value));

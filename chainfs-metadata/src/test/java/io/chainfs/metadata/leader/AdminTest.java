@@ -19,11 +19,15 @@ import io.chainfs.protocol.message.OpenFileInfo;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.SetMaintenanceRequest;
-import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdminTest {
+  private static final String MISSING_BLOCKS = "chainfs.leader.missing.blocks";
+
   private final LeaderFixture cluster = new LeaderFixture(4);
 
   @Test
@@ -134,13 +138,81 @@ class AdminTest {
   }
 
   @Test
-  void gaugesDropToZeroWhenLeadershipEnds() {
-    cluster.runForSeconds(2);
-    Gauge healthyNodes =
-        cluster.getLeaderRegistry().get("chainfs.leader.nodes").tag("state", "healthy").gauge();
-    assertThat(healthyNodes.value()).isEqualTo(4);
+  void gaugesExistOnlyWhileTheirValuesAreKnown() {
+    Pipeline pipeline = cluster.writeOpenFile("/open", 1, 1, 1).getPipeline();
+    cluster.getMembers(pipeline).forEach(node -> node.process.crash());
+    cluster.runForSeconds(8);
+    MeterRegistry formerRegistry = cluster.getLeaderRegistry();
+    assertThat(formerRegistry.get(MISSING_BLOCKS).gauge().value()).isOne();
+
     cluster.changeLeader();
-    assertThat(healthyNodes.value()).isZero();
+
+    assertThat(formerRegistry.find(MISSING_BLOCKS).gauge()).isNull();
+    MeterRegistry registry = cluster.getLeaderRegistry();
+    cluster.simulation.runUntil(() -> registry.find(MISSING_BLOCKS).gauge() != null);
+    assertThat(registry.get(MISSING_BLOCKS).gauge().value()).isOne();
+  }
+
+  @Test
+  void underReplicatedCountEqualsFsckWithTwoNodesDown() {
+    LeaderFixture large = new LeaderFixture(6);
+    large.writeClosedFiles(300);
+    large.nodes.forEach(node -> node.failCopies = true);
+    large.nodes.subList(0, 2).forEach(node -> node.process.crash());
+
+    for (long seconds : List.of(8L, LeaderFixture.REPAIR_DELAY.toSeconds())) {
+      large.runForSeconds(seconds);
+      assertThat(large.getSummary().getUnderReplicatedBlockCount())
+          .isPositive()
+          .isEqualTo(countProblemBlocks(large, 300));
+      assertThat(large.getSummary().getUnderReplicatedCountEstimated()).isFalse();
+    }
+  }
+
+  @Test
+  void countsOpenBlocksOnADeadNodeAsUnderReplicated() {
+    LeaderFixture small = new LeaderFixture(3, Map.of("lease.timeout", "1h"));
+    small.writeOpenFile("/0", 1, 1, 1);
+    small.nodes.get(0).process.crash();
+
+    small.runForSeconds(LeaderFixture.REPAIR_DELAY.toSeconds() + 8);
+
+    assertThat(small.getSummary().getUnderReplicatedBlockCount())
+        .isOne()
+        .isEqualTo(countProblemBlocks(small, 1));
+  }
+
+  @Test
+  void decommissioningLeavesNoBlockUnderReplicated() {
+    cluster.writeClosedFiles(20);
+    cluster.nodes.forEach(node -> node.failCopies = true);
+
+    cluster.call(AdminMethods.DECOMMISSION_NODE, createDecommission("1", false));
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.getSummary().getRepairBacklog()).isPositive();
+    assertThat(cluster.getSummary().getUnderReplicatedBlockCount()).isZero();
+    assertThat(countProblemBlocks(cluster, 20)).isZero();
+  }
+
+  @Test
+  void extrapolatesTheUnderReplicatedCountOfLargeNodes() {
+    LeaderFixture small = new LeaderFixture(3);
+    small.writeClosedFiles(4200);
+    small.nodes.subList(0, 2).forEach(node -> node.process.crash());
+
+    small.runForSeconds(15);
+
+    assertThat(small.getSummary().getUnderReplicatedCountEstimated()).isTrue();
+    assertThat(small.getSummary().getUnderReplicatedBlockCount()).isBetween(3800L, 4600L);
+  }
+
+  /** Checks the files /0, /1 and so on, as {@code fsck} does. */
+  private static long countProblemBlocks(LeaderFixture fixture, int fileCount) {
+    return IntStream.range(0, fileCount)
+        .mapToObj(index -> CheckFileRequest.newBuilder().setPath("/" + index).build())
+        .mapToLong(request -> fixture.call(AdminMethods.CHECK_FILE, request).getProblemsCount())
+        .sum();
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -16,13 +17,20 @@ import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
-/** Counts the missing and under-replicated blocks without reading all block records. */
+/**
+ * Counts the missing and under-replicated blocks as {@code fsck} does, by their valid replicas on
+ * reachable nodes, but without reading all block records.
+ */
 final class BlockCensus {
-  private static final int PAGE_SIZE = 128;
+  private static final int PAGE_SIZE = 256;
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(250);
 
+  private final LeaderRuntime runtime;
   private final StateView view;
   private final NodeRegistry registry;
   private final CyclicCount missingOpenBlocks = new CyclicCount();
+  private final CyclicCount underReplicatedOpenBlocks = new CyclicCount();
+  private final UnderReplicationScan sealedBlocks;
 
   /** Blocks whose only replicas do not count, such as those on decommissioning nodes. */
   private final CyclicCount readableUncountedBlocks = new CyclicCount();
@@ -32,6 +40,7 @@ final class BlockCensus {
     long cursor;
     long partialSum;
     long sum;
+    boolean complete;
 
     void addPage(List<Long> ids, LongUnaryOperator counter) {
       for (long id : ids) {
@@ -42,42 +51,50 @@ final class BlockCensus {
         sum = partialSum;
         partialSum = 0;
         cursor = 0;
+        complete = true;
       }
     }
   }
 
   BlockCensus(LeaderRuntime runtime, NodeRegistry registry) {
+    this.runtime = runtime;
     this.registry = registry;
     view = runtime.getView();
-    runtime.schedulePeriodic(
-        Duration.ofMillis(250),
-        () -> runtime.runAfter(runtime.loadBlocks(listUncountedPage()), this::countPages));
+    sealedBlocks = new UnderReplicationScan(runtime, registry, this::isUnderReplicated);
+    startWhenLivenessIsKnown();
+  }
+
+  /** Returns false after an election, while the counts may be too low. */
+  boolean isComplete() {
+    return missingOpenBlocks.complete && sealedBlocks.getResult() != null;
   }
 
   /** Returns the number of blocks without a valid replica on a reachable node. */
   long getMissingCount() {
-    return getMissingSealedCount() + missingOpenBlocks.sum;
+    return Math.max(0, view.getRepairCount(0) - readableUncountedBlocks.sum)
+        + missingOpenBlocks.sum;
   }
 
-  /**
-   * Returns the number of other blocks with fewer than three. During the repair delay blocks are
-   * not in the repair index yet, and one on several unreachable nodes counts for each.
-   */
+  /** Returns the number of blocks with one or two. */
   long getUnderReplicatedCount() {
-    long delayedCount =
-        registry.getNodes().stream()
-            .filter(node -> !node.isReachable() && !node.isDead())
-            .mapToLong(node -> view.getReplicaCount(node.getStorageId()))
-            .sum();
-    return Math.max(
-        0,
-        Math.min(
-            view.getSummary().getBlockCount() - getMissingCount(),
-            view.getRepairBacklog() - getMissingSealedCount() + delayedCount));
+    UnderReplicationScan.Result result = sealedBlocks.getResult();
+    return underReplicatedOpenBlocks.sum + (result == null ? 0 : result.blockCount());
   }
 
-  private long getMissingSealedCount() {
-    return Math.max(0, view.getRepairCount(0) - readableUncountedBlocks.sum);
+  boolean isUnderReplicatedCountEstimated() {
+    UnderReplicationScan.Result result = sealedBlocks.getResult();
+    return result != null && result.estimated();
+  }
+
+  private void startWhenLivenessIsKnown() {
+    if (registry.isLivenessKnown()) {
+      sealedBlocks.startPass();
+      runtime.schedulePeriodic(
+          STEP_INTERVAL,
+          () -> runtime.runAfter(runtime.loadBlocks(listUncountedPage()), this::countPages));
+    } else {
+      runtime.schedule(STEP_INTERVAL, this::startWhenLivenessIsKnown);
+    }
   }
 
   private List<Long> listUncountedPage() {
@@ -85,27 +102,44 @@ final class BlockCensus {
   }
 
   private void countPages() {
-
-    readableUncountedBlocks.addPage(listUncountedPage(), blockId -> isMissing(blockId) ? 0 : 1);
+    readableUncountedBlocks.addPage(
+        listUncountedPage(), blockId -> isMissing(getBlock(blockId)) ? 0 : 1);
     NavigableMap<Long, OpenFile> files = view.getOpenFiles();
     // A stream of a tail map would first count all of its entries.
-    missingOpenBlocks.addPage(
+    List<Long> fileIds =
         Stream.iterate(
                 files.higherKey(missingOpenBlocks.cursor), Objects::nonNull, files::higherKey)
             .limit(PAGE_SIZE)
-            .toList(),
-        fileId ->
-            requireNonNull(files.get(fileId)).getBlockIdsList().stream()
-                .filter(this::isMissing)
-                .count());
+            .toList();
+    missingOpenBlocks.addPage(
+        fileIds, fileId -> streamOpenBlocks(fileId).filter(this::isMissing).count());
+    underReplicatedOpenBlocks.addPage(
+        fileIds, fileId -> streamOpenBlocks(fileId).filter(this::isUnderReplicated).count());
+  }
+
+  private Stream<BlockRecord> streamOpenBlocks(long fileId) {
+    return requireNonNull(view.getOpenFiles().get(fileId)).getBlockIdsList().stream()
+        .map(this::getBlock);
+  }
+
+  private BlockRecord getBlock(long blockId) {
+    return requireNonNull(view.getBlock(blockId));
   }
 
   /** A block without a committed pipeline holds no data. */
-  private boolean isMissing(long blockId) {
-    BlockRecord block = requireNonNull(view.getBlock(blockId));
-    return block.getStamp() != 0
-        && Blocks.getValidReplicas(block).stream()
-            .map(registry::getNode)
-            .noneMatch(Node::isReachable);
+  private boolean isMissing(BlockRecord block) {
+    return block.getStamp() != 0 && countReachableReplicas(block) == 0;
+  }
+
+  private boolean isUnderReplicated(BlockRecord block) {
+    long replicaCount = countReachableReplicas(block);
+    return replicaCount > 0 && replicaCount < Limits.REPLICA_COUNT;
+  }
+
+  private long countReachableReplicas(BlockRecord block) {
+    return Blocks.getValidReplicas(block).stream()
+        .map(registry::getNode)
+        .filter(Node::isReachable)
+        .count();
   }
 }

@@ -76,6 +76,8 @@ public final class ClusterReporter {
         .setRepairBacklog(view.getRepairBacklog())
         .setMissingBlockCount(census.getMissingCount())
         .setUnderReplicatedBlockCount(census.getUnderReplicatedCount())
+        .setUnderReplicatedCountEstimated(census.isUnderReplicatedCountEstimated())
+        .setBlockCountsIncomplete(!census.isComplete())
         .setQuarantinedReplicaCount(
             view.getNodes().stream().mapToLong(NodeRecord::getQuarantinedReplicaCount).sum())
         .setQuarantinedBytes(

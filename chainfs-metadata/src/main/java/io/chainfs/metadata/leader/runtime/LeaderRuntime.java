@@ -6,7 +6,6 @@ import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.metadata.service.RequestClass;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import java.util.Collections;
@@ -146,7 +145,7 @@ public final class LeaderRuntime {
 
   public void close() {
     closed = true;
-    metrics.publishGauges(ClusterSummary.getDefaultInstance(), Map.of());
+    metrics.removeGauges();
   }
 
   private void runUnlessClosed(Runnable task) {
