@@ -77,6 +77,7 @@ final class ServiceHost implements GroupMember.Service {
                     .setClusterId(clusterId)
                     .setStatusUrl(statusUrl)
                     .setClusterUuid(newService.getClusterUuid())
+                    .setElapsedMillis(newService.getElapsedMillis())
                     .build()));
 
     Gauge.builder("chainfs.raft.term", () -> member.getStatus().getTerm()).register(registry);

@@ -153,6 +153,11 @@ public final class MetadataService {
     return ClusterIdentity.getUuid(getState().getSummary());
   }
 
+  /** Returns the clock of the retry cache. */
+  public long getElapsedMillis() {
+    return getState().getSummary().getElapsedMillis();
+  }
+
   /** Returns whether the storage node that reported {@code history} belongs to this cluster. */
   public boolean isOwnNode(Authority history) {
     return ClusterIdentity.isOwnNode(getState(), history.getStorageId(), history.getClusterUuid());

@@ -13,6 +13,8 @@ import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ErrorResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -23,6 +25,14 @@ public final class RetryCache {
   public static final Duration RETENTION = Duration.ofHours(1);
 
   private static final int MAX_PRUNED_RESULTS = 256;
+  private static final int CALL_EXPIRY_LEVEL = 3;
+  private static final CommandResult EXPIRED_RESULT =
+      CommandResult.newBuilder()
+          .setError(
+              ErrorResponse.newBuilder()
+                  .setCode(ErrorCode.CALL_EXPIRED)
+                  .setMessage("the call started before the oldest result in the retry cache"))
+          .build();
 
   private final RecordStore records;
   private final Counters counters;
@@ -62,7 +72,7 @@ public final class RetryCache {
     CommandResult result =
         sequence > client.getHighestSequence() ? null : records.get(Table.CALL_RESULTS, resultKey);
     if (result == null) {
-      result = operation.get();
+      result = isExpired(call) ? EXPIRED_RESULT : operation.get();
       records.put(Table.CALL_RESULTS, resultKey, result);
     }
     ClientRecord.Builder updated =
@@ -73,6 +83,13 @@ public final class RetryCache {
             .setLastCallMillis(counters.getElapsedMillis());
     pruneResults(clientId, updated);
     return result;
+  }
+
+  /** Returns whether the call may be a duplicate whose result has been deleted. */
+  private boolean isExpired(CallId call) {
+    return call.hasStartElapsedMillis()
+        && call.getStartElapsedMillis() <= counters.getElapsedMillis() - RETENTION.toMillis()
+        && counters.getSummary().getFormatVersion() >= CALL_EXPIRY_LEVEL;
   }
 
   /** Runs up to {@code maxCheckCount} expiry checks that are due. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,38 @@ class RetryCacheTest {
     assertThat(fixture.loadTable(Table.CALL_RESULTS)).isEmpty();
     assertThat(fixture.loadTable(Table.CLIENTS)).isEmpty();
     assertThat(fixture.loadTable(Table.CLIENT_EXPIRY_CHECKS)).isEmpty();
+  }
+
+  @Test
+  void duplicateIsRefusedAfterItsResultHasExpired() {
+    Command.Builder delete = deleteFileAndExpireTheResult(fixture);
+
+    fixture.assertRefused(delete, ErrorCode.CALL_EXPIRED);
+  }
+
+  @Test
+  void level2IgnoresTheStartOfACall() {
+    StateFixture level2 = new StateFixture(2);
+    Command.Builder delete = deleteFileAndExpireTheResult(level2);
+
+    level2.applyCommand(delete);
+
+    assertThat(level2.state.getSummary().getFormatVersion()).isEqualTo(2);
+  }
+
+  /** Then creates the file again, and returns the command that deleted it. */
+  private static Command.Builder deleteFileAndExpireTheResult(StateFixture fixture) {
+    fixture.createFile("/file");
+    Command.Builder delete =
+        Commands.deletePath("/file", false)
+            .setCall(
+                createCall(1, 1).toBuilder()
+                    .setStartElapsedMillis(fixture.state.getSummary().getElapsedMillis()));
+    fixture.applyCommand(delete);
+    fixture.advanceClock(RetryCache.RETENTION);
+    assertThat(fixture.loadTable(Table.CALL_RESULTS)).isEmpty();
+    fixture.createFile("/file");
+    return delete;
   }
 
   @Test

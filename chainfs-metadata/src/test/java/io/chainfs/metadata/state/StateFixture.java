@@ -84,7 +84,10 @@ final class StateFixture {
   void advanceClock(Duration duration) {
     state.applyEntry(
         state.getAppliedIndex() + 1,
-        createEntry(List.of()).setElapsedMillis(duration.toMillis()).build(),
+        createEntry(List.of())
+            .setFormatVersion(formatVersion)
+            .setElapsedMillis(duration.toMillis())
+            .build(),
         NO_LISTENER);
   }
 

@@ -76,6 +76,7 @@ public final class MetadataHost extends SimulatedHost {
         .setAddress(getAddress())
         .setClusterId(CLUSTER_ID)
         .setClusterUuid(service.getClusterUuid())
+        .setElapsedMillis(service.getElapsedMillis())
         .setLeaderAddress(log.getLeaderAddress())
         .addAllMemberAddresses(log.getMemberAddresses())
         .build();

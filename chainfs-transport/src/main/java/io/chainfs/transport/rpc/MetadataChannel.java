@@ -19,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,10 @@ public final class MetadataChannel {
 
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
+
+  /** Half of the retry cache's retention. */
+  private static final Duration MAX_RESEND_AGE = Duration.ofMinutes(30);
+
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(5).toNanos();
   private static final long ELECTION_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
@@ -110,7 +115,12 @@ public final class MetadataChannel {
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       RpcMethod<Q, R> method, Q request, Duration totalTimeout) {
-    Call<Q, R> call = new Call<>(method, request, totalTimeout);
+    return startCall(method, () -> request, totalTimeout);
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> startCall(
+      RpcMethod<Q, R> method, Supplier<Q> requestFactory, Duration totalTimeout) {
+    Call<Q, R> call = new Call<>(method, requestFactory, totalTimeout);
     if (closed) {
       call.abort();
     } else {
@@ -120,22 +130,54 @@ public final class MetadataChannel {
     return call.future;
   }
 
-  /** Like {@link #call}, for a mutation that the leader applies once per call ID. */
+  /**
+   * Like {@link #call}, for a mutation that the leader applies once. {@code requestFactory} may be
+   * called later, and more than once.
+   */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> mutate(
       RpcMethod<Q, R> method, Function<CallId, Q> requestFactory, Duration totalTimeout) {
     long sequence = nextSequence++;
-    Q request =
-        requestFactory.apply(
-            CallId.newBuilder()
-                .setClientId(getClientId())
-                .setSequence(sequence)
-                .setLowestPendingSequence(
-                    pendingSequences.isEmpty() ? sequence : pendingSequences.iterator().next())
-                .build());
+    long startNanos = eventLoop.nanoTime();
+    long startMillis = eventLoop.currentTimeMillis();
     pendingSequences.add(sequence);
-    CompletableFuture<R> future = call(method, request, totalTimeout);
+    CompletableFuture<R> future =
+        startCall(method, () -> requestFactory.apply(createCallId(sequence)), totalTimeout);
     future.whenComplete((response, error) -> pendingSequences.remove(sequence));
-    return future;
+    return future.exceptionallyCompose(
+        error -> {
+          if (ChainFsException.from(error).getCode() != ErrorCode.CALL_EXPIRED) {
+            return CompletableFuture.failedFuture(error);
+          }
+          // The monotonic clock stops while a machine is suspended.
+          Duration age =
+              Duration.ofMillis(
+                  Math.max(
+                      (eventLoop.nanoTime() - startNanos) / 1_000_000,
+                      eventLoop.currentTimeMillis() - startMillis));
+          if (age.compareTo(totalTimeout) >= 0 || age.compareTo(MAX_RESEND_AGE) >= 0) {
+            return CompletableFuture.failedFuture(
+                new ChainFsException(
+                    ErrorCode.TIMEOUT,
+                    "the result of %s has expired after %d ms"
+                        .formatted(method.name(), age.toMillis())));
+          }
+          // An attempt this recent would still have its result, so only the known clock was old.
+          Duration remaining = totalTimeout.minus(age);
+          return requestMembers(remaining)
+              .thenCompose(status -> mutate(method, requestFactory, remaining));
+        });
+  }
+
+  private CallId createCallId(long sequence) {
+    CallId.Builder call =
+        CallId.newBuilder()
+            .setClientId(getClientId())
+            .setSequence(sequence)
+            .setLowestPendingSequence(pendingSequences.iterator().next());
+    if (pinnedNetwork != null) {
+      pinnedNetwork.getElapsedMillis().ifPresent(call::setStartElapsedMillis);
+    }
+    return call.build();
   }
 
   public List<String> listMemberAddresses() {
@@ -144,12 +186,9 @@ public final class MetadataChannel {
 
   /** Learns the members now and periodically, so that an idle client outlives those it knows. */
   public void refreshMembers() {
-    call(GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), REFRESH_INTERVAL)
+    requestMembers(REFRESH_INTERVAL)
         .whenComplete(
             (status, error) -> {
-              if (error == null) {
-                members.addMembers(status.getMemberAddressesList());
-              }
               if (!closed) {
                 refreshTimer =
                     eventLoop.schedule(
@@ -173,6 +212,11 @@ public final class MetadataChannel {
     List.copyOf(calls).forEach(Call::abort);
   }
 
+  private CompletableFuture<MemberStatus> requestMembers(Duration totalTimeout) {
+    return call(GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), totalTimeout)
+        .thenApply(this::recordStatus);
+  }
+
   private void discoverMembers(String address) {
     if (!membersRequested && pinnedNetwork == null) {
       membersRequested = true;
@@ -194,6 +238,13 @@ public final class MetadataChannel {
       } catch (ChainFsException e) {
         throw new CompletionException(e);
       }
+    }
+    return recordStatus(status);
+  }
+
+  private MemberStatus recordStatus(MemberStatus status) {
+    if (pinnedNetwork != null) {
+      pinnedNetwork.recordClock(status);
     }
     contacted = true;
     members.addMembers(status.getMemberAddressesList());
@@ -265,9 +316,10 @@ public final class MetadataChannel {
   private final class Call<Q extends MessageLite, R extends MessageLite> {
     private final CompletableFuture<R> future = new CompletableFuture<>();
     private final RpcMethod<Q, R> method;
-    private final Q request;
+    private final Supplier<Q> requestFactory;
     private final Duration totalTimeout;
     private final long startNanos = eventLoop.nanoTime();
+    private @Nullable Q request;
     private int attemptCount;
     private boolean redirected;
     private long nextPingNanos;
@@ -276,9 +328,9 @@ public final class MetadataChannel {
     /** Empty between attempts. */
     private String attemptAddress = "";
 
-    Call(RpcMethod<Q, R> method, Q request, Duration totalTimeout) {
+    Call(RpcMethod<Q, R> method, Supplier<Q> requestFactory, Duration totalTimeout) {
       this.method = method;
-      this.request = request;
+      this.requestFactory = requestFactory;
       this.totalTimeout = totalTimeout;
     }
 
@@ -311,6 +363,9 @@ public final class MetadataChannel {
         return;
       }
       discoverMembers(attemptAddress);
+      if (request == null) {
+        request = requestFactory.get();
+      }
       rpcClient
           .call(address, members.isRelaying() ? method.withRelayFlag() : method, request, timeout)
           .whenComplete(

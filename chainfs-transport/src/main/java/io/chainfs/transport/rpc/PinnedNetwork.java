@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * A client's network, confined to one cluster. The first member that matches the locator determines
@@ -26,6 +27,7 @@ public final class PinnedNetwork implements Network {
   private final ClusterLocator locator;
   private final List<Connection> unpinnedConnections = new ArrayList<>();
   private String clusterUuid = "";
+  private OptionalLong elapsedMillis = OptionalLong.empty();
 
   public PinnedNetwork(Network network, ClusterLocator locator) {
     this.network = network;
@@ -68,11 +70,23 @@ public final class PinnedNetwork implements Network {
   public PinnedNetwork createSibling(Network otherNetwork, List<String> memberAddresses) {
     PinnedNetwork sibling = new PinnedNetwork(otherNetwork, ClusterLocator.of(memberAddresses));
     sibling.clusterUuid = clusterUuid;
+    sibling.elapsedMillis = elapsedMillis;
     return sibling;
   }
 
   ClusterLocator getLocator() {
     return locator;
+  }
+
+  /** Returns a past value of the retry cache's clock, unless the members are too old to tell. */
+  OptionalLong getElapsedMillis() {
+    return elapsedMillis;
+  }
+
+  void recordClock(MemberStatus status) {
+    if (status.hasElapsedMillis()) {
+      elapsedMillis = OptionalLong.of(status.getElapsedMillis());
+    }
   }
 
   boolean isPinned() {

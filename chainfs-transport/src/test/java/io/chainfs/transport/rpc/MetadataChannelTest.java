@@ -34,6 +34,7 @@ class MetadataChannelTest {
       new MetadataChannel(client.getEventLoop(), new RpcClient(client), ADDRESSES.subList(0, 1));
   private final List<CallId> receivedCalls = new ArrayList<>();
   private String leaderAddress = ADDRESSES.get(0);
+  private long elapsedMillis;
   private Duration responseDelay = Duration.ZERO;
 
   @Test
@@ -110,6 +111,34 @@ class MetadataChannelTest {
   }
 
   @Test
+  void newMutationThatCarriedAnOutdatedClockIsSentAgain() {
+    MetadataChannel clientChannel = createClientChannel();
+    elapsedMillis = 5;
+    simulation.await(sendMutation(clientChannel));
+    elapsedMillis = 9;
+
+    simulation.await(sendMutation(clientChannel));
+
+    assertThat(receivedCalls).extracting(CallId::getSequence).containsExactly(1L, 2L, 3L);
+    assertThat(receivedCalls).extracting(CallId::getStartElapsedMillis).containsExactly(5L, 5L, 9L);
+  }
+
+  @Test
+  void expiredMutationOfASuspendedMachineFails() {
+    MetadataChannel clientChannel = createClientChannel();
+    leaderAddress = "";
+    CompletableFuture<Empty> mutation = sendMutation(clientChannel);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    client.jumpClock(Duration.ofHours(3));
+    elapsedMillis = Duration.ofHours(3).toMillis();
+    leaderAddress = ADDRESSES.get(0);
+
+    assertThat(simulation.awaitFailure(mutation).getCode()).isEqualTo(ErrorCode.TIMEOUT);
+    assertThat(receivedCalls).extracting(CallId::getSequence).containsOnly(1L);
+  }
+
+  @Test
   void closeFailsPendingAndLaterCalls() {
     CompletableFuture<Empty> pending = sendMutation();
     channel.close();
@@ -117,7 +146,16 @@ class MetadataChannelTest {
     assertThat(sendMutation()).isCompletedExceptionally();
   }
 
+  private MetadataChannel createClientChannel() {
+    PinnedNetwork network = new PinnedNetwork(client, ClusterLocator.of(ADDRESSES));
+    return new MetadataChannel(network, new RpcClient(network));
+  }
+
   private CompletableFuture<Empty> sendMutation() {
+    return sendMutation(channel);
+  }
+
+  private static CompletableFuture<Empty> sendMutation(MetadataChannel channel) {
     return channel.mutate(
         NamespaceMethods.DELETE, call -> DeleteRequest.newBuilder().setCall(call).build(), TIMEOUT);
   }
@@ -125,6 +163,7 @@ class MetadataChannelTest {
   private SimulatedProcess startMember(String address) {
     SimulatedProcess process = simulation.startProcess(address.substring(0, address.indexOf(':')));
     RpcServer server = new RpcServer(process.getEventLoop());
+    server.setClusterUuid(() -> "uuid");
     server.register(
         GroupMethods.GET_MEMBER_STATUS,
         (peer, request) ->
@@ -132,6 +171,8 @@ class MetadataChannelTest {
                 MemberStatus.newBuilder()
                     .setLeaderAddress(leaderAddress)
                     .addAllMemberAddresses(ADDRESSES)
+                    .setClusterUuid("uuid")
+                    .setElapsedMillis(elapsedMillis)
                     .build()));
     server.register(
         NamespaceMethods.DELETE,
@@ -143,6 +184,9 @@ class MetadataChannelTest {
                     .setCode(ErrorCode.NOT_LEADER)
                     .setLeaderAddress(leaderAddress)
                     .build());
+          }
+          if (request.getCall().getStartElapsedMillis() < elapsedMillis) {
+            throw new ChainFsException(ErrorCode.CALL_EXPIRED, "expired");
           }
           return process
               .getEventLoop()
