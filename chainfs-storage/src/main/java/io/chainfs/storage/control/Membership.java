@@ -92,8 +92,8 @@ final class Membership {
   }
 
   /** Thread-safe. */
-  boolean isRegistered() {
-    return registered;
+  boolean isReady() {
+    return registered && store.isJournalAvailable();
   }
 
   /** Completes when no stream is left, no stream can move, or the drain has timed out. */
@@ -157,6 +157,14 @@ final class Membership {
 
   private void sendHeartbeat() {
     if (closed) {
+      return;
+    }
+    if (!store.isJournalAvailable()) {
+      // The node can make nothing durable, so the cluster must treat it as down.
+      if (draining) {
+        drained.complete(null);
+      }
+      heartbeatTimer = loop.schedule(RETRY_DELAY, this::sendHeartbeat);
       return;
     }
     heartbeatTimer = null;

@@ -122,7 +122,7 @@ public final class StorageNode {
 
   /** Returns whether the node has registered and serves requests. Thread-safe. */
   public boolean isReady() {
-    return membership.isRegistered();
+    return membership.isReady();
   }
 
   /** Asks the writers to replace this node, and completes when it can stop. */

@@ -6,6 +6,9 @@ import java.util.List;
 /**
  * Blocking, thread-safe access to a flat directory. Creations, renames and deletions become durable
  * in any order, at the latest in {@link #sync}.
+ *
+ * <p>While the directory is unlocked, or its path leads to a bare mount point, no change or sync
+ * succeeds and no file is reported absent: the error is {@link DirectoryUnavailableException}.
  */
 public interface Directory {
   /** How a file is opened. */
@@ -32,14 +35,14 @@ public interface Directory {
 
   /**
    * Creates the directory if it is absent and locks the named file until {@link Disk#close}.
-   * Precedes all other calls.
+   * Precedes all other calls, except those that open a file for reading.
    *
    * @return false if the lock has another holder
    */
   boolean tryLock(String name) throws IOException;
 
-  /** Releases the lock and closes all retained files, until the next {@link #tryLock}. */
-  void unlock() throws IOException;
+  /** Releases the named lock, if it is held, and closes all retained files. */
+  void unlock(String name) throws IOException;
 
   /** Returns a value that is equal for the directories of one file system. */
   String getDeviceId() throws IOException;

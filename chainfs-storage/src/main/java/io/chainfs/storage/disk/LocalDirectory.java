@@ -7,9 +7,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -18,19 +18,24 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** {@link Directory} on {@link FileChannel}. */
+/**
+ * {@link Directory} on {@link FileChannel}. It verifies its path before and after each change, and
+ * after each sync.
+ */
 final class LocalDirectory implements Directory, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LocalDirectory.class);
 
@@ -45,10 +50,13 @@ final class LocalDirectory implements Directory, Closeable {
 
   private final Path path;
   private final RetainedChannels retainedChannels;
-  private final List<FileChannel> ownedChannels = new CopyOnWriteArrayList<>();
+  private final List<DirectoryLock> locks = new CopyOnWriteArrayList<>();
   private final Queue<ByteBuffer> alignedBuffers = new ConcurrentLinkedQueue<>();
   private volatile @Nullable OpenOption directOption;
+
+  /** Stays open, so that a sync needs no free file descriptor. */
   private volatile @Nullable FileChannel directoryChannel;
+
   private volatile @Nullable FileStore fileStore;
 
   LocalDirectory(Path path, int maxRetainedFileCount) {
@@ -57,18 +65,43 @@ final class LocalDirectory implements Directory, Closeable {
   }
 
   @Override
-  public boolean tryLock(String name) throws IOException {
-    createDurably(path);
-    restrictAccess();
-    fileStore = Files.getFileStore(path);
-    directoryChannel = openOwnedChannel(path, READ);
-    try {
-      FileChannel lockChannel = openOwnedChannel(path.resolve(name), CREATE, WRITE);
-      directOption = findDirectOption(path.resolve(name));
-      return lockChannel.tryLock() != null;
-    } catch (OverlappingFileLockException heldByThisProcess) {
-      return false;
+  public synchronized boolean tryLock(String name) throws IOException {
+    if (locks.isEmpty()) {
+      createDurably(path);
+      restrictAccess();
+      fileStore = Files.getFileStore(path);
+      releaseLocks(lock -> true);
+      directoryChannel = openChannel(path, READ);
+    } else {
+      verifyPath();
     }
+    DirectoryLock lock = new DirectoryLock(path.resolve(name));
+    locks.add(lock);
+    boolean locked = lock.tryLock();
+    directOption = findDirectOption(lock);
+    return locked;
+  }
+
+  void verifyPath() throws IOException {
+    Iterator<DirectoryLock> heldLocks = locks.iterator();
+    if (!heldLocks.hasNext()) {
+      throw new DirectoryUnavailableException(path.toString(), null);
+    }
+    heldLocks.next().verifyPath();
+  }
+
+  /** The second check also covers a failed call, whose error may come from the mount point. */
+  private <T> T callVerified(Disk.Operation<T> operation) throws IOException {
+    verifyPath();
+    T result;
+    try {
+      result = operation.run(this);
+    } catch (IOException error) {
+      verifyPath();
+      throw classifyError(error);
+    }
+    verifyPath();
+    return result;
   }
 
   /** Also protects the files that earlier releases created with the default mode. */
@@ -83,14 +116,8 @@ final class LocalDirectory implements Directory, Closeable {
     }
   }
 
-  private static FileChannel openChannel(Path file, OpenOption... options) throws IOException {
+  static FileChannel openChannel(Path file, OpenOption... options) throws IOException {
     return FileChannel.open(file, Set.of(options), PRIVATE_FILE_MODE);
-  }
-
-  private FileChannel openOwnedChannel(Path file, OpenOption... options) throws IOException {
-    FileChannel channel = openChannel(file, options);
-    ownedChannels.add(channel);
-    return channel;
   }
 
   private static void createDurably(Path directory) throws IOException {
@@ -109,31 +136,51 @@ final class LocalDirectory implements Directory, Closeable {
   @Override
   public DiskFile open(String name, Mode mode) throws IOException {
     Path file = path.resolve(name);
+    if (mode != Mode.READ) {
+      verifyPath();
+    }
+    DiskFile opened;
     try {
-      return switch (mode) {
-        case READ -> wrapChannel(file, openChannel(file, READ));
-        case WRITE -> wrapChannel(file, openChannel(file, CREATE, WRITE));
-        case SYNCHRONOUS -> wrapChannel(file, openUncached(file, DSYNC));
-        case APPEND -> wrapRetainedChannel(name, openChannel(file, CREATE, WRITE));
-        case APPEND_UNCACHED ->
-            new UncachedFile(wrapRetainedChannel(name, openUncached(file, CREATE)), alignedBuffers);
-      };
+      opened =
+          switch (mode) {
+            case READ -> wrapChannel(file, openChannel(file, READ), false);
+            case WRITE -> wrapChannel(file, openChannel(file, CREATE, WRITE), false);
+            case SYNCHRONOUS -> wrapChannel(file, openUncached(file, DSYNC), true);
+            case APPEND -> wrapRetainedChannel(name, openChannel(file, CREATE, WRITE));
+            case APPEND_UNCACHED ->
+                new UncachedFile(
+                    wrapRetainedChannel(name, openUncached(file, CREATE)), alignedBuffers);
+          };
     } catch (IOException error) {
+      verifyPath();
       IOException classified = classifyError(error);
       if (classified instanceof ResourceExhaustedException) {
         retainedChannels.closeAllChannels();
       }
       throw classified;
     }
+    if (mode != Mode.READ) {
+      try {
+        verifyPath();
+      } catch (IOException error) {
+        opened.close();
+        throw error;
+      }
+    }
+    return opened;
   }
 
-  private static DiskFile wrapChannel(Path file, FileChannel channel) {
-    return new LocalFile(file, channel, channel);
+  private DiskFile wrapChannel(Path file, FileChannel channel, boolean synchronous) {
+    return new LocalFile(this, file, channel, synchronous, channel);
   }
 
   private DiskFile wrapRetainedChannel(String name, FileChannel channel) {
     return new LocalFile(
-        path.resolve(name), channel, () -> retainedChannels.retainChannel(name, channel));
+        this,
+        path.resolve(name),
+        channel,
+        false,
+        () -> retainedChannels.retainChannel(name, channel));
   }
 
   /** Opens a file for writing, with {@code O_DIRECT} if the file system has it. */
@@ -144,18 +191,17 @@ final class LocalDirectory implements Directory, Closeable {
         : openChannel(file, WRITE, option, direct);
   }
 
-  /** The trial channel stays open, because closing any channel of a file releases its lock. */
-  private @Nullable OpenOption findDirectOption(Path lockFile) {
+  private @Nullable OpenOption findDirectOption(DirectoryLock lock) {
     try {
       if (Disk.PAGE_BYTES % Objects.requireNonNull(fileStore).getBlockSize() == 0) {
         // A direct reference causes a compiler warning that cannot be suppressed.
         Object direct =
             Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-        openOwnedChannel(lockFile, WRITE, (OpenOption) direct);
+        lock.openChannel((OpenOption) direct);
         return (OpenOption) direct;
       }
     } catch (IOException | UnsupportedOperationException | ReflectiveOperationException error) {
-      LOG.debug("Opening {} with O_DIRECT failed", lockFile, error);
+      LOG.debug("Opening a file in {} with O_DIRECT failed", path, error);
     }
     LOG.info("O_DIRECT is unavailable in {}; using buffered writes", path);
     return null;
@@ -163,59 +209,71 @@ final class LocalDirectory implements Directory, Closeable {
 
   @Override
   public List<String> listFiles() throws IOException {
-    try (Stream<Path> files = Files.list(path)) {
-      return files.map(file -> file.getFileName().toString()).toList();
-    }
+    return callVerified(
+        unused -> {
+          try (Stream<Path> files = Files.list(path)) {
+            return files.map(file -> file.getFileName().toString()).toList();
+          } catch (UncheckedIOException error) {
+            throw error.getCause();
+          }
+        });
   }
 
   @Override
   public void rename(String source, String target) throws IOException {
     retainedChannels.closeChannel(source);
-    try {
-      Files.move(path.resolve(source), path.resolve(target), StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException error) {
-      throw classifyError(error);
-    }
+    callVerified(
+        unused ->
+            Files.move(path.resolve(source), path.resolve(target), StandardCopyOption.ATOMIC_MOVE));
   }
 
   @Override
   public void delete(String name) throws IOException {
     retainedChannels.closeChannel(name);
-    try {
-      Files.deleteIfExists(path.resolve(name));
-    } catch (IOException error) {
-      throw classifyError(error);
-    }
+    callVerified(unused -> Files.deleteIfExists(path.resolve(name)));
   }
 
   @Override
   public void sync() throws IOException {
-    Objects.requireNonNull(directoryChannel).force(true);
+    callVerified(
+        directory -> {
+          Objects.requireNonNull(directoryChannel).force(true);
+          return directory;
+        });
   }
 
   @Override
   public Space getSpace() throws IOException {
     FileStore store = Objects.requireNonNull(fileStore);
-    return new Space(store.getTotalSpace(), store.getUsableSpace());
+    return callVerified(unused -> new Space(store.getTotalSpace(), store.getUsableSpace()));
   }
 
   @Override
   public String getDeviceId() throws IOException {
-    return Files.getAttribute(path, "unix:dev").toString();
+    return callVerified(unused -> Files.getAttribute(path, "unix:dev").toString());
   }
 
   @Override
   public void close() throws IOException {
-    unlock();
+    releaseLocks(lock -> true);
   }
 
   @Override
-  public void unlock() throws IOException {
-    retainedChannels.closeAllChannels();
-    for (FileChannel channel : List.copyOf(ownedChannels)) {
-      ownedChannels.remove(channel);
-      channel.close();
+  public void unlock(String name) throws IOException {
+    releaseLocks(lock -> lock.getFile().endsWith(name));
+  }
+
+  private synchronized void releaseLocks(Predicate<DirectoryLock> filter) throws IOException {
+    for (DirectoryLock lock : List.copyOf(locks)) {
+      if (filter.test(lock)) {
+        locks.remove(lock);
+        lock.close();
+      }
     }
+    if (locks.isEmpty() && directoryChannel != null) {
+      directoryChannel.close();
+    }
+    retainedChannels.closeAllChannels();
   }
 
   static IOException classifyError(IOException error) {

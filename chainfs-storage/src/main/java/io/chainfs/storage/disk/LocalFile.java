@@ -7,8 +7,20 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** {@link DiskFile} on {@link FileChannel}. {@code closeAction} disposes of the channel. */
-record LocalFile(Path path, FileChannel channel, Closeable closeAction) implements DiskFile {
+/**
+ * {@link DiskFile} on {@link FileChannel}. Bytes count as durable only if the directory is still in
+ * place afterward, because the file may have been unlinked.
+ *
+ * @param synchronous whether each write is also a sync
+ * @param closeAction disposes of the channel
+ */
+record LocalFile(
+    LocalDirectory directory,
+    Path path,
+    FileChannel channel,
+    boolean synchronous,
+    Closeable closeAction)
+    implements DiskFile {
   @Override
   public long getSize() throws IOException {
     return channel.size();
@@ -41,6 +53,9 @@ record LocalFile(Path path, FileChannel channel, Closeable closeAction) implemen
     } catch (IOException error) {
       throw LocalDirectory.classifyError(error);
     }
+    if (synchronous) {
+      directory.verifyPath();
+    }
   }
 
   @Override
@@ -50,6 +65,7 @@ record LocalFile(Path path, FileChannel channel, Closeable closeAction) implemen
     } catch (IOException error) {
       throw LocalDirectory.classifyError(error);
     }
+    directory.verifyPath();
   }
 
   @Override

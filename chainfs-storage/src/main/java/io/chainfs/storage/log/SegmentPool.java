@@ -4,6 +4,7 @@ import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.DiskFile;
 import io.chainfs.storage.disk.ResourceExhaustedException;
+import io.chainfs.storage.disk.RetryableIoException;
 import io.chainfs.storage.volume.Volume;
 import io.chainfs.storage.volume.WorkClass;
 import io.chainfs.transport.EventLoop;
@@ -178,7 +179,7 @@ public final class SegmentPool {
           @Override
           public void complete(@Nullable IOException error) {
             deleting = false;
-            if (error instanceof ResourceExhaustedException) {
+            if (error instanceof RetryableIoException) {
               freeSegments.addFirst(oldest);
             } else if (error != null) {
               listener.onError(error);
@@ -334,7 +335,7 @@ public final class SegmentPool {
       if (recycled != null) {
         freeSegments.addLast(recycled);
       }
-      if (outOfSpace) {
+      if (error instanceof RetryableIoException) {
         loop.schedule(Volume.RETRY_DELAY, SegmentPool.this::prepareNextSegment);
       }
       if (error != null) {

@@ -6,6 +6,7 @@ import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.DiskFile;
 import io.chainfs.storage.disk.ResourceExhaustedException;
+import io.chainfs.storage.disk.RetryableIoException;
 import io.chainfs.storage.volume.Volume;
 import io.chainfs.transport.EventLoop;
 import io.micrometer.core.instrument.Counter;
@@ -37,8 +38,8 @@ public final class SegmentedLog {
     void onBatchDurable();
 
     /**
-     * After a {@link ResourceExhaustedException} the operation is repeated. After any other error
-     * the listener must call {@link #stop}.
+     * After a {@link RetryableIoException} the operation is repeated. After any other error the
+     * listener must call {@link #stop}.
      */
     void onLogError(IOException error);
   }
@@ -408,7 +409,7 @@ public final class SegmentedLog {
       } else if (error == null) {
         completeWrite(endNanos);
       } else {
-        if (writeOutOfSpace) {
+        if (error instanceof RetryableIoException) {
           // A copy-on-write file system needs space even to overwrite. The retry writes every byte
           // again, so it does not depend on pages that the failed sync may have dropped.
           writeScheduled = true;

@@ -45,6 +45,9 @@ public interface ReplicaStore {
    */
   boolean isJournalLost();
 
+  /** Returns false while the journal's directory is unmounted or inaccessible. Thread-safe. */
+  boolean isJournalAvailable();
+
   /** Durably records the cluster and raises the sequence, after all earlier mutations. */
   CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence);
 

@@ -6,12 +6,13 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.NodeLoad;
-import io.chainfs.storage.disk.ResourceExhaustedException;
+import io.chainfs.storage.disk.RetryableIoException;
 import io.chainfs.storage.log.CheckpointHeader;
 import io.chainfs.storage.log.Checkpointer;
 import io.chainfs.storage.log.LogReplay;
 import io.chainfs.storage.log.RecordHandler;
 import io.chainfs.storage.log.SegmentedLog;
+import io.chainfs.storage.volume.JournalMonitor;
 import io.chainfs.storage.volume.ReplicaFileName;
 import io.chainfs.storage.volume.Volume;
 import io.chainfs.storage.volume.VolumeSet;
@@ -66,6 +67,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private final StoreMetrics metrics;
   private final Map<VolumePartition, Scrubber> scrubbers = new LinkedHashMap<>();
   private final Set<StoredReplica> damagedReplicas = new LinkedHashSet<>();
+  private final @Nullable JournalMonitor journalMonitor;
   private @Nullable Listener listener;
   private @Nullable ChainFsException stopCause;
   private @Nullable CompletableFuture<Void> closed;
@@ -112,6 +114,10 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     index = new ReplicaIndex(loop, volumes, this::createPartition);
     signal = new SaturationSignal(() -> notifyListener(Listener::onSaturationEnded));
     logBudget = log::isSaturated;
+    journalMonitor =
+        log.getLayout().shardIndex() == 0
+            ? new JournalMonitor(loop, logVolume, this::onLogError)
+            : null;
     metrics = new StoreMetrics(meters, log.getLayout().shardIndex());
     metrics.addGauge("chainfs.storage.replicas", index::countReplicas);
     metrics.addGauge("chainfs.storage.damaged.replicas", damagedReplicas::size);
@@ -239,6 +245,9 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
       return;
     }
     loop.schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
+    if (journalMonitor != null && logVolume.isFailed()) {
+      journalMonitor.checkDirectory();
+    }
     volumes.checkBlockedWrites();
     for (VolumePartition partition : List.copyOf(index.getPartitions())) {
 
@@ -303,6 +312,11 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   @Override
   public boolean isJournalLost() {
     return nodeState.getState().journalLost();
+  }
+
+  @Override
+  public boolean isJournalAvailable() {
+    return !logVolume.isFailed();
   }
 
   @Override
@@ -442,6 +456,9 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     long blockedNanos = volumes.checkBlockedWrites();
     load.setSyncLatencyMicros(Math.max(load.getSyncLatencyMicros(), blockedNanos / 1000));
     all.forEach(volume -> volume.refreshSpace(loop));
+    if (journalMonitor != null) {
+      journalMonitor.checkDirectory();
+    }
   }
 
   private long sumPartitions(ToLongFunction<VolumePartition> value) {
@@ -466,6 +483,10 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   private void requireLogSpace() throws ChainFsException {
+    ChainFsException failure = logVolume.getFailure();
+    if (failure != null) {
+      throw failure;
+    }
     if (log.isOutOfSpace()) {
       throw logVolume.createNoSpaceError();
     }
@@ -497,8 +518,8 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
 
   @Override
   public void onLogError(IOException error) {
-    if (started && stopCause == null && error instanceof ResourceExhaustedException exhaustion) {
-      logVolume.recordExhaustion(exhaustion);
+    if (started && stopCause == null && error instanceof RetryableIoException) {
+      logVolume.recordError(error);
       signal.checkBudgets();
     } else {
       fail(Volume.createDiskError(logVolume.getDisk(), error));

@@ -85,14 +85,14 @@ public final class FairQueue {
   }
 
   /** Must be called on {@code loop}. The factory may run inside this call. */
-  public void submit(EventLoop loop, Disk disk, WorkClass workClass, TaskFactory factory) {
+  void submit(EventLoop loop, Volume volume, WorkClass workClass, TaskFactory factory) {
     synchronized (this) {
       advanceVirtualTime(loop.nanoTime());
       Flow flow = Objects.requireNonNull(flows.get(workClass));
       if (flow.requests.isEmpty()) {
         flow.virtualNanos = Math.max(flow.virtualNanos, virtualNanos);
       }
-      flow.requests.add(new Request(loop, disk, flow, factory));
+      flow.requests.add(new Request(loop, volume, flow, factory));
     }
     dispatchRequests(loop);
   }
@@ -193,7 +193,7 @@ public final class FairQueue {
 
   private final class Request implements Disk.Task {
     private final EventLoop loop;
-    private final Disk disk;
+    private final Volume volume;
     private final Flow flow;
     private final TaskFactory factory;
     private Disk.@Nullable Task task;
@@ -201,9 +201,9 @@ public final class FairQueue {
     private long startNanos;
     private long endNanos;
 
-    Request(EventLoop loop, Disk disk, Flow flow, TaskFactory factory) {
+    Request(EventLoop loop, Volume volume, Flow flow, TaskFactory factory) {
       this.loop = loop;
-      this.disk = disk;
+      this.volume = volume;
       this.flow = flow;
       this.factory = factory;
     }
@@ -215,7 +215,7 @@ public final class FairQueue {
       } else {
         startNanos = loop.nanoTime();
         endNanos = startNanos;
-        disk.submit(loop, flow.queue, this);
+        volume.getDisk().submit(loop, flow.queue, this);
       }
     }
 
@@ -237,7 +237,8 @@ public final class FairQueue {
     public void complete(@Nullable IOException error) {
       chargeRequest(this, Math.max(endNanos - startNanos, factory.getMinDurationNanos()));
       // The task's successor is queued first, so that it competes for the thread.
-      Objects.requireNonNull(task).complete(error);
+      IOException failure = volume.getFailure();
+      Objects.requireNonNull(task).complete(error == null || failure == null ? error : failure);
       dispatchRequests(loop);
     }
   }

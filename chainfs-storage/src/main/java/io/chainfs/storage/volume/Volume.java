@@ -8,10 +8,12 @@ import io.chainfs.storage.disk.ResourceExhaustedException;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,8 +36,10 @@ public final class Volume {
   private final WriteLatencyMeter latencyMeter;
 
   private final AtomicBoolean checkingSpace = new AtomicBoolean();
-  private final CompletableFuture<ChainFsException> failure = new CompletableFuture<>();
+  private final List<Consumer<ChainFsException>> failureListeners = new ArrayList<>();
+  private final List<Runnable> restoreListeners = new ArrayList<>();
 
+  private volatile @Nullable ChainFsException failure;
   private volatile long nextSpaceCheckNanos;
   private volatile long nextInodeProbeNanos;
   private volatile boolean exhausted;
@@ -66,23 +70,52 @@ public final class Volume {
     return latencyMeter;
   }
 
-  /** See {@link FairQueue#submit}. */
+  /**
+   * See {@link FairQueue#submit}. While the volume is failed, its path may lead to other files, so
+   * its failure replaces the error of a task.
+   */
   public void submit(EventLoop loop, WorkClass workClass, FairQueue.TaskFactory factory) {
-    device.queue.submit(loop, disk, workClass, factory);
+    device.queue.submit(loop, this, workClass, factory);
   }
 
-  /** Takes the volume out of service permanently. Its replacement is another instance. */
-  public void fail(Throwable error) {
-    failure.complete(createDiskError(disk, error));
+  /** Takes the volume out of service until it is restored. A replacement is another instance. */
+  public synchronized void fail(Throwable error) {
+    if (failure == null) {
+      ChainFsException cause = createDiskError(disk, error);
+      failure = cause;
+      failureListeners.forEach(listener -> listener.accept(cause));
+    }
+  }
+
+  synchronized void restore() {
+    if (failure != null) {
+      LOG.info("Directory {} is in service again", disk.getName());
+      failure = null;
+      restoreListeners.forEach(Runnable::run);
+    }
   }
 
   public boolean isFailed() {
-    return failure.isDone();
+    return failure != null;
   }
 
-  /** Runs the listener on {@code loop} after the volume has failed. */
-  public void addFailureListener(EventLoop loop, Consumer<ChainFsException> listener) {
-    failure.thenAccept(cause -> loop.execute(() -> listener.accept(cause)));
+  /** Returns why the volume is out of service, or null. */
+  public @Nullable ChainFsException getFailure() {
+    return failure;
+  }
+
+  /** Runs the listener on {@code loop} after each failure, including the current one. */
+  public synchronized void addFailureListener(EventLoop loop, Consumer<ChainFsException> listener) {
+    Consumer<ChainFsException> notifier = cause -> loop.execute(() -> listener.accept(cause));
+    failureListeners.add(notifier);
+    if (failure != null) {
+      notifier.accept(failure);
+    }
+  }
+
+  /** Runs the listener on {@code loop} each time that the volume returns to service. */
+  public synchronized void addRestoreListener(EventLoop loop, Runnable listener) {
+    restoreListeners.add(() -> loop.execute(listener));
   }
 
   public static ChainFsException createDiskError(Disk disk, Throwable error) {
@@ -141,16 +174,21 @@ public final class Volume {
     device.space = measuredSpace;
   }
 
+  /** Makes the volume count as full or as failed, until the cause has ended. */
+  public void recordError(Throwable error) {
+    if (error instanceof ResourceExhaustedException exhaustion) {
+      recordExhaustion(exhaustion);
+    } else {
+      fail(error);
+    }
+  }
+
   /** Makes the volume count as full, whatever its free bytes, until files can be created again. */
   public void recordExhaustion(ResourceExhaustedException cause) {
     if (!exhausted) {
       LOG.warn("Directory {} accepts no new data: {}", disk.getName(), cause.getMessage());
     }
     exhausted = true;
-  }
-
-  public boolean isExhausted() {
-    return exhausted;
   }
 
   /** Measures the free space in the background, unless the last measurement is recent. */
@@ -172,10 +210,8 @@ public final class Volume {
                 if (probing) {
                   exhausted = false;
                 }
-              } else if (error instanceof ResourceExhaustedException exhaustion) {
-                recordExhaustion(exhaustion);
               } else {
-                fail(error);
+                recordError(error);
               }
               checkingSpace.set(false);
             });

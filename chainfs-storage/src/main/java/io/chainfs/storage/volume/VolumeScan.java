@@ -16,6 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /** What a data directory contains at start. Sealed files are listed, but not opened. */
 public final class VolumeScan {
+  static final String LOCK_NAME = "volume.lock";
+
   private static final Logger LOG = LoggerFactory.getLogger(VolumeScan.class);
   private static final VolumeMarker NO_MARKER = new VolumeMarker(0, 0, 0, 0, "");
 
@@ -50,7 +52,7 @@ public final class VolumeScan {
   /** Runs on an I/O thread. An I/O error fails only this volume. */
   public VolumeScan scanDirectory(Directory directory) throws ChainFsException {
     try {
-      acquireDirectory(disk, directory, "volume.lock");
+      acquireDirectory(disk, directory, LOCK_NAME);
       VolumeMarker storedMarker = VolumeMarker.read(directory);
       marker = storedMarker == null ? NO_MARKER : storedMarker;
       for (String fileName : directory.listFiles()) {

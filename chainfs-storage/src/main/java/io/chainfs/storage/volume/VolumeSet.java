@@ -1,12 +1,14 @@
 package io.chainfs.storage.volume;
 
 import io.chainfs.storage.disk.Directory;
+import io.chainfs.storage.disk.DirectoryUnavailableException;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.ResourceExhaustedException;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The data directories of a node: their markers, and the replacement of failed ones. It is confined
- * to the loop of shard 0, except where a method says otherwise.
+ * The data directories of a node: their markers, and the return or replacement of failed ones. It
+ * is confined to the loop of shard 0, except where a method says otherwise.
  */
 public final class VolumeSet {
   /** The log that records which volumes the node has. */
@@ -36,7 +38,10 @@ public final class VolumeSet {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(VolumeSet.class);
-  private static final Duration REPLACEMENT_POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  /** A volume that keeps failing stays out of service for twice as long each time, up to this. */
+  private static final Duration MAX_RESTORE_DELAY = Duration.ofSeconds(16);
 
   private final EventLoop loop;
   private final VolumeFactory factory;
@@ -92,11 +97,26 @@ public final class VolumeSet {
     return members.stream().map(member -> member.marker).filter(Objects::nonNull).toList();
   }
 
-  /** Writes the markers of new directories, and starts to watch for failures. */
+  /**
+   * Writes the markers of new directories, and starts to watch for failures. An error fails the
+   * start, because a directory without a marker cannot be recognized when it returns.
+   */
   public CompletableFuture<Void> start(Registry newRegistry) {
     registry = newRegistry;
     members.forEach(Member::watchFailure);
-    return updateMarkers(member -> member.marker == null);
+    List<Member> unmarked =
+        members.stream()
+            .filter(member -> member.marker == null && !member.volume.isFailed())
+            .toList();
+    return updateMarkers(unmarked::contains)
+        .thenCompose(
+            unused ->
+                unmarked.stream()
+                    .map(member -> member.volume.getFailure())
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .map(CompletableFuture::<Void>failedFuture)
+                    .orElse(CompletableFuture.completedFuture(null)));
   }
 
   public void stop() {
@@ -125,20 +145,27 @@ public final class VolumeSet {
     volumes = members.stream().map(member -> member.volume).toList();
   }
 
-  /** Leaves no file open while it waits, so that the operator can unmount the disk. */
-  private static Optional<VolumeScan> scanReplacement(Disk disk, Directory directory)
-      throws IOException {
-    directory.unlock();
+  private static VolumeScan scanReplacement(Disk disk, Directory directory) throws IOException {
     directory.open(KnownDirectories.REPLACEMENT_FILE_NAME, Directory.Mode.READ).close();
     VolumeScan scan = new VolumeScan(disk).scanDirectory(directory);
-    return scan.isFailed() || scan.hasMarker() || scan.hasReplicaFiles()
-        ? Optional.empty()
-        : Optional.of(scan);
+    if (scan.isFailed() || scan.hasMarker() || scan.hasReplicaFiles()) {
+      throw new IOException("the replacement in %s is not empty".formatted(disk.getName()));
+    }
+    return scan;
   }
 
   private final class Member {
     private final Volume volume;
     private final long volumeId;
+
+    /** The volumes that this one replaces, until the log has recorded that. */
+    private final List<Long> replacedVolumeIds = new ArrayList<>();
+
+    /** False if the start could not list the directory, so that its replicas are unknown. */
+    private final boolean scanned;
+
+    private Duration restoreDelay = Volume.RETRY_DELAY;
+    private long restoreNanos;
     private @Nullable VolumeMarker marker;
     private CompletableFuture<Void> markerUpdate = CompletableFuture.completedFuture(null);
 
@@ -146,6 +173,8 @@ public final class VolumeSet {
       volume = factory.createVolume(scan.getDisk(), scan.getDeviceId(), scan.getSpace());
       marker = scan.hasMarker() ? scan.getMarker() : null;
       volumeId = marker == null ? loop.getRandom().nextLong(1, Long.MAX_VALUE) : marker.volumeId();
+      scanned = !scan.isFailed();
+      restoreNanos = loop.nanoTime() - MAX_RESTORE_DELAY.toNanos();
       scan.getFailure().ifPresent(volume::fail);
     }
 
@@ -180,49 +209,109 @@ public final class VolumeSet {
           loop,
           cause -> {
             LOG.error(
-                "A data directory is out of service: {}. To replace it, mount an empty disk and run 'touch {}/{}'",
+                "A data directory is out of service until it works again: {}. To replace it, mount an empty disk and run 'touch {}/{}'",
                 cause.getMessage(),
                 volume.getDisk().getName(),
                 KnownDirectories.REPLACEMENT_FILE_NAME);
-            pollReplacement();
+            boolean repeated = loop.nanoTime() - restoreNanos < MAX_RESTORE_DELAY.toNanos();
+            restoreDelay =
+                repeated
+                    ? Collections.min(List.of(restoreDelay.multipliedBy(2), MAX_RESTORE_DELAY))
+                    : Volume.RETRY_DELAY;
+            markerUpdate.thenRun(() -> loop.schedule(restoreDelay, this::pollDirectory));
           });
     }
 
-    private void pollReplacement() {
+    private void pollDirectory() {
       if (registry == null) {
         return;
       }
-      Disk disk = volume.getDisk();
-      disk.call(loop, Disk.Queue.WRITE, directory -> scanReplacement(disk, directory))
+      VolumeMarker next = registry.createMarker(volumeId);
+      long minSequence = marker == null ? 0 : marker.sequence();
+      volume
+          .getDisk()
+          .call(loop, Disk.Queue.WRITE, directory -> acquireDirectory(directory, next, minSequence))
           .whenComplete(
               loop.guardCallback(
-                  (scan, error) -> {
-                    if (error == null && scan.isPresent() && registry != null) {
-                      replaceVolume(scan.get(), registry);
+                  (replacement, error) -> {
+                    if (error != null || registry == null) {
+                      loop.schedule(POLL_INTERVAL, this::pollDirectory);
+                    } else if (replacement.isPresent()) {
+                      replaceVolume(replacement.get(), registry);
                     } else {
-                      loop.schedule(REPLACEMENT_POLL_INTERVAL, this::pollReplacement);
+                      marker = next;
+                      registry.recordMarker(next);
+                      restoreNanos = loop.nanoTime();
+                      volume.restore();
+                      commitReplacement(registry);
                     }
                   }));
     }
 
-    /** The declaration stays until the log knows the new volume, so a crash needs no operator. */
+    /**
+     * Locks the directory and writes {@code next} if it is this volume, or returns the scan of its
+     * declared replacement. Otherwise it throws, having created no file and left none open, so that
+     * the operator can unmount the disk. Runs on an I/O thread.
+     */
+    private Optional<VolumeScan> acquireDirectory(
+        Directory directory, VolumeMarker next, long minSequence) throws IOException {
+      directory.unlock(VolumeScan.LOCK_NAME);
+      try {
+        if (!scanned || !hasOwnMarker(directory, minSequence)) {
+          return Optional.of(scanReplacement(volume.getDisk(), directory));
+        }
+        VolumeScan.acquireDirectory(volume.getDisk(), directory, VolumeScan.LOCK_NAME);
+        if (!hasOwnMarker(directory, minSequence)) {
+          throw new DirectoryUnavailableException(volume.getDisk().getName(), null);
+        }
+        next.write(directory);
+        return Optional.empty();
+      } catch (IOException error) {
+        directory.unlock(VolumeScan.LOCK_NAME);
+        throw error;
+      }
+    }
+
+    private boolean hasOwnMarker(Directory directory, long minSequence) throws IOException {
+      try {
+        VolumeMarker stored = VolumeMarker.read(directory);
+        return stored != null && stored.volumeId() == volumeId && stored.sequence() >= minSequence;
+      } catch (DirectoryUnavailableException absent) {
+        return false;
+      }
+    }
+
     private void replaceVolume(VolumeScan scan, Registry target) {
       Member successor = new Member(scan);
+      successor.replacedVolumeIds.addAll(replacedVolumeIds);
+      successor.replacedVolumeIds.add(volumeId);
       members.set(members.indexOf(this), successor);
       successor.watchFailure();
-      successor
-          .updateMarker()
-          .thenCompose(unused -> target.recordRemoval(volumeId))
+      successor.updateMarker().thenRun(() -> successor.commitReplacement(target));
+    }
+
+    /** The declaration stays until the log knows the new volume, so a crash needs no operator. */
+    private void commitReplacement(Registry target) {
+      if (replacedVolumeIds.isEmpty() || volume.isFailed()) {
+        return;
+      }
+      CompletableFuture.allOf(
+              replacedVolumeIds.stream()
+                  .map(target::recordRemoval)
+                  .toArray(CompletableFuture<?>[]::new))
           .thenCompose(
               unused ->
-                  scan.getDisk().call(loop, Disk.Queue.WRITE, KnownDirectories::removeDeclaration))
+                  volume
+                      .getDisk()
+                      .call(loop, Disk.Queue.WRITE, KnownDirectories::removeDeclaration))
           .whenComplete(
               (unused, error) -> {
                 if (error == null) {
-                  LOG.info("Data directory {} has been replaced", scan.getDisk().getName());
+                  LOG.info("Data directory {} has been replaced", volume.getDisk().getName());
+                  replacedVolumeIds.clear();
                   publishVolumes();
                 } else {
-                  successor.volume.fail(error);
+                  volume.fail(error);
                 }
               });
     }

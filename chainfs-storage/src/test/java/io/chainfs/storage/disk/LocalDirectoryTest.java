@@ -1,11 +1,18 @@
 package io.chainfs.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,5 +38,56 @@ class LocalDirectoryTest {
       }
     }
     assertThat(path.resolve("file")).hasBinaryContent(content);
+  }
+
+  @Test
+  void bareMountPointIsNeitherWrittenNorTakenForEmpty() throws IOException {
+    Path mountPoint = path.resolve("disk");
+    try (LocalDirectory directory = new LocalDirectory(mountPoint, 1)) {
+      directory.tryLock("lock");
+      try (DiskFile buffered = directory.open("file", Directory.Mode.WRITE);
+          DiskFile synchronous = directory.open("file", Directory.Mode.SYNCHRONOUS)) {
+        List<ThrowingCallable> operations =
+            new ArrayList<>(
+                List.of(
+                    buffered::sync,
+                    () -> synchronous.write(0, LocalDisk.allocatePages(Disk.PAGE_BYTES)),
+                    directory::sync,
+                    directory::listFiles,
+                    directory::getSpace,
+                    () -> directory.rename("file", "renamed"),
+                    () -> directory.delete("file"),
+                    () -> directory.tryLock("second-lock")));
+        for (Directory.Mode mode : Directory.Mode.values()) {
+          operations.add(() -> directory.open("file", mode));
+        }
+        Files.move(mountPoint, path.resolve("hidden"));
+        Files.createDirectory(mountPoint);
+
+        assertThat(operations)
+            .allSatisfy(
+                operation ->
+                    assertThatThrownBy(operation)
+                        .isInstanceOf(DirectoryUnavailableException.class));
+        assertThat(mountPoint).isEmptyDirectory();
+
+        Files.move(path.resolve("hidden"), mountPoint, StandardCopyOption.REPLACE_EXISTING);
+        buffered.sync();
+        assertThat(directory.listFiles()).containsExactlyInAnyOrder("lock", "file");
+      }
+    }
+  }
+
+  @Test
+  void anotherDirectoryWithTheSameLockFileIsRefusedForGood() throws IOException {
+    try (LocalDirectory directory = new LocalDirectory(path, 1)) {
+      directory.tryLock("lock");
+      Files.delete(path.resolve("lock"));
+      Files.createFile(path.resolve("lock"));
+
+      assertThatThrownBy(() -> directory.open("file", Directory.Mode.WRITE))
+          .hasMessageContaining("has been replaced")
+          .isNotInstanceOf(RetryableIoException.class);
+    }
   }
 }

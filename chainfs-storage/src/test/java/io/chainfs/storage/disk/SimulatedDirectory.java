@@ -2,6 +2,7 @@ package io.chainfs.storage.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,6 +30,9 @@ final class SimulatedDirectory implements Directory {
   long capacityBytes = 1L << 40;
   boolean full;
   boolean failed;
+  boolean readsFailed;
+  boolean unmounted;
+  double errorRate;
   Predicate<String> failingSync;
   Function<String, IOException> syncErrorFactory;
   long operationsUntilCrash = Long.MAX_VALUE;
@@ -55,8 +59,8 @@ final class SimulatedDirectory implements Directory {
   }
 
   @Override
-  public void unlock() {
-    locks.clear();
+  public void unlock(String name) {
+    locks.remove(name);
   }
 
   @Override
@@ -72,6 +76,7 @@ final class SimulatedDirectory implements Directory {
       SimulatedFile created = new SimulatedFile();
       files.put(name, created);
       unsyncedChanges.add(() -> durableFiles.put(name, created));
+      failRandomly();
     }
     return new OpenFile(name, getFile(name), mode);
   }
@@ -93,6 +98,7 @@ final class SimulatedDirectory implements Directory {
           durableFiles.remove(source);
           durableFiles.put(target, file);
         });
+    failRandomly();
   }
 
   @Override
@@ -100,6 +106,7 @@ final class SimulatedDirectory implements Directory {
     beginOperation();
     files.remove(name);
     unsyncedChanges.add(() -> durableFiles.remove(name));
+    failRandomly();
   }
 
   @Override
@@ -181,6 +188,21 @@ final class SimulatedDirectory implements Directory {
     if (failed) {
       throw new IOException("simulated device failure");
     }
+    if (unmounted) {
+      throw new DirectoryUnavailableException(deviceId, null);
+    }
+    failRandomly();
+  }
+
+  /** Also called after an operation has had its effect. */
+  private void failRandomly() throws IOException {
+    if (errorRate > 0 && random.nextDouble() < errorRate) {
+      throw switch (random.nextInt(4)) {
+        case 0 -> new IOException("Input/output error");
+        case 1 -> new AccessDeniedException(deviceId);
+        default -> new DirectoryUnavailableException(deviceId, null);
+      };
+    }
   }
 
   private final class OpenFile implements DiskFile {
@@ -195,13 +217,17 @@ final class SimulatedDirectory implements Directory {
     }
 
     @Override
-    public long getSize() {
+    public long getSize() throws IOException {
+      failRandomly();
       return file.getSize();
     }
 
     @Override
     public void read(long position, ByteBuffer destination) throws IOException {
       beginOperation();
+      if (readsFailed) {
+        throw new IOException("Input/output error");
+      }
       readCount++;
       file.read(position, destination);
     }
@@ -237,7 +263,14 @@ final class SimulatedDirectory implements Directory {
         file.dropDirtySectors(random.nextBoolean());
         throw syncErrorFactory.apply(name);
       }
+      try {
+        failRandomly();
+      } catch (IOException error) {
+        file.dropDirtySectors(random.nextBoolean());
+        throw error;
+      }
       file.sync();
+      failRandomly();
     }
 
     @Override

@@ -203,6 +203,24 @@ public final class SimulatedDisk implements Disk {
     directory.failed = failed;
   }
 
+  /** Makes every read of file content fail. */
+  public void setReadsFailed(boolean failed) {
+    directory.readsFailed = failed;
+  }
+
+  /** Makes every operation fail as in a directory that is unmounted beneath its process. */
+  public void setUnmounted(boolean unmounted) {
+    directory.unmounted = unmounted;
+  }
+
+  /**
+   * Sets the probability that an operation fails, before or after its effect, with an I/O error, a
+   * permission error or a brief unmount. A failed sync may drop its dirty pages.
+   */
+  public void setErrorRate(double errorRate) {
+    directory.errorRate = errorRate;
+  }
+
   /** Simulates another program that takes all free space. */
   public void setFull(boolean full) {
     directory.full = full;
@@ -263,6 +281,12 @@ public final class SimulatedDisk implements Disk {
 
   public void truncateFile(String fileName, int size) {
     directory.files.get(fileName).truncate(size);
+  }
+
+  public void replaceFile(String fileName, byte[] content) {
+    directory.createDurably(fileName);
+    directory.files.get(fileName).write(0, ByteBuffer.wrap(content));
+    directory.files.get(fileName).sync();
   }
 
   public void removeFile(String fileName) {

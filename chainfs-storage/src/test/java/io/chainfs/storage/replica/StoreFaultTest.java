@@ -127,7 +127,7 @@ class StoreFaultTest {
     fixture.runBackgroundWork();
 
     assertThat(fixture.damagedReplicaIds).containsExactlyInAnyOrderElementsOf(expectedIds);
-    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+    assertThat(fixture.collectLoad().getFailedDiskCount()).as("the disk works again").isZero();
     for (long replicaId = 100; replicaId < 110; replicaId++) {
       fixture.createReplica(replicaId, 9000, true);
     }

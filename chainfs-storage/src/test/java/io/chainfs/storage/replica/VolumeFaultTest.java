@@ -12,6 +12,7 @@ import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class VolumeFaultTest {
@@ -78,6 +79,58 @@ class VolumeFaultTest {
     assertThat(fixture.store.listDamagedReplicas())
         .map(Replica::getReplicaId)
         .containsExactly(lost.getReplicaId());
+  }
+
+  @Test
+  void idleNodeNoticesAnUnmountedDataDiskAndUsesItAgain() throws Exception {
+    faultyDisk.setUnmounted(true);
+    fixture.collectLoad();
+    fixture.runBackgroundWork();
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+
+    faultyDisk.setUnmounted(false);
+    fixture.runBackgroundWork();
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isZero();
+    Replica added = createReplicaOn(faultyDisk);
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(added.getReplicaId(), 9000);
+  }
+
+  @Test
+  void olderCopyOfAFailedDiskStaysOutOfService() {
+    byte[] oldMarker = faultyDisk.readFile(VolumeMarker.NAME);
+    fixture.registerStore();
+    faultyDisk.setFailed(true);
+    fixture.collectLoad();
+    fixture.runBackgroundWork();
+    faultyDisk.setFailed(false);
+    faultyDisk.replaceFile(VolumeMarker.NAME, oldMarker);
+
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+  }
+
+  @Test
+  void unmountedJournalStallsFlushesUntilItReturns() throws Exception {
+    Replica log = fixture.createReplica(1, 300, false);
+    fixture.journalDisk.setUnmounted(true);
+    StoreFixture.appendContent(log, 300, false);
+    CompletableFuture<Void> sync = log.sync();
+    fixture.runBackgroundWork();
+    assertThat(sync).isNotDone();
+    assertThat(fixture.store.isJournalAvailable()).isFalse();
+    assertThat(
+            assertThrows(ChainFsException.class, () -> StoreFixture.appendContent(log, 1, false))
+                .getCode())
+        .isEqualTo(ErrorCode.DISK_FAILED);
+
+    fixture.journalDisk.setUnmounted(false);
+    fixture.runBackgroundWork();
+    assertThat(sync).isCompleted();
+    assertThat(fixture.storeFailure).isNull();
+    fixture.appendDurably(log, 300, false);
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(1, 900);
   }
 
   @Test

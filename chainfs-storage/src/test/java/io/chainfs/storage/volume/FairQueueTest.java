@@ -20,7 +20,10 @@ class FairQueueTest {
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = simulation.startProcess("host").getEventLoop();
   private final SimulatedDisk disk = new SimulatedDisk("disk", 1);
-  private final FairQueue queue = new FairQueue(1, 20, loop.nanoTime());
+  private final Volume volume =
+      new VolumeFactory(loop::nanoTime, 1, 20, 0)
+          .createVolume(disk, "device", new Directory.Space(0, 0));
+  private final FairQueue queue = volume.getQueue();
   private final Map<WorkClass, Integer> taskCounts = new EnumMap<>(WorkClass.class);
 
   @Test
@@ -56,9 +59,8 @@ class FairQueueTest {
   }
 
   private void keepBacklogged(WorkClass workClass) {
-    queue.submit(
+    volume.submit(
         loop,
-        disk,
         workClass,
         () -> {
           loop.execute(() -> keepBacklogged(workClass));
