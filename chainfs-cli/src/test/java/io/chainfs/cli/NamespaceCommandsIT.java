@@ -213,6 +213,24 @@ class NamespaceCommandsIT {
     assertThat(runner.expectSuccess("ls", "/partial"))
         .containsPattern(" 10 .*closed\n.* >=0 .*open");
     assertThat(runner.expectSuccess("du", "-s", "/partial")).startsWith(">=10 ");
+
+    String timeout = "--set=client.read.timeout=100ms";
+    for (String condition : List.of("--min-size=1", "--max-size=10")) {
+      CommandRunner.Result result = runner.runCommand("find", "/partial", condition, timeout);
+      assertThat(result.output()).isEqualTo("/partial/closed\n");
+      assertThat(result.errorOutput()).contains("cannot establish the length", "/partial/open");
+      assertThat(result.exitCode()).isEqualTo(1);
+    }
+    assertThat(runner.expectSuccess("find", "/partial", "--min-size=1", "--name=c*", timeout))
+        .isEqualTo("/partial/closed\n");
+    for (String command : List.of("stat", "cat", "tail", "checksum")) {
+      assertThat(runner.expectError(1, command, "/partial/open", timeout))
+          .contains("cannot establish the length");
+    }
+    runner.expectError(1, "get", "/partial/open", directory, timeout);
+    runner.expectError(1, "cp", "/partial/open", "/partial/copy", timeout);
+    assertThat(directory).isEmptyDirectory();
+    assertThat(runner.expectSuccess("find", "/partial", "--name=copy")).isEmpty();
   }
 
   @Test

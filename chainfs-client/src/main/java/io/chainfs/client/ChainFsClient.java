@@ -3,6 +3,7 @@ package io.chainfs.client;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.client.error.Errors;
+import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.config.ConfigurationException;
@@ -113,6 +114,33 @@ public final class ChainFsClient implements Closeable {
     return LoopCalls.call(loop, () -> client.getStatus(path, lengthMode));
   }
 
+  /**
+   * Returns a status of the same file whose length is not a lower bound. If that of {@code status}
+   * is one, asks the storage nodes again for up to {@code client.read.timeout}.
+   *
+   * @throws PathNotFoundException if the file is no longer at its path
+   */
+  public FileStatus resolveLength(FileStatus status) throws IOException {
+    if (!status.lengthIsLowerBound()) {
+      return status;
+    }
+    FileStatus current = getStatus(status.path());
+    if (current.fileId() != status.fileId()) {
+      throw Errors.createTypedException(
+          new ChainFsException(
+              ErrorCode.FILE_NOT_FOUND,
+              "fileId=%d is no longer at %s".formatted(status.fileId(), status.path())));
+    }
+    if (current.lengthIsLowerBound()) {
+      throw Errors.createTypedException(
+          new ChainFsException(
+              ErrorCode.PERMISSION_DENIED,
+              "below featureLevel=3, the length of an open file needs read access: "
+                  + status.path()));
+    }
+    return current;
+  }
+
   /** Returns the entries of all pages of a directory. */
   public List<FileStatus> listDirectory(String path) throws IOException {
     DirectoryPage page = listDirectory(path, "", 0);
@@ -195,10 +223,21 @@ public final class ChainFsClient implements Closeable {
     LoopCalls.call(loop, () -> client.concat(target, sourcePaths));
   }
 
-  /** Returns the totals of a path. The cost does not depend on the size of the tree. */
+  /**
+   * Returns the totals of a path without open blocks. The cost does not depend on the size of the
+   * tree.
+   */
   public DirectoryUsage getUsage(String path) throws IOException {
     PathArguments.checkEncoding(path);
     return LoopCalls.call(loop, () -> client.getUsage(path));
+  }
+
+  /**
+   * With {@link LengthMode#FLUSHED}, lists the tree so that the flushed bytes of open files count,
+   * and fails if the length of one is unknown.
+   */
+  public DirectoryUsage getUsage(String path, LengthMode lengthMode) throws IOException {
+    return lengthMode == LengthMode.SEALED ? getUsage(path) : new UsageWalk(this).readUsage(path);
   }
 
   /** Replaces both limits of a directory. Needs the role {@code ADMIN}. */

@@ -1,16 +1,34 @@
 package io.chainfs.flink;
 
+import io.chainfs.client.ChainFsClient;
 import io.chainfs.protocol.Limits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import org.apache.flink.core.fs.FileStatus;
 import org.apache.flink.core.fs.Path;
 
 /** Adapts the client's status to Flink's interface. */
-record FlinkFileStatus(URI fileSystemUri, io.chainfs.client.FileStatus status)
-    implements FileStatus {
+final class FlinkFileStatus implements FileStatus {
+  private final ChainFsClient client;
+  private final URI fileSystemUri;
+  private volatile io.chainfs.client.FileStatus status;
+
+  FlinkFileStatus(ChainFsClient client, URI fileSystemUri, io.chainfs.client.FileStatus status) {
+    this.client = client;
+    this.fileSystemUri = fileSystemUri;
+    this.status = status;
+  }
+
+  /** Flink cannot express a lower bound, so this asks the storage nodes again for such a length. */
   @Override
   public long getLen() {
-    return status.length();
+    try {
+      status = client.resolveLength(status);
+      return status.length();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 
   @Override
@@ -41,5 +59,10 @@ record FlinkFileStatus(URI fileSystemUri, io.chainfs.client.FileStatus status)
   @Override
   public Path getPath() {
     return new Path(fileSystemUri.getScheme(), fileSystemUri.getAuthority(), status.path());
+  }
+
+  @Override
+  public String toString() {
+    return status.toString();
   }
 }

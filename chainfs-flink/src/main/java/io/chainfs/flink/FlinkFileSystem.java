@@ -53,7 +53,8 @@ final class FlinkFileSystem extends FileSystem {
 
   @Override
   public FileStatus getFileStatus(Path path) throws IOException {
-    return new FlinkFileStatus(uri, translateErrors(() -> client.getStatus(toClientPath(path))));
+    return new FlinkFileStatus(
+        client, uri, translateErrors(() -> client.getStatus(toClientPath(path))));
   }
 
   /** Needs no storage node, even for an open file. */
@@ -74,7 +75,7 @@ final class FlinkFileSystem extends FileSystem {
       return new FileStatus[] {status};
     }
     return translateErrors(() -> client.listDirectory(toClientPath(path))).stream()
-        .map(entry -> new FlinkFileStatus(uri, entry))
+        .map(entry -> new FlinkFileStatus(client, uri, entry))
         .toArray(FileStatus[]::new);
   }
 

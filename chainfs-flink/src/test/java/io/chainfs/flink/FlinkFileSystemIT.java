@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.cli.cluster.ClusterSpec;
+import io.chainfs.cli.cluster.LocalCluster;
+import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.cluster.TemporaryCluster;
+import io.chainfs.cli.server.ServerRole;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URL;
@@ -32,7 +36,8 @@ import org.junit.jupiter.api.Test;
 
 /** Runs Flink's contract tests, and the cases that they lack, on a cluster of real processes. */
 class FlinkFileSystemIT {
-  private static final URI CLUSTER_URI = startCluster();
+  private static final LocalCluster CLUSTER = startCluster();
+  private static final URI CLUSTER_URI = CLUSTER.getUri();
 
   private final Path directory = new Path(CLUSTER_URI + "/" + UUID.randomUUID());
   private final Path targetPath = new Path(directory + "/part 10:30 %20");
@@ -113,6 +118,31 @@ class FlinkFileSystemIT {
   }
 
   @Test
+  void listedLengthOfAnUnavailableFileThrowsUntilItsNodesReturn() throws IOException {
+    FlinkFileSystemFactory factory = new FlinkFileSystemFactory();
+    factory.configure(Configuration.fromMap(Map.of("chainfs.client.read.timeout", "100ms")));
+    FileSystem fileSystem = directory.getFileSystem();
+    fileSystem.create(new Path(directory, "closed"), FileSystem.WriteMode.NO_OVERWRITE).close();
+    try (OutputStream log = fileSystem.create(targetPath, FileSystem.WriteMode.NO_OVERWRITE)) {
+      log.write(1);
+      log.flush();
+      FileStatus earlierEntry;
+      try {
+        for (LocalNode node : CLUSTER.getNodes(ServerRole.STORAGE)) {
+          node.kill();
+        }
+        FileStatus[] entries = factory.create(CLUSTER_URI).listStatus(directory);
+        assertThat(entries[0].getLen()).isZero();
+        assertThatThrownBy(entries[1]::getLen).hasMessageContaining("cannot establish the length");
+        earlierEntry = fileSystem.listStatus(directory)[1];
+      } finally {
+        CLUSTER.start();
+      }
+      assertThat(earlierEntry.getLen()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void logicalNameComesFromTheConfigurationAndReachesNoOtherCluster() throws IOException {
     FlinkFileSystemFactory factory = new FlinkFileSystemFactory();
     factory.configure(
@@ -158,13 +188,12 @@ class FlinkFileSystemIT {
   }
 
   /** A shutdown hook deletes the cluster. */
-  private static URI startCluster() {
+  private static LocalCluster startCluster() {
     try {
       return TemporaryCluster.start(
               Paths.get("target"),
               new ClusterSpec(3, 1, ClusterSpec.ANY_PORT, Map.of("storage.journal.size", "8MiB")))
-          .getCluster()
-          .getUri();
+          .getCluster();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -5,6 +5,7 @@ import io.chainfs.client.ClientSettings;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathExistsException;
+import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ClusterSummary;
@@ -181,13 +182,8 @@ public class BaseChainFileSystem extends FileSystem {
   public boolean rename(Path source, Path destination) throws IOException {
     statistics.incrementWriteOps(1);
     try {
-      try {
-        client.rename(toClientPath(source), toClientPath(destination));
-      } catch (PathExistsException e) {
-        client.rename(
-            toClientPath(source),
-            toClientPath(destination) + "/" + makeQualified(source).getName());
-      }
+      renameToPathOrDirectory(
+          toClientPath(source), toClientPath(destination), makeQualified(source).getName());
       return true;
     } catch (ChainFsException e) {
       return switch (e.getCode()) {
@@ -283,7 +279,8 @@ public class BaseChainFileSystem extends FileSystem {
 
   @Override
   public FileStatus getFileStatus(Path path) throws IOException {
-    return Conversions.convertStatus(uri, runQuery(() -> client.getStatus(toClientPath(path))));
+    return Conversions.convertStatus(
+        client, uri, runQuery(() -> client.getStatus(toClientPath(path))));
   }
 
   /** Needs no storage node, even for an open file. */
@@ -468,6 +465,23 @@ public class BaseChainFileSystem extends FileSystem {
     return CreateOptions.DEFAULT
         .withMode(applyUmask(permission, FsPermission.getFileDefault()).toShort())
         .withBlockSize(blockSize > 0 ? Math.max(blockSize, Limits.MIN_BLOCK_BYTES) : blockSize);
+  }
+
+  private void renameToPathOrDirectory(String source, String destination, String name)
+      throws IOException {
+    while (true) {
+      try {
+        client.rename(source, destination);
+        return;
+      } catch (PathExistsException destinationExists) {
+        try {
+          client.rename(source, destination + "/" + name);
+          return;
+        } catch (PathNotFoundException e) {
+          // One of the paths was removed between the calls. The next round tells which.
+        }
+      }
+    }
   }
 
   private FsPermission applyUmask(@Nullable FsPermission permission, FsPermission fallback) {

@@ -1,8 +1,11 @@
 package io.chainfs.hadoop;
 
+import io.chainfs.client.ChainFsClient;
 import io.chainfs.protocol.Limits;
 import java.net.URI;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.CompositeCrcFileChecksum;
 import org.apache.hadoop.fs.FileChecksum;
@@ -22,18 +25,43 @@ final class Conversions {
 
   private Conversions() {}
 
-  static FileStatus convertStatus(URI fileSystemUri, io.chainfs.client.FileStatus status) {
-    return new FileStatus(
-        status.length(),
-        status.directory(),
-        status.directory() ? 0 : Limits.REPLICA_COUNT,
-        status.blockSize(),
-        status.modificationTime().toEpochMilli(),
-        status.accessTime().toEpochMilli(),
-        new FsPermission((short) status.mode()),
-        status.owner(),
-        status.group(),
-        new Path(fileSystemUri.getScheme(), fileSystemUri.getAuthority(), status.path()));
+  static FileStatus convertStatus(
+      ChainFsClient client, URI fileSystemUri, io.chainfs.client.FileStatus status) {
+    FileStatus attributes =
+        new FileStatus(
+            status.lengthIsLowerBound() ? UnknownLengthStatus.UNKNOWN_LENGTH : status.length(),
+            status.directory(),
+            status.directory() ? 0 : Limits.REPLICA_COUNT,
+            status.blockSize(),
+            status.modificationTime().toEpochMilli(),
+            status.accessTime().toEpochMilli(),
+            new FsPermission((short) status.mode()),
+            status.owner(),
+            status.group(),
+            new Path(fileSystemUri.getScheme(), fileSystemUri.getAuthority(), status.path()));
+    return status.lengthIsLowerBound()
+        ? new UnknownLengthStatus(attributes, client, status)
+        : attributes;
+  }
+
+  /** Returns locations for every byte of a file, or null for a directory. */
+  static BlockLocation @Nullable [] convertLocations(
+      io.chainfs.client.FileStatus status, List<io.chainfs.client.BlockLocation> blocks) {
+    if (status.directory()) {
+      return null;
+    }
+    List<BlockLocation> locations = new ArrayList<>();
+    long endOffset = 0;
+    for (var block : blocks) {
+      locations.add(convertLocation(block));
+      endOffset = block.offset() + block.length();
+    }
+    if (endOffset < status.length()) {
+      // FileInputFormat needs a location for each byte, even of an unreadable or deleted file.
+      locations.add(
+          new BlockLocation(new String[0], new String[0], endOffset, status.length() - endOffset));
+    }
+    return locations.toArray(BlockLocation[]::new);
   }
 
   static BlockLocation convertLocation(io.chainfs.client.BlockLocation block) {

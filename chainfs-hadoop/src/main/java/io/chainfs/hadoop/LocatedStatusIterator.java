@@ -9,11 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Queue;
-import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.PathFilter;
 import org.apache.hadoop.fs.RemoteIterator;
-import org.jspecify.annotations.Nullable;
 
 /** Adds block locations to a listing, for a batch of entries at a time. */
 final class LocatedStatusIterator implements RemoteIterator<LocatedFileStatus> {
@@ -54,36 +52,19 @@ final class LocatedStatusIterator implements RemoteIterator<LocatedFileStatus> {
   private void locateBatch() throws IOException {
     while (batch.size() < BATCH_SIZE && entries.hasNext()) {
       FileStatus entry = entries.takeEntry();
-      if (filter.accept(Conversions.convertStatus(fileSystemUri, entry).getPath())) {
+      if (filter.accept(Conversions.convertStatus(client, fileSystemUri, entry).getPath())) {
         batch.add(entry);
       }
     }
     var locations = HadoopErrors.call(() -> client.getBlockLocations(batch)).iterator();
     for (FileStatus entry : batch) {
+      var status = Conversions.convertStatus(client, fileSystemUri, entry);
+      var blocks = Conversions.convertLocations(entry, locations.next());
       locatedEntries.add(
-          new LocatedFileStatus(
-              Conversions.convertStatus(fileSystemUri, entry),
-              convertLocations(entry, locations.next())));
+          status instanceof UnknownLengthStatus unknown
+              ? unknown
+              : new LocatedFileStatus(status, blocks));
     }
     batch.clear();
-  }
-
-  private static BlockLocation @Nullable [] convertLocations(
-      FileStatus entry, List<io.chainfs.client.BlockLocation> blocks) {
-    if (entry.directory()) {
-      return null;
-    }
-    List<BlockLocation> locations = new ArrayList<>();
-    long endOffset = 0;
-    for (var block : blocks) {
-      locations.add(Conversions.convertLocation(block));
-      endOffset = block.offset() + block.length();
-    }
-    if (endOffset < entry.length()) {
-      // FileInputFormat needs a location for each byte, even of an unreadable or deleted file.
-      locations.add(
-          new BlockLocation(new String[0], new String[0], endOffset, entry.length() - endOffset));
-    }
-    return locations.toArray(BlockLocation[]::new);
   }
 }

@@ -44,7 +44,7 @@ final class StatusIterator implements RemoteIterator<FileStatus> {
 
   @Override
   public FileStatus next() throws IOException {
-    return Conversions.convertStatus(fileSystemUri, takeEntry());
+    return Conversions.convertStatus(client, fileSystemUri, takeEntry());
   }
 
   io.chainfs.client.FileStatus takeEntry() throws IOException {

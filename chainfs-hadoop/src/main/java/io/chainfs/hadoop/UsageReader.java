@@ -1,11 +1,9 @@
 package io.chainfs.hadoop;
 
 import io.chainfs.client.ChainFsClient;
-import io.chainfs.client.DirectoryPage;
 import io.chainfs.client.DirectoryUsage;
-import io.chainfs.client.FileStatus;
+import io.chainfs.client.LengthMode;
 import io.chainfs.client.Quota;
-import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.protocol.Limits;
 import java.io.IOException;
 import org.apache.hadoop.fs.ContentSummary;
@@ -19,9 +17,6 @@ final class UsageReader {
   private static final long NO_QUOTA = -1;
 
   private final ChainFsClient client;
-  private long length;
-  private long fileCount;
-  private long directoryCount;
 
   UsageReader(ChainFsClient client) {
     this.client = client;
@@ -38,38 +33,17 @@ final class UsageReader {
         .build();
   }
 
-  /** Lists the tree, so that the flushed bytes of open files count. */
+  /** Includes the flushed bytes of open files. */
   ContentSummary readContentSummary(String path) throws IOException {
-    Quota quota = client.getUsage(path).quota();
-    addTree(client.getStatus(path));
+    DirectoryUsage usage = client.getUsage(path, LengthMode.FLUSHED);
     return new ContentSummary.Builder()
-        .length(length)
-        .fileCount(fileCount)
-        .directoryCount(directoryCount)
-        .spaceConsumed(convertToSpace(length))
-        .quota(getEntryQuota(quota))
-        .spaceQuota(getSpaceQuota(quota))
+        .length(usage.length())
+        .fileCount(usage.fileCount())
+        .directoryCount(usage.directoryCount())
+        .spaceConsumed(convertToSpace(usage.length()))
+        .quota(getEntryQuota(usage.quota()))
+        .spaceQuota(getSpaceQuota(usage.quota()))
         .build();
-  }
-
-  private void addTree(FileStatus root) throws IOException {
-    if (!root.directory()) {
-      length += root.length();
-      fileCount++;
-      return;
-    }
-    directoryCount++;
-    try {
-      DirectoryPage page = null;
-      do {
-        page = client.listDirectory(root.path(), page == null ? "" : page.nextStartAfter(), 0);
-        for (FileStatus entry : page.entries()) {
-          addTree(entry);
-        }
-      } while (page.hasMore());
-    } catch (PathNotFoundException e) {
-      // A directory that was deleted meanwhile has no further entries.
-    }
   }
 
   private static long getEntryQuota(Quota quota) {

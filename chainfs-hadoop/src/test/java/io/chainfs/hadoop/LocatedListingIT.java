@@ -2,8 +2,6 @@ package io.chainfs.hadoop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.cli.cluster.LocalNode;
-import io.chainfs.cli.server.ServerRole;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.fs.BlockLocation;
@@ -49,25 +47,14 @@ class LocatedListingIT {
   }
 
   @Test
-  void openFileWithoutALiveReplicaDoesNotFailItsDirectory() throws IOException {
-    Path directory = new Path("/unavailable");
+  void locationsCoverTheFlushedBytesOfAnOpenFile() throws IOException {
+    Path directory = new Path("/located-open");
     try (FSDataOutputStream log = fileSystem.create(new Path(directory, "log"))) {
       log.writeBytes("flushed");
       log.hsync();
       assertThat(fileSystem.listLocatedStatus(directory).next().getBlockLocations())
           .extracting(location -> List.of(location.getLength(), (long) location.getHosts().length))
           .containsExactly(List.of(7L, 3L));
-      try {
-        for (LocalNode node : SharedCluster.CLUSTER.getNodes(ServerRole.STORAGE)) {
-          node.kill();
-        }
-
-        assertThat(ContractTestUtils.toList(fileSystem.listFiles(directory, true))).hasSize(1);
-        assertThat(fileSystem.globStatus(new Path(directory, "*"))).hasSize(1);
-        assertThat(fileSystem.getContentSummary(directory).getFileCount()).isEqualTo(1);
-      } finally {
-        SharedCluster.CLUSTER.start();
-      }
     }
   }
 }

@@ -23,6 +23,7 @@ public final class BlockTokens {
   private static final byte READ_SCOPE = 1;
   private static final byte PIPELINE_SCOPE = 2;
   private static final byte LENGTH_SCOPE = 3;
+  private static final byte LENGTH_QUERY_SCOPE = 4;
 
   private final List<ByteString> keys;
   private final List<Mac> macs;
@@ -46,6 +47,12 @@ public final class BlockTokens {
         macs.get(0), READ_SCOPE, encodeLong(blockId), nowMillis + LIFETIME.toMillis());
   }
 
+  /** Returns a token that permits asking for the block's length, but not reading it. */
+  public ByteString createLengthQueryToken(long blockId, long nowMillis) {
+    return createToken(
+        macs.get(0), LENGTH_QUERY_SCOPE, encodeLong(blockId), nowMillis + LIFETIME.toMillis());
+  }
+
   /** Returns the pipeline with a token that covers its members, sources and stamps. */
   public Pipeline signPipeline(Pipeline pipeline, long nowMillis) {
     long expiryMillis = nowMillis + LIFETIME.toMillis();
@@ -63,31 +70,34 @@ public final class BlockTokens {
   }
 
   public void verifyLength(long blockId, ReplicaLength length) throws ChainFsException {
-    verifyToken(length.getSignature(), LENGTH_SCOPE, encodeLength(blockId, length), blockId, 0);
+    verifyToken(length.getSignature(), encodeLength(blockId, length), blockId, 0, LENGTH_SCOPE);
   }
 
   public void verifyReadToken(ByteString token, long blockId, long nowMillis)
       throws ChainFsException {
-    verifyToken(token, READ_SCOPE, encodeLong(blockId), blockId, nowMillis);
+    verifyToken(token, encodeLong(blockId), blockId, nowMillis, READ_SCOPE);
+  }
+
+  /** Also accepts a read token. */
+  public void verifyLengthQueryToken(ByteString token, long blockId, long nowMillis)
+      throws ChainFsException {
+    verifyToken(token, encodeLong(blockId), blockId, nowMillis, READ_SCOPE, LENGTH_QUERY_SCOPE);
   }
 
   public void verifyPipeline(Pipeline pipeline, long nowMillis) throws ChainFsException {
     verifyToken(
         pipeline.getToken(),
-        PIPELINE_SCOPE,
         encodePipeline(pipeline),
         pipeline.getBlockId(),
-        nowMillis);
+        nowMillis,
+        PIPELINE_SCOPE);
   }
 
   private void verifyToken(
-      ByteString token, byte scope, byte[] subject, long blockId, long nowMillis)
+      ByteString token, byte[] subject, long blockId, long nowMillis, byte... scopes)
       throws ChainFsException {
     long expiryMillis = token.size() == TOKEN_BYTES ? token.asReadOnlyByteBuffer().getLong() : 0;
-    if (macs.stream()
-        .map(mac -> createToken(mac, scope, subject, expiryMillis))
-        .noneMatch(
-            expected -> MessageDigest.isEqual(expected.toByteArray(), token.toByteArray()))) {
+    if (!isSigned(token, subject, expiryMillis, scopes)) {
       throw new ChainFsException(
           ErrorCode.PERMISSION_DENIED, "invalid block token for blockId=" + blockId);
     }
@@ -95,6 +105,18 @@ public final class BlockTokens {
       throw new ChainFsException(
           ErrorCode.PERMISSION_DENIED, "expired block token for blockId=" + blockId);
     }
+  }
+
+  private boolean isSigned(ByteString token, byte[] subject, long expiryMillis, byte[] scopes) {
+    for (Mac mac : macs) {
+      for (byte scope : scopes) {
+        ByteString expected = createToken(mac, scope, subject, expiryMillis);
+        if (MessageDigest.isEqual(expected.toByteArray(), token.toByteArray())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static Mac createMac(ByteString key) {

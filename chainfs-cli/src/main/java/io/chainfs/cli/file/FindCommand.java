@@ -1,11 +1,13 @@
 package io.chainfs.cli.file;
 
 import io.chainfs.cli.client.ClientCommand;
-import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.OutputOptions;
+import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.config.Setting;
+import io.chainfs.protocol.ChainFsException;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
@@ -84,18 +86,31 @@ public final class FindCommand extends ClientCommand {
 
   @Mixin OutputOptions output;
 
+  private long minLength;
+  private long maxLength = Long.MAX_VALUE;
+
   @Override
   protected void runCommand() throws IOException {
+    if (minSize != null) {
+      minLength = Setting.ofSize("--min-size", "0", "").parse(minSize);
+    }
+    if (maxSize != null) {
+      maxLength = Setting.ofSize("--max-size", "0", "").parse(maxSize);
+    }
     Predicate<FileStatus> filter = createFilter();
     OutputOptions.EntrySource<FileStatus> source =
         printer -> {
-          IoConsumer<FileStatus> visitor =
-              entry -> {
-                if (filter.test(entry)) {
-                  printer.accept(entry);
-                }
-              };
-          forEachPath(paths, root -> root.visitTree(getLengthMode(), maxDepth, visitor));
+          forEachPath(
+              paths,
+              root ->
+                  root.visitTree(
+                      hasSizeCondition() ? LengthMode.FLUSHED : LengthMode.SEALED,
+                      maxDepth,
+                      entry -> {
+                        if (filter.test(entry) && matchesSize(root.client(), entry)) {
+                          printer.accept(entry);
+                        }
+                      }));
           return Map.of();
         };
     if (nulTerminated) {
@@ -105,8 +120,30 @@ public final class FindCommand extends ClientCommand {
     }
   }
 
-  private LengthMode getLengthMode() {
-    return minSize == null && maxSize == null ? LengthMode.SEALED : LengthMode.FLUSHED;
+  private boolean hasSizeCondition() {
+    return minSize != null || maxSize != null;
+  }
+
+  /** Reports an error if the answer depends on a length that is unknown. */
+  private boolean matchesSize(ChainFsClient client, FileStatus entry) throws IOException {
+    if (!hasSizeCondition()) {
+      return true;
+    }
+    if (entry.directory() || entry.length() > maxLength) {
+      return false;
+    }
+    if (maxSize == null && entry.length() >= minLength) {
+      return true;
+    }
+    try {
+      long length = client.resolveLength(entry).length();
+      return length >= minLength && length <= maxLength;
+    } catch (PathNotFoundException e) {
+      return false;
+    } catch (ChainFsException e) {
+      reportError(e);
+      return false;
+    }
   }
 
   private Predicate<FileStatus> createFilter() {
@@ -119,17 +156,6 @@ public final class FindCommand extends ClientCommand {
     if (nameGlob != null) {
       PathMatcher matcher = compileGlob(nameGlob);
       filter = filter.and(entry -> matcher.matches(Path.of(entry.getName())));
-    }
-    if (minSize != null) {
-      long length = Setting.ofSize("--min-size", "0", "").parse(minSize);
-      filter = filter.and(entry -> !entry.directory() && entry.length() >= length);
-    }
-    if (maxSize != null) {
-      long length = Setting.ofSize("--max-size", "0", "").parse(maxSize);
-      filter =
-          filter.and(
-              entry ->
-                  !entry.directory() && !entry.lengthIsLowerBound() && entry.length() <= length);
     }
     // A flush does not change the modification time, so an open file counts as just modified.
     if (minAge != null) {

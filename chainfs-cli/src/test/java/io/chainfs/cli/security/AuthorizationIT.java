@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.client.ChainFsAdmin;
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.CreateOptions;
 import io.chainfs.client.error.PermissionDeniedException;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.FrameType;
@@ -125,6 +126,26 @@ class AuthorizationIT extends SecureClusterTestBase {
     assertDenied("needs read access", () -> owner.open(path));
     owner.setMode(path, 0);
     assertContent(connectClient(Role.ADMIN, "operator"), path, CONTENT);
+  }
+
+  @Test
+  void flushedLengthNeedsNoReadAccessAndGivesNone() throws IOException {
+    String directory = createDirectory(0755);
+    String path = directory + "/log";
+    ChainFsClient owner = connectClient(Role.USER, "ingest");
+    ChainFsClient other = connectClient(Role.USER, "guest");
+    try (OutputStream log = owner.create(path, CreateOptions.DEFAULT.withMode(0600))) {
+      log.write(CONTENT);
+      log.flush();
+
+      assertThat(other.getStatus(path).length()).isEqualTo(CONTENT.length);
+      assertThat(other.listDirectory(directory).get(0).length()).isEqualTo(CONTENT.length);
+      LocateBlocksRequest request =
+          LocateBlocksRequest.newBuilder().setPath(path).setLengthOnly(true).build();
+      LocatedBlock block =
+          other.getAdmin().callLeader(NamespaceMethods.LOCATE_BLOCKS, request).getBlocks(0);
+      assertDenied("invalid block token", () -> readReplica(other, block.getReplicas(0), block));
+    }
   }
 
   @Test

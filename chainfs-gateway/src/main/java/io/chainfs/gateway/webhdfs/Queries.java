@@ -9,10 +9,13 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.DirectoryPage;
 import io.chainfs.client.DirectoryUsage;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.LengthMode;
+import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ClusterSummary;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -57,8 +60,8 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
   }
 
   /** HDFS counts replica bytes and the directory itself, and reports -1 for an absent quota. */
-  void sendUsage(String fieldName) throws IOException {
-    DirectoryUsage usage = client.getUsage(path);
+  void sendUsage(String fieldName, LengthMode lengthMode) throws IOException {
+    DirectoryUsage usage = client.getUsage(path, lengthMode);
     Long maxEntries = usage.quota().maxEntries();
     Long maxBytes = usage.quota().maxBytes();
     exchange.sendJson(
@@ -110,13 +113,23 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
         : new DirectoryPage(List.of(status), false, "");
   }
 
-  private static List<ObjectNode> convertEntries(FileStatus listed, DirectoryPage page) {
-    return page.entries().stream()
-        .map(entry -> convertStatus(entry, listed.directory() ? entry.getName() : ""))
-        .toList();
+  private List<ObjectNode> convertEntries(FileStatus listed, DirectoryPage page)
+      throws IOException {
+    List<ObjectNode> entries = new ArrayList<>();
+    for (FileStatus entry : page.entries()) {
+      try {
+        entries.add(convertStatus(entry, listed.directory() ? entry.getName() : ""));
+      } catch (PathNotFoundException e) {
+        // The file was deleted or renamed while its length was unknown.
+      }
+    }
+    return entries;
   }
 
-  private static ObjectNode convertStatus(FileStatus status, String pathSuffix) {
+  /** WebHDFS cannot express an unknown length, so only a caller that asks gets a lower bound. */
+  private ObjectNode convertStatus(FileStatus listed, String pathSuffix) throws IOException {
+    FileStatus status =
+        exchange.getFlag("allowlowerbound", false) ? listed : client.resolveLength(listed);
     return createObject()
         .put("pathSuffix", pathSuffix)
         .put("type", status.directory() ? "DIRECTORY" : "FILE")

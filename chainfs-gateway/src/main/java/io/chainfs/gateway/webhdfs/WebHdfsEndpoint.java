@@ -1,6 +1,7 @@
 package io.chainfs.gateway.webhdfs;
 
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.LengthMode;
 import io.chainfs.gateway.support.Exchange;
 import java.io.IOException;
 
@@ -29,8 +30,8 @@ public final class WebHdfsEndpoint {
       case "GET GETFILESTATUS" -> queries.sendStatus();
       case "GET LISTSTATUS" -> queries.sendListing();
       case "GET LISTSTATUS_BATCH" -> queries.sendListingPage();
-      case "GET GETCONTENTSUMMARY" -> queries.sendUsage("ContentSummary");
-      case "GET GETQUOTAUSAGE" -> queries.sendUsage("QuotaUsage");
+      case "GET GETCONTENTSUMMARY" -> queries.sendUsage("ContentSummary", LengthMode.FLUSHED);
+      case "GET GETQUOTAUSAGE" -> queries.sendUsage("QuotaUsage", LengthMode.SEALED);
       case "GET GETFILECHECKSUM" -> queries.sendChecksum();
       case "GET GETFILEBLOCKLOCATIONS" -> queries.sendBlockLocations();
       case "GET GETSTATUS" -> queries.sendCapacity();

@@ -28,6 +28,8 @@ import io.chainfs.protocol.message.ConcatRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.LocateBlocksRequest;
+import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.RecordVisibleLengthRequest;
@@ -43,6 +45,9 @@ final class NamespaceHandlers {
   private static final int MAX_REQUEST_BYTES = 64 << 10;
 
   private static final int MAX_CONCAT_REQUEST_BYTES = 2 << 20;
+
+  /** Below this feature level, a storage node may not know length query tokens. */
+  private static final int LENGTH_ONLY_LEVEL = 3;
 
   private interface Query<Q, R> {
     R run(Caller caller, Q request) throws ChainFsException;
@@ -189,12 +194,20 @@ final class NamespaceHandlers {
             context
                 .awaitReadBarrier(RequestClass.BULK)
                 .thenCompose(confirmed -> runQuery(reader::listDirectory, peer, request)));
-    registerHandler(
-        NamespaceMethods.LOCATE_BLOCKS,
-        (peer, request) ->
-            queryBatcher
-                .submitQuery(() -> runQuery(reader::findBlocks, peer, request))
-                .thenApply(page -> page.createResponse(leader::isDegraded, this::createReadToken)));
+    registerHandler(NamespaceMethods.LOCATE_BLOCKS, this::locateBlocks);
+  }
+
+  private CompletableFuture<LocateBlocksResponse> locateBlocks(
+      PeerIdentity peer, LocateBlocksRequest request) throws ChainFsException {
+    if (request.getLengthOnly() && state.getSummary().getFormatVersion() < LENGTH_ONLY_LEVEL) {
+      return locateBlocks(peer, request.toBuilder().clearLengthOnly().build());
+    }
+    return queryBatcher
+        .submitQuery(() -> runQuery(state.getReader()::findBlocks, peer, request))
+        .thenApply(
+            page ->
+                page.createResponse(
+                    leader::isDegraded, blockId -> createToken(blockId, request.getLengthOnly())));
   }
 
   private <Q extends MessageLite, R extends MessageLite> void registerHandler(
@@ -350,8 +363,11 @@ final class NamespaceHandlers {
     return getTokens().signPipeline(pipeline, context.getEventLoop().currentTimeMillis());
   }
 
-  private ByteString createReadToken(long blockId) {
-    return getTokens().createReadToken(blockId, context.getEventLoop().currentTimeMillis());
+  private ByteString createToken(long blockId, boolean lengthOnly) {
+    long nowMillis = context.getEventLoop().currentTimeMillis();
+    return lengthOnly
+        ? getTokens().createLengthQueryToken(blockId, nowMillis)
+        : getTokens().createReadToken(blockId, nowMillis);
   }
 
   /** The first log entry sets the key, so it exists whenever a block does. */

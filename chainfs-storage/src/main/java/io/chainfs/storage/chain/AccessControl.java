@@ -91,6 +91,14 @@ public final class AccessControl {
     }
   }
 
+  public void checkLengthQuery(PeerIdentity peer, long blockId, ByteString token)
+      throws ChainFsException {
+    BlockTokens verifier = checkServing();
+    if (peer.role() != Role.NODE) {
+      verifier.verifyLengthQueryToken(token, blockId, loop.currentTimeMillis());
+    }
+  }
+
   /** Checks that the peer may fill this node's replica of the pipeline up to {@code length}. */
   void checkWrite(PeerIdentity peer, Pipeline pipeline, int memberIndex, long length)
       throws ChainFsException {

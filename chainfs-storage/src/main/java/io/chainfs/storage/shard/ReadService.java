@@ -107,7 +107,7 @@ public final class ReadService {
 
   public CompletableFuture<ReplicaLength> awaitLength(
       PeerIdentity peer, GetReplicaLengthRequest request) throws ChainFsException {
-    access.checkRead(peer, request.getBlockId(), request.getToken());
+    access.checkLengthQuery(peer, request.getBlockId(), request.getToken());
     ReplicaLength current = getLength(request);
     if (current.getSealed()
         || current.getLength() > request.getKnownLength()

@@ -135,7 +135,7 @@ final class StatusReader {
       FileInfo file, LengthSource source, Map<FileVersion, Long> lengths) {
     return source
         .queryLength(file)
-        // Storage nodes tell lengths only to clients that may read the file.
+        // Below feature level 3, only clients that may read the file get its length.
         .exceptionallyCompose(
             error ->
                 hasCode(error, ErrorCode.PERMISSION_DENIED)

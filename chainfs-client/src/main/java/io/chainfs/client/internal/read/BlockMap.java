@@ -30,6 +30,7 @@ final class BlockMap {
   private static final int MAX_CACHED_BLOCK_COUNT = 4096;
 
   private final ReadContext context;
+  private final boolean lengthOnly;
   private final NavigableMap<Long, LocatedBlock> sealedBlocksByOffset = new TreeMap<>();
   private List<LocatedBlock> openBlocks = List.of();
   private CompletableFuture<Void> pendingFetch = completedFuture(null);
@@ -41,13 +42,14 @@ final class BlockMap {
   private long lastAppliedTailFetch;
   private @Nullable ChainFsException failure;
 
-  private BlockMap(ReadContext context) {
+  private BlockMap(ReadContext context, boolean lengthOnly) {
+    this.lengthOnly = lengthOnly;
     this.context = context;
   }
 
   static CompletableFuture<BlockMap> load(
       ReadContext context, LocateBlocksRequest.Builder request) {
-    BlockMap blocks = new BlockMap(context);
+    BlockMap blocks = new BlockMap(context, request.getLengthOnly());
     return blocks
         .fetchPage(request)
         .thenCompose(
@@ -184,7 +186,7 @@ final class BlockMap {
         .metadata()
         .call(
             NamespaceMethods.LOCATE_BLOCKS,
-            request.setLimit(PAGE_BLOCK_COUNT).build(),
+            request.setLimit(PAGE_BLOCK_COUNT).setLengthOnly(lengthOnly).build(),
             context.readTimeout());
   }
 

@@ -59,7 +59,8 @@ public final class ReadSession {
             LocateBlocksRequest.newBuilder()
                 .setFileId(file.getFileId())
                 .setTruncationCount(file.getTruncationCount())
-                .setOffset(file.getSealedLength()))
+                .setOffset(file.getSealedLength())
+                .setLengthOnly(true))
         .thenCompose(
             blocks ->
                 new LengthResolution(context, blocks, retryTimeout)

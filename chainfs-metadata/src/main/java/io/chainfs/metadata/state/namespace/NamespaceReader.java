@@ -88,7 +88,10 @@ public final class NamespaceReader {
         request.getFileId() == 0
             ? tables.namespace.resolvePath(caller, request.getPath())
             : tables.namespace.resolveFileId(caller, request.getFileId());
-    Inode file = requireReadableFile(caller, resolved);
+    Inode file =
+        request.getLengthOnly()
+            ? resolved.requireFile().inode()
+            : requireReadableFile(caller, resolved);
     if (request.hasTruncationCount() && request.getTruncationCount() != file.getTruncationCount()) {
       throw new ChainFsException(
           FILE_TRUNCATED, "file was truncated after it was opened: " + resolved.path());

@@ -1,0 +1,43 @@
+package io.chainfs.client;
+
+import io.chainfs.client.error.PathNotFoundException;
+import java.io.IOException;
+
+/** One traversal of a tree that sums the flushed lengths of its files. */
+final class UsageWalk {
+  private final ChainFsClient client;
+  private long length;
+  private long fileCount;
+  private long directoryCount;
+
+  UsageWalk(ChainFsClient client) {
+    this.client = client;
+  }
+
+  DirectoryUsage readUsage(String path) throws IOException {
+    DirectoryUsage policies = client.getUsage(path);
+    addTree(client.getStatus(path));
+    return new DirectoryUsage(
+        length, fileCount, directoryCount, policies.quota(), policies.retention());
+  }
+
+  private void addTree(FileStatus root) throws IOException {
+    if (!root.directory()) {
+      length += client.resolveLength(root).length();
+      fileCount++;
+      return;
+    }
+    DirectoryPage page = null;
+    do {
+      page = client.listDirectory(root.path(), page == null ? "" : page.nextStartAfter(), 0);
+      for (FileStatus entry : page.entries()) {
+        try {
+          addTree(entry);
+        } catch (PathNotFoundException e) {
+          // The entry was deleted or renamed after the listing.
+        }
+      }
+    } while (page.hasMore());
+    directoryCount++;
+  }
+}
