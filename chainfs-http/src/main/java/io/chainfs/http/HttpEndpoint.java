@@ -12,14 +12,16 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * A server's read-only HTTP interface: /metrics, /health, /ready and added pages. Thread-safe.
@@ -27,16 +29,18 @@ import java.util.function.Supplier;
  */
 public final class HttpEndpoint implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 64;
+
+  /** Holds a percent-encoded path of the maximum length. */
+  private static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
+
   private static final String PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4";
 
   private final MeterRegistry meterRegistry;
-  private final Map<String, Supplier<CompletableFuture<Page>>> routes;
+  private final Map<String, Route> routes;
   private final Network.Listener listener;
 
   private HttpEndpoint(
-      MeterRegistry meterRegistry,
-      Map<String, Supplier<CompletableFuture<Page>>> routes,
-      Network.Listener listener) {
+      MeterRegistry meterRegistry, Map<String, Route> routes, Network.Listener listener) {
     this.meterRegistry = meterRegistry;
     this.routes = routes;
     this.listener = listener;
@@ -46,7 +50,7 @@ public final class HttpEndpoint implements AutoCloseable {
   public static HttpEndpoint start(
       Settings settings, NettyTransport transport, BooleanSupplier ready) throws IOException {
     String address = settings.get(TransportSettings.HTTP_ADDRESS);
-    Map<String, Supplier<CompletableFuture<Page>>> routes = new ConcurrentHashMap<>();
+    Map<String, Route> routes = new ConcurrentHashMap<>();
     if (address.isEmpty()) {
       return new HttpEndpoint(new SimpleMeterRegistry(), routes, () -> {});
     }
@@ -56,17 +60,22 @@ public final class HttpEndpoint implements AutoCloseable {
     new UptimeMetrics().bindTo(registry);
     routes.put(
         "/metrics",
-        () ->
+        query ->
             CompletableFuture.completedFuture(
                 new Page(HttpResponseStatus.OK, PROMETHEUS_CONTENT_TYPE, registry.scrape())));
-    routes.put("/health", () -> reportCondition(true));
-    routes.put("/ready", () -> reportCondition(ready.getAsBoolean()));
+    routes.put("/health", query -> reportCondition(true));
+    routes.put("/ready", query -> reportCondition(ready.getAsBoolean()));
+    HostCheck hostCheck = new HostCheck(settings);
     Network.Listener listener =
         transport.listenWithPipeline(
             address,
             settings,
             MAX_CONNECTIONS,
-            pipeline -> pipeline.addLast(new HttpServerCodec(), new HttpRequestHandler(routes)));
+            pipeline ->
+                pipeline.addLast(
+                    new HttpServerCodec(
+                        new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
+                    new HttpRequestHandler(routes, hostCheck)));
     transport
         .findTlsContext()
         .ifPresent(
@@ -83,13 +92,22 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   /**
-   * Serves HTML at {@code path}. Browsers allow it inline styles, but no scripts or other assets.
-   * Under TLS it requires the role {@code ADMIN}, because it may show any user's file names.
+   * Serves HTML at {@code path}, rendered from the query parameters. Browsers allow it inline
+   * styles and added scripts, but no other assets. Under TLS it requires the role {@code ADMIN},
+   * because it may show any user's file names.
    */
-  public void addPage(String path, Supplier<CompletableFuture<String>> html) {
+  public void addPage(
+      String path, Function<Map<String, List<String>>, CompletableFuture<String>> html) {
     routes.put(
         path,
-        () -> html.get().thenApply(body -> new Page(HttpResponseStatus.OK, "text/html", body)));
+        query ->
+            html.apply(query)
+                .thenApply(body -> new Page(HttpResponseStatus.OK, "text/html", body)));
+  }
+
+  public void addScript(String path, String script) {
+    Page page = new Page(HttpResponseStatus.OK, "text/javascript", script);
+    routes.put(path, query -> CompletableFuture.completedFuture(page));
   }
 
   @Override

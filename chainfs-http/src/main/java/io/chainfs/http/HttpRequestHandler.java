@@ -5,6 +5,7 @@ import io.chainfs.transport.netty.TlsContext;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -13,11 +14,11 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,10 +30,12 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
   /** The paths that a monitoring system may read with a user certificate. */
   private static final Set<String> MONITORING_PATHS = Set.of("/metrics", "/health", "/ready");
 
-  private final Map<String, Supplier<CompletableFuture<Page>>> routes;
+  private final Map<String, Route> routes;
+  private final HostCheck hostCheck;
   private boolean awaitingRequest = true;
 
-  HttpRequestHandler(Map<String, Supplier<CompletableFuture<Page>>> routes) {
+  HttpRequestHandler(Map<String, Route> routes, HostCheck hostCheck) {
+    this.hostCheck = hostCheck;
     this.routes = routes;
   }
 
@@ -80,12 +83,26 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
       return refuseRequest(HttpResponseStatus.METHOD_NOT_ALLOWED);
     }
-    String path = new QueryStringDecoder(request.uri()).rawPath();
-    if (!admin && !MONITORING_PATHS.contains(path)) {
-      return refuseRequest(HttpResponseStatus.FORBIDDEN);
+    QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+    if (!MONITORING_PATHS.contains(uri.rawPath())) {
+      if (!admin) {
+        return refuseRequest(HttpResponseStatus.FORBIDDEN);
+      }
+      if (!hostCheck.isAllowed(request.headers().get(HttpHeaderNames.HOST, "localhost"))) {
+        return CompletableFuture.completedFuture(hostCheck.createRefusal());
+      }
     }
-    Supplier<CompletableFuture<Page>> route = routes.get(path);
-    return route == null ? refuseRequest(HttpResponseStatus.NOT_FOUND) : route.get();
+    Route route = routes.get(uri.rawPath());
+    if (route == null) {
+      return refuseRequest(HttpResponseStatus.NOT_FOUND);
+    }
+    Map<String, List<String>> parameters;
+    try {
+      parameters = uri.parameters();
+    } catch (IllegalArgumentException e) {
+      return refuseRequest(HttpResponseStatus.BAD_REQUEST);
+    }
+    return route.renderPage(parameters);
   }
 
   private static boolean hasAdminAccess(ChannelHandlerContext context) throws IOException {

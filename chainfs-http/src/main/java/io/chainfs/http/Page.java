@@ -29,7 +29,7 @@ record Page(HttpResponseStatus status, String contentType, String body) {
         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
         .set(
             HttpHeaderNames.CONTENT_SECURITY_POLICY,
-            "default-src 'none'; style-src 'unsafe-inline'; img-src data:")
+            "default-src 'none'; style-src 'unsafe-inline'; img-src data:; script-src 'self'; connect-src 'self'; form-action 'self'")
         .set("x-content-type-options", "nosniff");
     return response;
   }

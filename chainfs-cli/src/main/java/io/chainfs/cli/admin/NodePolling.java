@@ -1,8 +1,8 @@
 package io.chainfs.cli.admin;
 
 import io.chainfs.cli.support.Polling;
-import io.chainfs.cli.support.TerminalText;
 import io.chainfs.client.ChainFsAdmin;
+import io.chainfs.config.TerminalText;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeState;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.chainfs.cli.certs;
 
 import io.chainfs.cli.support.OutputOptions;
-import io.chainfs.cli.support.TerminalText;
 import io.chainfs.config.Setting;
+import io.chainfs.config.TerminalText;
 import io.chainfs.protocol.Role;
 import io.chainfs.transport.TransportSettings;
 import java.io.IOException;

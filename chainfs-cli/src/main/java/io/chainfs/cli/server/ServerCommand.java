@@ -2,9 +2,9 @@ package io.chainfs.cli.server;
 
 import io.chainfs.bench.support.Cleanup;
 import io.chainfs.cli.support.Logging;
-import io.chainfs.cli.support.TerminalText;
 import io.chainfs.config.Setting;
 import io.chainfs.config.Settings;
+import io.chainfs.config.TerminalText;
 import io.chainfs.transport.TransportSettings;
 import java.io.IOException;
 import java.io.OutputStream;

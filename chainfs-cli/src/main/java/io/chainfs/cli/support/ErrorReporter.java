@@ -1,6 +1,7 @@
 package io.chainfs.cli.support;
 
 import io.chainfs.config.ConfigurationException;
+import io.chainfs.config.TerminalText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;

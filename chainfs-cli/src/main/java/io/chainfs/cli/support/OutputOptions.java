@@ -1,6 +1,7 @@
 package io.chainfs.cli.support;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.chainfs.config.TerminalText;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Map;

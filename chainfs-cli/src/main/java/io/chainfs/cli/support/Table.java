@@ -1,5 +1,6 @@
 package io.chainfs.cli.support;
 
+import io.chainfs.config.TerminalText;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;

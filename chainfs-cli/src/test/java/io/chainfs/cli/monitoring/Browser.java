@@ -6,11 +6,14 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Headless Chromium: the executable in the system property {@code chainfs.browser}, or on PATH. */
 record Browser(Path executable) {
+  private static final String LOG_FILE = "browser.log";
+
   static Optional<Browser> find() {
     String configuredPath = System.getProperty("chainfs.browser", "");
     if (!configuredPath.isEmpty()) {
@@ -25,32 +28,38 @@ record Browser(Path executable) {
         .map(Browser::new);
   }
 
+  ProcessBuilder createProcess(Path workDirectory, String... arguments) {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            executable.toString(),
+            "--headless",
+            // Chromium requires this option under root, as in a CI container.
+            "--no-sandbox",
+            "--no-proxy-server",
+            "--disable-background-networking",
+            "--disable-dev-shm-usage",
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+            "--user-data-dir=" + workDirectory.resolve("profile"));
+    builder.command().addAll(List.of(arguments));
+    return builder.redirectError(workDirectory.resolve(LOG_FILE).toFile());
+  }
+
   /** Loads a page from 127.0.0.1, saves a screenshot, and returns the serialized DOM. */
   String renderPage(String url, int widthPixels, Path screenshotFile, Path workDirectory)
       throws IOException, InterruptedException {
     Path documentFile = workDirectory.resolve("document.html");
-    Path logFile = workDirectory.resolve("browser.log");
     Process process =
-        new ProcessBuilder(
-                executable.toString(),
-                "--headless",
-                // Chromium requires this option under root, as in a CI container.
-                "--no-sandbox",
-                "--no-proxy-server",
-                "--disable-background-networking",
-                "--disable-dev-shm-usage",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--user-data-dir=" + workDirectory.resolve("profile"),
-                "--window-size=" + widthPixels + "," + (widthPixels < 900 ? 2400 : 1100),
+        createProcess(
+                workDirectory,
+                "--window-size=" + widthPixels + "," + (widthPixels < 900 ? 2400 : 1400),
                 "--screenshot=" + screenshotFile.toAbsolutePath(),
                 "--dump-dom",
                 url)
             .redirectOutput(documentFile.toFile())
-            .redirectError(logFile.toFile())
             .start();
     try {
       int exitCode = process.waitFor();
-      assertThat(exitCode).as(Files.readString(logFile)).isZero();
+      assertThat(exitCode).as(Files.readString(workDirectory.resolve(LOG_FILE))).isZero();
       return Files.readString(documentFile);
     } finally {
       process.destroy();

@@ -161,7 +161,36 @@ class MonitoringIT {
             "&lt;u&gt;rack",
             killedAddress + ": unreachable",
             "Missing blocks")
-        .doesNotContain("<img", "<script", "<u>", "<link");
+        .doesNotContain("<img", "<script>", "<u>", "<link");
+  }
+
+  @Test
+  void openPageFindsAWriterAndKeepsItsContent(@TempDir Path workDirectory) throws Exception {
+    Optional<Browser> browser = Browser.find();
+    assumeTrue(browser.isPresent(), "no chromium on PATH; set -Dchainfs.browser=EXECUTABLE");
+    LocalNode member = cluster.getNode("metadata-1");
+    try (BrowserTab tab =
+        new BrowserTab(browser.orElseThrow(), "http://" + member.getHttpAddress(), workDirectory)) {
+      assertThat(tab.awaitText("Reachable capacity"))
+          .contains(cluster.getNode("storage-3").getAddress());
+
+      try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri());
+          OutputStream output = client.create("/a b&c\u202E")) {
+        output.write(1);
+        output.flush();
+        tab.evaluateScript(
+            "document.forms[0].file.value = '/a b&c\\u202e'; document.forms[0].submit()");
+        assertThat(tab.awaitText("Writer\n")).contains("/a b&c\\u202e", "Chain");
+        tab.evaluateScript("getSelection().selectAllChildren(document.querySelector('td'))");
+      }
+
+      tab.awaitText("Updates are paused");
+      assertThat(tab.evaluateScript("getSelection().toString()")).isEqualTo("/a b&c\\u202e");
+      tab.evaluateScript("getSelection().empty()");
+      tab.awaitText("is not an open file");
+      member.kill();
+      assertThat(tab.awaitText("This member has not answered")).contains("Metadata members");
+    }
   }
 
   @Test

@@ -70,7 +70,7 @@ final class ClusterLeader implements Leader {
         new ReplicationManager(runtime, registry, nodeClient, selector, updateSender, settings);
     recoveryLog = new PipelineRecoveryLog(runtime);
     ClusterReporter reporter = new ClusterReporter(runtime, registry, leases, recoveries, settings);
-    new StatusReporter(runtime, registry, reporter, recoveryLog).registerHandlers();
+    new StatusReporter(runtime, registry, reporter, recoveryLog, replication).registerHandlers();
 
     HealthMonitor health = new HealthMonitor(runtime, registry, graph, settings);
     new MembershipService(runtime, registry, liveness, health, settings).registerHandlers();

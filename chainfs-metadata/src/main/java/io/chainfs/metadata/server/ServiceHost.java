@@ -6,7 +6,6 @@ import io.chainfs.config.Settings;
 import io.chainfs.http.HttpEndpoint;
 import io.chainfs.metadata.audit.AuditLog;
 import io.chainfs.metadata.log.GroupSettings;
-import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.member.GroupMember;
 import io.chainfs.metadata.service.MetadataService;
 import io.chainfs.metadata.status.StatusMonitor;
@@ -90,7 +89,7 @@ final class ServiceHost implements GroupMember.Service {
     if (!statusUrl.isEmpty()) {
       StatusMonitor monitor = new StatusMonitor(network, member.getLog()::getMemberAddresses);
       closeActions.push(monitor::close);
-      httpEndpoint.addPage("/", () -> Tasks.submit(loop, monitor::renderPage));
+      monitor.addRoutes(httpEndpoint);
     }
     closeActions.push(
         network.listen(settings.get(TransportSettings.LISTEN_ADDRESS), rpcServer::accept)::close);

@@ -1,11 +1,15 @@
 package io.chainfs.metadata.status;
 
+import io.chainfs.config.TerminalText;
 import java.util.List;
 
 /** Builds an HTML document in which every value is escaped. */
 final class HtmlWriter {
   /** A table cell. */
   record Link(String text, String url) {}
+
+  /** The value of a form field, which must be submitted again unchanged. */
+  record Input(String text) {}
 
   private final StringBuilder html = new StringBuilder();
 
@@ -15,7 +19,8 @@ final class HtmlWriter {
     for (Object value : values) {
       int placeholderIndex = template.indexOf("{}", offset);
       html.append(template, offset, placeholderIndex);
-      appendText(value.toString());
+      appendText(
+          value instanceof Input input ? input.text() : TerminalText.escape(value.toString()));
       offset = placeholderIndex + 2;
     }
     html.append(template, offset, template.length());
@@ -23,6 +28,10 @@ final class HtmlWriter {
 
   void appendTable(String title, List<String> headings, List<List<Object>> rows) {
     appendMarkup("<h2>{}</h2>", title);
+    appendTable(headings, rows);
+  }
+
+  void appendTable(List<String> headings, List<List<Object>> rows) {
     if (rows.isEmpty()) {
       appendMarkup("<p class=\"muted\">None.</p>");
       return;

@@ -12,9 +12,13 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** The storage nodes on the status page: a grid by rack, and a table of the unhealthy ones. */
+/**
+ * The storage nodes on the status page: a grid by rack, and tables of all and of the unhealthy
+ * ones.
+ */
 final class NodeSection {
   private static final int MAX_TABLE_ROWS = 100;
+  private static final int MAX_EXPANDED_NODE_COUNT = 12;
 
   /** The RPC method, system call and socket address around the cause of a failed call. */
   private static final Pattern CALL_DETAILS =
@@ -42,6 +46,7 @@ final class NodeSection {
         .collect(Collectors.groupingBy(NodeInfo::getRack, TreeMap::new, Collectors.toList()))
         .forEach((rack, rackNodes) -> appendRack(html, rack, rackNodes));
     html.appendMarkup("</div>");
+    appendAllNodes(html, nodes);
     appendUnhealthyNodes(
         html,
         nodes.stream()
@@ -72,6 +77,32 @@ final class NodeSection {
           Units.formatSize(load.getAvailableBytes()));
     }
     html.appendMarkup("</div></div>");
+  }
+
+  private static void appendAllNodes(HtmlWriter html, List<NodeInfo> nodes) {
+    html.appendMarkup(
+        "<details {}><summary>Node list</summary>",
+        nodes.size() <= MAX_EXPANDED_NODE_COUNT ? "open" : "");
+    html.appendTable(
+        List.of("Host", "Address", "Rack", "State", "Streams", "Used", "Capacity"),
+        nodes.stream()
+            .map(
+                node ->
+                    List.<Object>of(
+                        node.getHost(),
+                        node.getAddress(),
+                        node.getRack(),
+                        LeaderMetrics.formatState(node.getState()),
+                        formatLoad(node, Integer.toString(node.getLoad().getStreamCount())),
+                        formatLoad(node, Units.formatSize(node.getLoad().getUsedBytes())),
+                        formatLoad(node, Units.formatSize(node.getLoad().getCapacityBytes()))))
+            .toList());
+    html.appendMarkup("</details>");
+  }
+
+  /** The load of a node that has sent this leader no heartbeat is unknown. */
+  private static String formatLoad(NodeInfo node, String figure) {
+    return node.getHeartbeatAgeMillis() < 0 ? "-" : figure;
   }
 
   private static void appendUnhealthyNodes(HtmlWriter html, List<NodeInfo> nodes) {

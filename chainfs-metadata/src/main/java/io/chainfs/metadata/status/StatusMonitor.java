@@ -1,6 +1,8 @@
 package io.chainfs.metadata.status;
 
 import io.chainfs.config.Settings;
+import io.chainfs.http.HttpEndpoint;
+import io.chainfs.metadata.log.Tasks;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.Empty;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,16 +67,35 @@ public final class StatusMonitor {
         + "/";
   }
 
-  public String renderPage() {
+  /** Serves the page and its script. */
+  public void addRoutes(HttpEndpoint endpoint) {
+    endpoint.addScript("/status.js", StatusPage.readResource("status.js"));
+    endpoint.addPage(
+        "/",
+        query ->
+            Tasks.startCall(
+                loop, () -> renderPage(query.getOrDefault("file", List.of("")).get(0))));
+  }
+
+  /** Renders the page, with the writer of {@code filePath} unless that is empty. */
+  public CompletableFuture<String> renderPage(String filePath) {
+    CompletableFuture<FileSearch> search =
+        filePath.isEmpty() || report == null
+            ? CompletableFuture.completedFuture(
+                new FileSearch(filePath, null, "No leader answers."))
+            : FileSearch.findFile(rpc, report.getSummary().getLeaderAddress(), filePath);
+    return search.thenApply(result -> StatusPage.renderPage(createView(), result));
+  }
+
+  private ClusterView createView() {
     Duration age = Duration.ofNanos(loop.nanoTime() - reportNanos);
-    return StatusPage.renderPage(
-        new ClusterView(
-            loop.currentTimeMillis(),
-            members,
-            report,
-            age,
-            report != null && age.compareTo(MAX_CURRENT_AGE) <= 0,
-            flushHistory));
+    return new ClusterView(
+        loop.currentTimeMillis(),
+        members,
+        report,
+        age,
+        report != null && age.compareTo(MAX_CURRENT_AGE) <= 0,
+        flushHistory);
   }
 
   public void close() {

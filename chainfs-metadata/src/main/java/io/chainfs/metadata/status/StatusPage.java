@@ -7,6 +7,7 @@ import io.chainfs.config.Units;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.FlushSummary;
 import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.protocol.message.OpenFileInfo;
 import io.chainfs.protocol.message.StatusReport;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,13 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 
-/** Renders the read-only status page, which has no scripts and no external assets. */
+/** Renders the read-only status page, which has no external assets. */
 final class StatusPage {
-  private static final String HEAD = readHead();
+  private static final String HEAD = readResource("head.html");
 
   private StatusPage() {}
 
-  static String renderPage(ClusterView view) {
+  static String renderPage(ClusterView view, FileSearch search) {
     StatusReport report = view.report();
     Health health = Health.assessCluster(view);
     HtmlWriter html = new HtmlWriter();
@@ -31,22 +32,27 @@ final class StatusPage {
     String time = Figures.formatTime(view.timeMillis());
     html.appendMarkup(
         """
-        <p class="banner expired">This page has not refreshed since {}. Try another member.</p>
-        <h1>ChainFS {}</h1>
+        <p id="expired" class="banner notice" hidden>This member has not answered since {}. Try another one.</p>
+        <p id="paused" class="banner notice" hidden>Updates are paused while text is selected.</p>
+        <form><input name="file" value="{}" placeholder="Path of an open file" aria-label="Path of an open file">
+        <button>Find writer</button></form>
+        <div id="content"><h1>ChainFS {}</h1>
         <p class="banner {}"><strong>{}:</strong> {}.</p>
         """,
         time,
+        new HtmlWriter.Input(search.path()),
         report == null ? "" : report.getSummary().getClusterId(),
         health.getLevel(),
         health.getLevel(),
         health.describeCauses());
+    appendSearch(html, search);
     if (report == null || !view.current()) {
       appendMembers(html, view);
     }
     if (report != null) {
       appendReport(html, view, report);
     }
-    html.appendMarkup("</body></html>\n");
+    html.appendMarkup("</div></body></html>\n");
     return html.toString();
   }
 
@@ -59,6 +65,7 @@ final class StatusPage {
         view.reportAge().toSeconds(),
         report.getSummary().getLeaderAddress());
     appendSummary(html, report.getSummary());
+    RepairSection.appendRepair(html, report);
     html.appendMarkup("<dl class=\"charts\">");
     for (FlushChart chart :
         List.of(
@@ -72,7 +79,7 @@ final class StatusPage {
       appendMembers(html, view);
     }
     NodeSection.appendNodes(html, report);
-    appendWriters(html, report);
+    appendWriters(html, "Slowest writers", report.getSlowestWritersList());
     appendRecoveries(html, report);
     html.appendMarkup("</main>");
   }
@@ -86,6 +93,7 @@ final class StatusPage {
 
   private static void appendSummary(HtmlWriter html, ClusterSummary summary) {
     Map<String, String> figures = new LinkedHashMap<>();
+    figures.put("Reachable capacity", Units.formatSize(summary.getCapacityBytes()));
     figures.put("Used", Units.formatSize(summary.getUsedBytes()));
     figures.put("Available", Units.formatSize(summary.getAvailableBytes()));
     figures.put("Writable nodes", summary.getWritableNodeCount() + " of " + summary.getNodeCount());
@@ -123,9 +131,19 @@ final class StatusPage {
         Figures.formatCount(member.getAppliedLogIndex()));
   }
 
-  private static void appendWriters(HtmlWriter html, StatusReport report) {
+  private static void appendSearch(HtmlWriter html, FileSearch search) {
+    OpenFileInfo file = search.file();
+    if (file != null) {
+      appendWriters(
+          html, file.getRecovering() ? "Writer, under lease recovery" : "Writer", List.of(file));
+    } else if (!search.path().isEmpty()) {
+      html.appendMarkup("<h2>Writer</h2><p>{}</p>\n", search.reason());
+    }
+  }
+
+  private static void appendWriters(HtmlWriter html, String title, List<OpenFileInfo> files) {
     html.appendTable(
-        "Slowest writers",
+        title,
         List.of(
             "File",
             "Host",
@@ -135,7 +153,7 @@ final class StatusPage {
             "Longest flush",
             "Chain",
             "Reported"),
-        report.getSlowestWritersList().stream()
+        files.stream()
             .map(
                 file ->
                     List.<Object>of(
@@ -185,8 +203,8 @@ final class StatusPage {
         : title;
   }
 
-  private static String readHead() {
-    try (InputStream input = requireNonNull(StatusPage.class.getResourceAsStream("head.html"))) {
+  static String readResource(String name) {
+    try (InputStream input = requireNonNull(StatusPage.class.getResourceAsStream(name))) {
       return new String(input.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
@@ -20,6 +21,7 @@ import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.SetMaintenanceRequest;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -230,7 +232,7 @@ class AdminTest {
     cluster.getMembers(rebuilt).forEach(node -> node.process.crash());
     cluster.recoverLease(path, 500);
 
-    assertThat(cluster.renderStatusPage())
+    assertThat(cluster.renderStatusPage(path))
         .contains(
             "/&lt;img src=x onerror=&#39;alert(1)&#39;&gt;{}&amp;",
             "&quot;&gt;&lt;i&gt;rack",
@@ -238,7 +240,38 @@ class AdminTest {
             ">" + blamed.address + "</td>",
             "needs an answer from",
             "3 unreachable")
-        .doesNotContain("<img", "<i>", "<script", "http://", "https://");
+        .doesNotContain("<img", "<i>", "<script>", "http://", "https://");
+  }
+
+  @Test
+  void statusPageFindsTheWriterOfAnyOpenFile() {
+    cluster.createFiles(600);
+    String path = "/a\nb\u202Ec";
+    Pipeline pipeline = cluster.writeOpenFile(path, 1, 1, 1).getPipeline();
+    cluster.writeClosedFile("/closed");
+
+    assertThat(cluster.renderStatusPage(path))
+        .contains(
+            ">/a\\x0ab\\u202ec</td>",
+            cluster.getMembers(pipeline).stream().map(node -> node.address).collect(joining(", ")));
+    assertThat(cluster.renderStatusPage("/closed")).contains("/closed is not an open file");
+    assertThat(cluster.renderStatusPage("/absent"))
+        .contains("<h2>Writer</h2><p>")
+        .doesNotContain("not an open");
+  }
+
+  @Test
+  void statusPageSaysWhetherRepairWaitsOrRuns() {
+    FakeStorageNode node = cluster.getMembers(cluster.writeClosedFile("/file")).get(0);
+    assertThat(cluster.renderStatusPage("")).contains("Repair:</strong> idle");
+
+    node.process.crash();
+    cluster.runForSeconds(5);
+    assertThat(cluster.renderStatusPage("")).containsPattern("waiting 0 min 2\\d s more");
+
+    cluster.nodes.forEach(other -> other.copyDuration = Duration.ofMinutes(1));
+    cluster.runForSeconds(25);
+    assertThat(cluster.renderStatusPage("")).contains("running (copies: 1, queued blocks: 1).");
   }
 
   private static DecommissionNodeRequest createDecommission(String node, boolean cancel) {

@@ -180,11 +180,12 @@ final class LeaderFixture {
     } while (getLeaderAddress().isEmpty() || getLeaderAddress().equals(predecessor));
   }
 
-  String renderStatusPage() {
+  String renderStatusPage(String filePath) {
     StatusMonitor monitor = new StatusMonitor(clientProcess, () -> ADDRESSES);
     runForSeconds(3);
+    String page = simulation.await(monitor.renderPage(filePath));
     monitor.close();
-    return monitor.renderPage();
+    return page;
   }
 
   /** Returns the sum over all members. */

@@ -1,6 +1,7 @@
 package io.chainfs.metadata.leader.admin;
 
 import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.repair.ReplicationManager;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.metadata.service.RequestClass;
@@ -22,13 +23,16 @@ public final class StatusReporter {
   private final NodeRegistry registry;
   private final ClusterReporter reporter;
   private final PipelineRecoveryLog recoveryLog;
+  private final ReplicationManager replication;
   private final FlushMeter flushes;
 
   public StatusReporter(
       LeaderRuntime runtime,
       NodeRegistry registry,
       ClusterReporter reporter,
-      PipelineRecoveryLog recoveryLog) {
+      PipelineRecoveryLog recoveryLog,
+      ReplicationManager replication) {
+    this.replication = replication;
     this.runtime = runtime;
     this.registry = registry;
     this.reporter = reporter;
@@ -55,6 +59,7 @@ public final class StatusReporter {
     flushes.summarizeFlushes().ifPresent(report::setFlushes);
     return report
         .setSummary(summary)
+        .setRepair(replication.describeRepair())
         .setWritable(
             registry.canFormChain(
                 node -> node.isServing() && node.hasSpace(summary.getDefaultBlockSize())))

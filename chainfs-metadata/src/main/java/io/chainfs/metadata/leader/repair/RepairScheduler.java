@@ -72,6 +72,10 @@ final class RepairScheduler {
     runtime.schedulePeriodic(IDLE_INTERVAL, this::scheduleStep);
   }
 
+  int getRunningCopyCount() {
+    return runningCopyCount;
+  }
+
   boolean isRepairing() {
     return runningCopyCount > 0;
   }

@@ -1,14 +1,20 @@
 package io.chainfs.metadata.leader.repair;
 
 import io.chainfs.config.Settings;
+import io.chainfs.metadata.leader.LeaderSettings;
+import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.placement.NodeSelector;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.protocol.message.RepairStatus;
+import java.util.List;
 
 /** Starts the jobs that keep every sealed block on three healthy nodes. */
 public final class ReplicationManager {
+  private final NodeRegistry registry;
+  private final long repairDelayMillis;
   private final NodeScanner scanner;
   private final RepairScheduler scheduler;
 
@@ -19,6 +25,8 @@ public final class ReplicationManager {
       NodeSelector selector,
       ReplicaUpdateSender updateSender,
       Settings settings) {
+    this.registry = registry;
+    repairDelayMillis = settings.get(LeaderSettings.REPAIR_DELAY).toMillis();
     BlockUpdateBatcher batcher = new BlockUpdateBatcher(runtime, registry);
     BlockCopier copier = new BlockCopier(runtime, registry, nodeClient, batcher, settings);
     scanner = new NodeScanner(runtime, registry, batcher);
@@ -33,6 +41,21 @@ public final class ReplicationManager {
 
   public void checkBlock(BlockRecord block) {
     scanner.checkBlock(block);
+  }
+
+  public RepairStatus describeRepair() {
+    List<Node> awaitedNodes =
+        registry.getNodes().stream().filter(node -> !node.isReachable() && !node.isDead()).toList();
+    RepairStatus.Builder status =
+        RepairStatus.newBuilder()
+            .setRunningCopyCount(scheduler.getRunningCopyCount())
+            .setWaitsForMaintenance(awaitedNodes.stream().anyMatch(Node::isInMaintenance));
+    awaitedNodes.stream()
+        .filter(node -> !node.isInMaintenance())
+        .mapToLong(node -> Math.max(0, repairDelayMillis - node.getUnreachableMillis()))
+        .min()
+        .ifPresent(status::setRemainingDelayMillis);
+    return status.build();
   }
 
   public void scheduleRepairs() {

@@ -1,9 +1,9 @@
-package io.chainfs.cli.support;
+package io.chainfs.config;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Keeps users' text from breaking lines or controlling a terminal. */
+/** Keeps users' text from breaking lines, reordering a page or controlling a terminal. */
 public final class TerminalText {
   /** The two joiners are format characters too, but many scripts need them. */
   private static final Pattern ESCAPED_CHARACTER =
