@@ -1,49 +1,89 @@
 """Appends the lines of standard input to a ChainFS file, each exactly once, through a gateway.
 
 Usage: python append_log.py ws://127.0.0.1:9870/stream/v1/logs/events
-Requires the package websockets.
+Requires the package websockets. Exits with status 1 if the writer has been fenced.
 """
 
 import json
+import queue
 import sys
+import threading
 import time
+import uuid
 
 from websockets.exceptions import WebSocketException
 from websockets.sync.client import ClientConnection, connect
 
 RETRY_TIMEOUT_SECONDS = 60
+TEMPORARY_ERROR_CODES = {"UNAVAILABLE", "TIMEOUT", "OVERLOADED", "BLOCK_UNAVAILABLE"}
+
+
+class GatewayError(Exception):
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
 
 
 def receive_durable_length(socket: ClientConnection) -> int:
     message = json.loads(socket.recv())
     if "RemoteException" in message:
-        raise RuntimeError(message["RemoteException"]["message"])
+        error = message["RemoteException"]
+        raise GatewayError(error["code"], error["message"])
     return int(message["durable_length"])
 
 
-def append_lines(url: str) -> None:
-    query = "op=APPEND"
-    deadline = time.monotonic()
-    record = sys.stdin.buffer.readline()
-    while record:
+def read_lines(lines: queue.Queue[bytes]) -> None:
+    # Unlike sys.stdin, this reader does not block the interpreter's exit.
+    for line in open(sys.stdin.fileno(), "rb", closefd=False):
+        lines.put(line)
+    lines.put(b"")
+
+
+def wait_for_line(lines: queue.Queue[bytes], socket: ClientConnection) -> bytes:
+    """Also notices a lost connection, which must be resumed before the lease expires."""
+    while True:
+        try:
+            return lines.get(timeout=1)
+        except queue.Empty:
+            socket.ping()
+
+
+def append_lines(url: str, lines: queue.Queue[bytes]) -> None:
+    writer_id = uuid.uuid4()
+    offset: int | None = None
+    record: bytes | None = None
+    deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
+    while True:
+        if offset is None:
+            writer_id = uuid.uuid4()
+        query = f"op=APPEND&writer={writer_id}" + ("" if offset is None else f"&offset={offset}")
+        opened = False
         try:
             with connect(f"{url}?{query}") as socket:
                 offset = receive_durable_length(socket)
-                while record:
-                    # After a lost connection, the gateway skips what it has stored of this record.
-                    query = f"op=APPEND&offset={offset}&recover=true"
-                    deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
+                opened = True
+                # After a resume, the gateway skips what the file holds of this record.
+                while record := record or wait_for_line(lines, socket):
                     socket.send(record)
-                    offset += len(record)
-                    while receive_durable_length(socket) < offset:
+                    while receive_durable_length(socket) < offset + len(record):
                         pass
+                    offset += len(record)
+                    record = None
                     print(offset, flush=True)
-                    record = sys.stdin.buffer.readline()
-        except (OSError, WebSocketException):
-            if time.monotonic() > deadline:
-                raise
+                return
+        except (OSError, WebSocketException, GatewayError) as error:
+            code = error.code if isinstance(error, GatewayError) else "UNAVAILABLE"
+            # An abandoned attempt of this writer may have fenced the stream. A resume decides.
+            if code not in TEMPORARY_ERROR_CODES and not (opened and code == "LEASE_LOST"):
+                sys.exit(str(error))
+            if opened:
+                deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
+            elif time.monotonic() > deadline:
+                sys.exit(str(error))
             time.sleep(0.2)
 
 
 if __name__ == "__main__":
-    append_lines(sys.argv[1])
+    input_lines: queue.Queue[bytes] = queue.Queue(maxsize=1024)
+    threading.Thread(target=read_lines, args=(input_lines,), daemon=True).start()
+    append_lines(sys.argv[1], input_lines)

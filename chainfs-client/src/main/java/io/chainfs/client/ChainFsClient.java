@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.client.error.Errors;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.client.internal.async.ResumableWriters;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.config.ConfigurationException;
 import io.chainfs.config.Settings;
@@ -23,7 +24,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +99,39 @@ public final class ChainFsClient implements Closeable {
     PathArguments.checkEncoding(path);
     return new ChainFsOutputStream(
         LoopCalls.call(loop, () -> client.append(path), FileWriter::close));
+  }
+
+  /**
+   * Appends to a closed file or creates an absent one, so that {@link #resume} can continue it.
+   *
+   * @param writerId a new random ID. With null, only offsets above the file's current length
+   *     identify this writer, unless it creates the file.
+   */
+  public ChainFsOutputStream openResumable(String path, @Nullable UUID writerId)
+      throws IOException {
+    PathArguments.checkEncoding(path);
+    ResumableWriters writers = new ResumableWriters(client, metadataTimeout);
+    return new ChainFsOutputStream(
+        LoopCalls.call(
+            loop, () -> writers.openFile(path, Objects.toString(writerId, "")), FileWriter::close));
+  }
+
+  /**
+   * Continues a file of {@link #openResumable} at its end, and fences that writer's earlier stream.
+   * Fails with {@code LEASE_LOST} if any other recovery, writer or edit has intervened. A refused
+   * call fences nobody.
+   *
+   * @param offset a length that a flush of this writer has returned, or at which it started
+   */
+  public ChainFsOutputStream resume(String path, @Nullable UUID writerId, long offset)
+      throws IOException {
+    PathArguments.checkEncoding(path);
+    ResumableWriters writers = new ResumableWriters(client, metadataTimeout);
+    return new ChainFsOutputStream(
+        LoopCalls.call(
+            loop,
+            () -> writers.resumeFile(path, Objects.toString(writerId, ""), offset),
+            FileWriter::close));
   }
 
   /** Opens a file with a length that covers every flush that returned before this call. */
@@ -317,11 +353,7 @@ public final class ChainFsClient implements Closeable {
   public void recoverLease(String path) throws IOException {
     LeaseRecoveryStatus status = recoverLease(path, metadataTimeout);
     if (!status.closed()) {
-      throw Errors.createTypedException(
-          new ChainFsException(
-              ErrorCode.TIMEOUT,
-              "the lease recovery of %s is still pending after %d ms: %s"
-                  .formatted(path, metadataTimeout.toMillis(), status.pendingReason())));
+      throw Errors.createTypedException(status.createTimeoutError(path, metadataTimeout));
     }
   }
 

@@ -8,13 +8,18 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.NetworkConnector;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.handler.GracefulHandler;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
@@ -30,16 +35,20 @@ public final class GatewayServer implements Closeable {
 
   private static final int SOCKET_BUFFER_BYTES = 256 * 1024;
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
 
   private final Server server =
       new Server(
           new QueuedThreadPool(MAX_THREAD_COUNT),
           null,
           new ArrayByteBufferPool(0, 4096, SOCKET_BUFFER_BYTES));
+  private final GracefulHandler runningRequests = new GracefulHandler();
   private final ClientPool clients;
+  private final StreamEndpoint streams;
 
   private GatewayServer(ClientPool clients) {
     this.clients = clients;
+    streams = new StreamEndpoint(server, clients);
   }
 
   /**
@@ -66,9 +75,18 @@ public final class GatewayServer implements Closeable {
     server.join();
   }
 
+  /** Refuses new requests and ends the streams, but lets running requests finish. */
   @Override
   public void close() {
     try (clients) {
+      Stream.of(server.getConnectors())
+          .forEach(connector -> ((NetworkConnector) connector).close());
+      CompletableFuture<Void> drained = runningRequests.shutdown();
+      streams.closeStreams();
+      drained
+          .copy()
+          .completeOnTimeout(null, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
       LifeCycle.stop(server);
     }
   }
@@ -93,7 +111,8 @@ public final class GatewayServer implements Closeable {
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
     server.addConnector(connector);
     server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, connector));
-    server.setHandler(
-        new RequestRouter(authenticator, clients, new StreamEndpoint(server, clients)));
+    runningRequests.setHandler(new RequestRouter(authenticator, clients, streams));
+    server.setHandler(runningRequests);
+    server.setErrorHandler(RequestRouter::handleServerError);
   }
 }

@@ -9,11 +9,10 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.PeerIdentity;
 import java.io.IOException;
-import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 
 /** Passes each authenticated request to its endpoint, and converts failures to responses. */
@@ -35,6 +34,14 @@ final class RequestRouter extends Handler.Abstract {
     } catch (IOException | RuntimeException e) {
       sendError(response, e, callback);
     }
+    return true;
+  }
+
+  /** Answers a request that the server has refused before it was routed. */
+  static boolean handleServerError(Request request, Response response, Callback callback) {
+    RemoteError.convertStatus(
+            response.getStatus(), String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE)))
+        .sendResponse(response, callback);
     return true;
   }
 
@@ -62,10 +69,7 @@ final class RequestRouter extends Handler.Abstract {
       callback.failed(cause);
       return;
     }
-    RemoteError error = RemoteError.convertException(cause);
     response.reset();
-    response.setStatus(error.status());
-    response.getHeaders().put(HttpHeader.CONTENT_TYPE, Exchange.JSON_TYPE);
-    Content.Sink.write(response, true, error.json(), callback);
+    RemoteError.convertException(cause).sendResponse(response, callback);
   }
 }

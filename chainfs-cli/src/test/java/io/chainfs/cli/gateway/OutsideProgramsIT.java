@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,12 +45,8 @@ class OutsideProgramsIT extends GatewayTestBase {
   @Test
   void pythonExampleSurvivesGatewayCrash() throws Exception {
     Process process =
-        new ProcessBuilder(
-                PYTHON,
-                "../chainfs-examples/src/main/python/append_log.py",
-                "ws://" + gateway.getAddress() + "/stream/v1/example")
+        createExample("/example")
             .redirectInput(Files.writeString(directory.resolve("input"), LINES).toFile())
-            .redirectErrorStream(true)
             .start();
     try (BufferedReader output = process.inputReader(UTF_8)) {
       assertThat(output.readLine()).isEqualTo("9");
@@ -63,6 +60,33 @@ class OutsideProgramsIT extends GatewayTestBase {
       process.destroyForcibly();
     }
     assertThat(readText("/example")).isEqualTo(LINES);
+  }
+
+  @Test
+  void pythonExampleStopsWhenFenced() throws Exception {
+    Process process = createExample("/fenced").start();
+    try (BufferedReader output = process.inputReader(UTF_8);
+        Writer input = process.outputWriter(UTF_8)) {
+      input.append("first\n").flush();
+      assertThat(output.readLine()).isEqualTo("6");
+      gateway.kill();
+      client.recoverLease("/fenced");
+      input.append("fenced\n").flush();
+      gateway.start();
+      assertThat(output.readLine()).startsWith("LEASE_LOST: cannot resume");
+      assertThat(process.waitFor()).isOne();
+    } finally {
+      process.destroyForcibly();
+    }
+    assertThat(readText("/fenced")).isEqualTo("first\n");
+  }
+
+  private static ProcessBuilder createExample(String path) {
+    return new ProcessBuilder(
+            PYTHON,
+            "../chainfs-examples/src/main/python/append_log.py",
+            "ws://" + gateway.getAddress() + "/stream/v1" + path)
+        .redirectErrorStream(true);
   }
 
   private static String runProgram(String... command) throws Exception {

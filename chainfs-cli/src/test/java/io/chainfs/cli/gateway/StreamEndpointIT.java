@@ -8,8 +8,12 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamEndpointIT extends GatewayTestBase {
+  private static final String WRITER_ID = "5a0c7c2e-41d3-4b0e-9a53-0f6f3c1d8e27";
+
   @Test
   void resumesAfterGatewayCrashWithoutDuplicates() throws Exception {
     try (StreamClient writer = connectStream("/resumed?op=APPEND")) {
@@ -36,6 +40,53 @@ class StreamEndpointIT extends GatewayTestBase {
     }
     assertThat(client.getStatus("/resumed").open()).isFalse();
     assertThat(readText("/resumed")).isEqualTo("one,two,three");
+  }
+
+  /** The first form is that of 0.2.0. */
+  @ParameterizedTest
+  @ValueSource(strings = {"recover=true", "writer=" + WRITER_ID})
+  void refusedResumeFencesNobody(String identity) throws Exception {
+    String path = "/fenced-" + identity.length();
+    String resume = path + "?op=APPEND&" + identity + "&offset=";
+    try (StreamClient writer = connectStream(path + "?op=APPEND&" + identity)) {
+      writer.sendRecord("one,");
+      writer.awaitAck(4);
+      expectRefusal(resume + 99, "INVALID_ARGUMENT");
+      writer.sendRecord("two,");
+      writer.awaitAck(8);
+      gateway.kill();
+    }
+    client.recoverLease(path);
+    gateway.start();
+    expectRefusal(resume + 8, "LEASE_LOST");
+
+    try (StreamClient successor = connectStream(path + "?op=APPEND")) {
+      successor.sendRecord("three,");
+      successor.awaitAck(14);
+      expectRefusal(resume + 8, "LEASE_LOST");
+      successor.sendRecord("four");
+      successor.awaitAck(18);
+    }
+    assertThat(readText(path)).isEqualTo("one,two,three,four");
+  }
+
+  @Test
+  void writerIdResumesBeforeFirstAckButNotInAnotherFile() throws Exception {
+    writeText("/rotated", "head,");
+    String target = "/rotated?op=APPEND&writer=" + WRITER_ID;
+    try (StreamClient first = connectStream(target)) {
+      first.awaitAck(5);
+      try (StreamClient second = connectStream(target + "&offset=5")) {
+        second.awaitAck(5);
+        first.sendRecord("stale");
+        first.expectError("LEASE_LOST");
+      }
+    }
+    client.rename("/rotated", "/rotated.1");
+    expectRefusal(target + "&offset=5", "FILE_NOT_FOUND");
+    writeText("/rotated", "head,");
+    expectRefusal(target + "&offset=5", "LEASE_LOST");
+    assertThat(readText("/rotated.1")).isEqualTo("head,");
   }
 
   @Test
@@ -98,10 +149,16 @@ class StreamEndpointIT extends GatewayTestBase {
     try (StreamClient writer = connectStream("/terminated?op=APPEND")) {
       writer.sendRecord("record");
       writer.awaitAck(6);
-      gateway.terminate();
+      gateway.terminateAsync().join();
     }
     gateway.start();
     assertThat(client.getStatus("/terminated").open()).isFalse();
+  }
+
+  private static void expectRefusal(String target, String expectedCode) throws Exception {
+    try (StreamClient writer = connectStream(target)) {
+      writer.expectError(expectedCode);
+    }
   }
 
   private static StreamClient connectStream(String target) {

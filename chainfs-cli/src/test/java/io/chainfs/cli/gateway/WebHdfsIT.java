@@ -2,11 +2,14 @@ package io.chainfs.cli.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.chainfs.cli.testing.CommandRunner;
+import io.chainfs.cli.testing.GatewayProcess;
 import io.chainfs.client.FileStatus;
+import io.chainfs.transport.netty.PortReservations;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -132,6 +135,74 @@ class WebHdfsIT extends GatewayTestBase {
     }
     await().atMost(TIMEOUT).until(() -> client.listDirectory("/interrupted").size() == 1);
     assertThat(readText("/interrupted/file")).isEqualTo("old");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT, CREATE&overwrite=true, Content-Range, bytes 1-2/4",
+    "POST, APPEND, Content-Range, bytes 2-3/4",
+    "PUT, CREATE&overwrite=true, If-None-Match, *",
+    "DELETE, DELETE, If-Match, \"version\""
+  })
+  void refusesPartialAndConditionalChanges(String method, String query, String header, String value)
+      throws Exception {
+    sendRequest("PUT", "/whole?op=CREATE&overwrite=true", "kept");
+    HttpRequest request =
+        createRequest("/whole?op=" + query)
+            .header(header, value)
+            .method(method, BodyPublishers.ofString("xx"))
+            .build();
+    assertThat(HTTP.send(request, BodyHandlers.ofString()).statusCode()).isEqualTo(400);
+    assertThat(readText("/whole")).isEqualTo("kept");
+  }
+
+  @Test
+  void reportsUnavailabilityAndOversizedRequestsWithStatusesOfWebHdfs() throws Exception {
+    try (PortReservations ports = new PortReservations();
+        GatewayProcess isolated =
+            new GatewayProcess(
+                URI.create("chainfs://127.0.0.1:" + ports.reserveNonEphemeralPorts(1)))) {
+      URI uri = URI.create("http://" + isolated.getAddress() + "/webhdfs/v1/file?op=GETFILESTATUS");
+      HttpResponse<String> response =
+          HTTP.send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString());
+      assertThat(response.statusCode()).isEqualTo(403);
+      assertThat(response.body()).contains("java.io.IOException", "UNAVAILABLE");
+    }
+    try (Socket socket =
+        sendRawRequest("PUT /webhdfs/v1/" + "x".repeat(66_000), "Host: localhost")) {
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 400")
+          .contains("RemoteException", "LIMIT_EXCEEDED");
+    }
+  }
+
+  @Test
+  void terminationCompletesRunningAppend() throws Exception {
+    writeText("/drained", "old,");
+    try (Socket socket =
+        sendRawRequest(
+            "POST /webhdfs/v1/drained?op=APPEND&data=true",
+            "Host: localhost\r\nContent-Length: 12")) {
+      socket.getOutputStream().write("first,".getBytes(UTF_8));
+      await().atMost(TIMEOUT).until(() -> client.getStatus("/drained").open());
+      gateway.terminateAsync();
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThatIOException()
+                      .isThrownBy(
+                          () ->
+                              new Socket(InetAddress.getLoopbackAddress(), gateway.getPort())
+                                  .close()));
+      socket.getOutputStream().write("second".getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 200");
+    } finally {
+      gateway.terminateAsync().join();
+      gateway.start();
+    }
+    assertThat(readText("/drained")).isEqualTo("old,first,second");
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** A {@code chainfs gateway} process on a reserved loopback port. */
@@ -49,9 +50,10 @@ public final class GatewayProcess implements AutoCloseable {
     execution.close();
   }
 
-  public void terminate() {
+  /** Sends SIGTERM. The result completes when the process has exited. */
+  public CompletableFuture<?> terminateAsync() {
     execution.process().toHandle().destroy();
-    execution.process().onExit().join();
+    return execution.process().onExit();
   }
 
   @Override

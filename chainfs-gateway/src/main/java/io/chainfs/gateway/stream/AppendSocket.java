@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
-import io.chainfs.client.error.PathNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class AppendSocket extends StreamSocket {
   private record OpenFile(ChainFsOutputStream output, ResentBytes resentBytes) {}
 
-  private final boolean recoverLease;
+  private final AppendTarget target;
   private volatile @Nullable OpenFile file;
 
   // Guarded by this.
@@ -27,14 +26,14 @@ public final class AppendSocket extends StreamSocket {
   private long ackedLength = -1;
   private boolean ackInFlight;
 
-  AppendSocket(StreamRequest request, boolean recoverLease) {
+  AppendSocket(StreamRequest request, AppendTarget target) {
     super(request);
-    this.recoverLease = recoverLease;
+    this.target = target;
   }
 
   @Override
   CompletableFuture<?> startStream(ChainFsClient client) throws IOException {
-    ChainFsOutputStream output = openOutput(client);
+    ChainFsOutputStream output = target.openOutput(client);
     long length = output.getLength();
     ResentBytes resentBytes;
     try {
@@ -87,20 +86,6 @@ public final class AppendSocket extends StreamSocket {
                     "{\"durable_length\":" + length + ",\"closed\":true}", StatusCode.NORMAL, ""))
         .exceptionally(this::handleFailure);
     getSession().demand();
-  }
-
-  private ChainFsOutputStream openOutput(ChainFsClient client) throws IOException {
-    try {
-      if (recoverLease) {
-        client.recoverLease(request.path());
-      }
-      return client.append(request.path());
-    } catch (PathNotFoundException e) {
-      if (request.offset().orElse(0L) > 0) {
-        throw e;
-      }
-      return client.create(request.path());
-    }
   }
 
   /** Never blocks, so it can continue on the client's event loop. */

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.thread.Scheduler;
+import org.eclipse.jetty.websocket.api.StatusCode;
 import org.eclipse.jetty.websocket.server.ServerWebSocketContainer;
 
 /** Turns a request into a WebSocket that appends to a file or follows one. */
@@ -44,13 +45,25 @@ public final class StreamEndpoint {
     container.setMaxFrameSize(INPUT_BUFFER_BYTES);
   }
 
+  /** Ends all streams with status 1001, so that their clients resume at another gateway. */
+  public void closeStreams() {
+    container
+        .getOpenSessions()
+        .forEach(
+            session ->
+                session.close(
+                    StatusCode.SHUTDOWN,
+                    "the gateway is stopping",
+                    org.eclipse.jetty.websocket.api.Callback.NOOP));
+  }
+
   public void upgradeConnection(Exchange exchange, PeerIdentity user, Callback callback) {
     StreamRequest request =
         new StreamRequest(
             clients, user, scheduler, exchange.getPath(), exchange.findLong("offset"));
     StreamSocket socket =
         switch (exchange.getOperation()) {
-          case "APPEND" -> new AppendSocket(request, exchange.getFlag("recover", false));
+          case "APPEND" -> new AppendSocket(request, AppendTarget.parseRequest(exchange));
           case "FOLLOW" -> new FollowSocket(request, followerExecutor);
           default ->
               throw new IllegalArgumentException(

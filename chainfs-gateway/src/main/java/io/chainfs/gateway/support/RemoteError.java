@@ -7,7 +7,11 @@ import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.util.concurrent.CompletionException;
 import org.eclipse.jetty.http.HttpException;
+import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +38,25 @@ public record RemoteError(int status, ErrorCode code, String json) {
     return new RemoteError(selectStatus(code), code, body.toString());
   }
 
+  /** Converts an error that the HTTP server has raised itself. */
+  public static RemoteError convertStatus(int status, String message) {
+    ErrorCode code =
+        switch (status) {
+          case HttpStatus.URI_TOO_LONG_414, HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431 ->
+              ErrorCode.LIMIT_EXCEEDED;
+          case HttpStatus.SERVICE_UNAVAILABLE_503 -> ErrorCode.UNAVAILABLE;
+          case HttpStatus.INTERNAL_SERVER_ERROR_500 -> ErrorCode.INTERNAL;
+          default -> ErrorCode.INVALID_ARGUMENT;
+        };
+    return convertException(new ChainFsException(code, message));
+  }
+
+  public void sendResponse(Response response, Callback callback) {
+    response.setStatus(status);
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, Exchange.JSON_TYPE);
+    Content.Sink.write(response, true, json, callback);
+  }
+
   private static ErrorCode selectCode(Throwable error) {
     if (error instanceof ChainFsException exception) {
       return exception.getCode();
@@ -50,12 +73,11 @@ public record RemoteError(int status, ErrorCode code, String json) {
     return ErrorCode.INTERNAL;
   }
 
+  /** Some clients take any status that WebHDFS does not specify, such as 503, for success. */
   private static int selectStatus(ErrorCode code) {
     return switch (code) {
       case INVALID_ARGUMENT, LIMIT_EXCEEDED -> HttpStatus.BAD_REQUEST_400;
       case FILE_NOT_FOUND, IS_A_DIRECTORY -> HttpStatus.NOT_FOUND_404;
-      case UNAVAILABLE, TIMEOUT, OVERLOADED, INSUFFICIENT_NODES, BLOCK_UNAVAILABLE ->
-          HttpStatus.SERVICE_UNAVAILABLE_503;
       case INTERNAL -> HttpStatus.INTERNAL_SERVER_ERROR_500;
       default -> HttpStatus.FORBIDDEN_403;
     };

@@ -4,9 +4,22 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.LengthMode;
 import io.chainfs.gateway.support.Exchange;
 import java.io.IOException;
+import java.util.List;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpMethod;
 
 /** Executes one WebHDFS request on the calling thread. */
 public final class WebHdfsEndpoint {
+  /** Ignoring one of these would change bytes or files that the client means to keep. */
+  private static final List<HttpHeader> RESTRICTING_HEADERS =
+      List.of(
+          HttpHeader.CONTENT_RANGE,
+          HttpHeader.RANGE,
+          HttpHeader.IF_MATCH,
+          HttpHeader.IF_NONE_MATCH,
+          HttpHeader.IF_UNMODIFIED_SINCE);
+
   private final Exchange exchange;
   private final String userName;
   private final Queries queries;
@@ -25,6 +38,9 @@ public final class WebHdfsEndpoint {
 
   public void handleRequest() throws IOException {
     String method = exchange.getRequest().getMethod();
+    if (!HttpMethod.GET.is(method) && !HttpMethod.HEAD.is(method)) {
+      checkUnconditional(exchange.getRequest().getHeaders());
+    }
     switch (method + " " + exchange.getOperation()) {
       case "GET OPEN", "HEAD OPEN" -> download.sendFile();
       case "GET GETFILESTATUS" -> queries.sendStatus();
@@ -50,6 +66,15 @@ public final class WebHdfsEndpoint {
       default ->
           throw new UnsupportedOperationException(
               "op=%s is not supported with %s".formatted(exchange.getOperation(), method));
+    }
+  }
+
+  private static void checkUnconditional(HttpFields headers) {
+    for (HttpHeader header : RESTRICTING_HEADERS) {
+      if (headers.contains(header)) {
+        throw new IllegalArgumentException(
+            "the header " + header + " is not supported for a change");
+      }
     }
   }
 }

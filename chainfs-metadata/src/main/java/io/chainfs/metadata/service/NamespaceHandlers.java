@@ -259,6 +259,9 @@ final class NamespaceHandlers {
             .addAllStorageIds(
                 chooseFirstPipeline(
                     Limits.resolveCapacity(request.getFirstBlockCapacity(), defaultBlockSize)));
+    if (request.hasClaim()) {
+      append.setClaim(request.getClaim());
+    }
     return openWriter(createCommand(peer, request.getCall()).setAppend(append));
   }
 

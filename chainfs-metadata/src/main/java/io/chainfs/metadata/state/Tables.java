@@ -11,6 +11,7 @@ import io.chainfs.metadata.state.deletion.RetentionTable;
 import io.chainfs.metadata.state.deletion.RevokedBlocks;
 import io.chainfs.metadata.state.deletion.TrashTable;
 import io.chainfs.metadata.state.lease.LeaseTable;
+import io.chainfs.metadata.state.lease.WriterRecords;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Quotas;
@@ -34,6 +35,7 @@ public final class Tables {
   public final RetentionTable retention;
   public final TrashTable trash;
   public final LeaseTable leases;
+  public final WriterRecords writerRecords;
   public final NodeTable nodes;
   public final ReplicaIndex replicas;
   final RepairIndex repairs;
@@ -51,6 +53,7 @@ public final class Tables {
     retention = new RetentionTable(records);
     trash = new TrashTable(records);
     leases = new LeaseTable(records, namespace, notifications);
+    writerRecords = new WriterRecords(counters, namespace);
     nodes = new NodeTable(records, notifications);
     replicas = new ReplicaIndex(records, notifications);
     repairs = new RepairIndex(records);

@@ -212,10 +212,14 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<LeaseRecoveryStatus> recoverLease(String path, Duration timeout) {
+    return recoverLease(RecoverLeaseRequest.newBuilder().setPath(path), timeout);
+  }
+
+  CompletableFuture<LeaseRecoveryStatus> recoverLease(
+      RecoverLeaseRequest.Builder request, Duration timeout) {
     long deadlineNanos = loop.nanoTime() + timeout.toNanos();
     int waitMillis = getWaitMillis(deadlineNanos);
-    RecoverLeaseRequest.Builder request =
-        RecoverLeaseRequest.newBuilder().setPath(path).setWaitMillis(waitMillis);
+    request.setWaitMillis(waitMillis);
     return metadata
         .mutate(
             NamespaceMethods.RECOVER_LEASE,

@@ -174,7 +174,10 @@ public final class LeaseRecoveryService {
         Command.newBuilder()
             .setCall(request.getCall())
             .setCaller(Permissions.createCaller(peer))
-            .setStartRecovery(StartRecoveryCommand.newBuilder().setPath(request.getPath()));
+            .setStartRecovery(
+                StartRecoveryCommand.newBuilder()
+                    .setPath(request.getPath())
+                    .setClaim(request.getClaim()));
     return runtime
         .propose(command, RequestClass.RECOVERY)
         .thenCompose(

@@ -71,6 +71,11 @@ public final class ExtentCommands {
 
   private void storeFile(ResolvedPath resolved, Inode file, long timeMillis) {
     namespace.updateInode(
-        resolved.getLastEntry(), file.toBuilder().setModificationTimeMillis(timeMillis).build());
+        resolved.getLastEntry(),
+        tables
+            .writerRecords
+            .revokeResumption(file.toBuilder())
+            .setModificationTimeMillis(timeMillis)
+            .build());
   }
 }

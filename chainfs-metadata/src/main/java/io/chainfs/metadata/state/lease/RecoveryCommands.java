@@ -33,7 +33,7 @@ public final class RecoveryCommands {
 
   public CommandResult startRecovery(Caller caller, StartRecoveryCommand command, long timeMillis)
       throws ChainFsException {
-    OpenFile file = findFile(caller, command);
+    OpenFile file = fenceResumes(caller, command);
     if (file != null
         && (file.getRecoveryStamp() == 0
             || file.getRecoveryStamp() == command.getSupersededStamp())) {
@@ -93,16 +93,28 @@ public final class RecoveryCommands {
         timeMillis);
   }
 
-  private @Nullable OpenFile findFile(Caller caller, StartRecoveryCommand command)
+  /**
+   * Validates the command and returns its file, unless that is closed. Only a resume's own recovery
+   * leaves the file resumable.
+   */
+  private @Nullable OpenFile fenceResumes(Caller caller, StartRecoveryCommand command)
       throws ChainFsException {
     if (command.hasHandle()) {
-      return tables.leases.requireEpoch(command.getHandle());
+      OpenFile file = tables.leases.requireEpoch(command.getHandle());
+      if (file.getRecoveryStamp() == 0) {
+        tables.writerRecords.revokeResumption(tables.getEntry(file));
+      }
+      return file;
     }
     ResolvedPath resolved = tables.namespace.resolvePath(caller, command.getPath());
     Inode inode = resolved.requireFile().inode();
     OpenFile file = tables.leases.getFiles().get(inode.getFileId());
     if (file == null || !Permissions.mayUseLease(caller, file)) {
       Permissions.checkAccess(caller, inode, Permissions.WRITE, resolved.path());
+    }
+    tables.writerRecords.checkClaim(resolved, command.getClaim());
+    if (!command.getClaim().hasResumeOffset()) {
+      tables.writerRecords.revokeResumption(resolved.getLastEntry());
     }
     return file;
   }

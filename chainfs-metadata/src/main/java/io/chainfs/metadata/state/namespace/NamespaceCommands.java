@@ -3,6 +3,7 @@ package io.chainfs.metadata.state.namespace;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.metadata.message.AppendCommand;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
@@ -64,6 +65,7 @@ public final class NamespaceCommands {
         request.getCreateParents() ? resolved.requireAncestor() : resolved.requireParent();
     Permissions.checkAccess(caller, ancestor.inode(), Permissions.WRITE, resolved.path());
     tables.leases.checkCapacity();
+    tables.writerRecords.checkClaim(resolved, request.getClaim());
     tables.quotas.checkGrowth(resolved, List.of(), 0, countMissingEntries(resolved));
 
     if (resolved.exists()) {
@@ -75,7 +77,11 @@ public final class NamespaceCommands {
             : Namespace.DEFAULT_DIRECTORY_MODE;
     DirectoryEntry parent = createAncestors(caller, resolved, ancestor, parentMode, timeMillis);
     Inode file =
-        createInode(caller, parent, mode, timeMillis).setBlockSize(request.getBlockSize()).build();
+        tables
+            .writerRecords
+            .recordCreation(createInode(caller, parent, mode, timeMillis), request)
+            .setBlockSize(request.getBlockSize())
+            .build();
     tables.counters.addInodeCount(file, 1);
     namespace.linkChild(parent, resolved.path().getLastName(), file, timeMillis);
     return writers.grantLease(
@@ -87,16 +93,19 @@ public final class NamespaceCommands {
   }
 
   public OpenWriterResponse appendFile(Command command) throws ChainFsException {
-    ResolvedPath resolved =
-        namespace.resolvePath(command.getCaller(), command.getAppend().getPath());
+    AppendCommand append = command.getAppend();
+    ResolvedPath resolved = namespace.resolvePath(command.getCaller(), append.getPath());
+    tables.writerRecords.checkClaim(resolved, append.getClaim());
     tables.leases.requireClosedFile(command.getCaller(), resolved, Permissions.WRITE);
     tables.leases.checkCapacity();
+    tables.writerRecords.recordAppend(
+        resolved.getLastEntry(), append.hasClaim() ? append.getClaim() : null);
     return writers.grantLease(
         command,
         resolved.path(),
         resolved.getLastEntry().inode(),
-        command.getAppend().getStorageIdsList(),
-        command.getAppend().getFirstBlockCapacity());
+        append.getStorageIdsList(),
+        append.getFirstBlockCapacity());
   }
 
   public void createDirectories(Caller caller, CreateDirectoriesRequest request, long timeMillis)

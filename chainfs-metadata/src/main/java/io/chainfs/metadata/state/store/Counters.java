@@ -130,6 +130,10 @@ public final class Counters {
     summary.setSlewedTimeMillis(timeMillis).setSlewedElapsedMillis(getElapsedMillis());
   }
 
+  public int getFeatureLevel() {
+    return summary.getFormatVersion();
+  }
+
   public long getElapsedMillis() {
     return summary.getElapsedMillis();
   }

@@ -1,0 +1,102 @@
+package io.chainfs.client.internal.async;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.chainfs.client.LengthMode;
+import io.chainfs.client.internal.write.FileWriter;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.AppendRequest;
+import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.RecoverLeaseRequest;
+import io.chainfs.protocol.message.WriterClaim;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Opens files under a writer ID that outlives a lease. Confined to the client's event loop. */
+public record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
+  /** Bounds the races with a concurrent creation or with the writer's own abandoned attempts. */
+  private static final int MAX_ATTEMPT_COUNT = 8;
+
+  /** Appends to a closed file, or creates an absent one. */
+  public CompletableFuture<FileWriter> openFile(String path, String writerId) {
+    return openFile(path, WriterClaim.newBuilder().setWriterId(writerId).build(), 1);
+  }
+
+  /** Checks {@code offset} first, because a refused resume must not fence anyone. */
+  public CompletableFuture<FileWriter> resumeFile(String path, String writerId, long offset) {
+    WriterClaim claim =
+        WriterClaim.newBuilder().setWriterId(writerId).setResumeOffset(offset).build();
+    return client
+        .getStatus(path, LengthMode.FLUSHED)
+        .thenCompose(
+            status ->
+                status.directory() || offset <= status.length()
+                    ? resumeFile(path, claim, 1)
+                    : failedFuture(
+                        new ChainFsException(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "offset=%d exceeds length=%d of %s"
+                                .formatted(offset, status.length(), path))));
+  }
+
+  private CompletableFuture<FileWriter> openFile(String path, WriterClaim claim, int attempt) {
+    return handleError(
+        appendFile(path, claim),
+        ErrorCode.FILE_NOT_FOUND,
+        attempt,
+        () ->
+            handleError(
+                createFile(path, claim),
+                ErrorCode.FILE_ALREADY_EXISTS,
+                attempt,
+                () -> openFile(path, claim, attempt + 1)));
+  }
+
+  private CompletableFuture<FileWriter> resumeFile(String path, WriterClaim claim, int attempt) {
+    return handleError(
+        appendFile(path, claim),
+        ErrorCode.LEASE_HELD,
+        attempt,
+        () ->
+            recoverLease(path, claim).thenCompose(closed -> resumeFile(path, claim, attempt + 1)));
+  }
+
+  private CompletableFuture<Void> recoverLease(String path, WriterClaim claim) {
+    return client
+        .recoverLease(
+            RecoverLeaseRequest.newBuilder().setPath(path).setClaim(claim), recoveryTimeout)
+        .thenCompose(
+            status ->
+                status.closed()
+                    ? completedFuture(null)
+                    : failedFuture(status.createTimeoutError(path, recoveryTimeout)));
+  }
+
+  private CompletableFuture<FileWriter> appendFile(String path, WriterClaim claim) {
+    AppendRequest.Builder request = AppendRequest.newBuilder().setPath(path).setClaim(claim);
+    return client
+        .mutate(NamespaceMethods.APPEND, call -> request.setCall(call).build())
+        .thenCompose(client.getWriteSession()::openWriter);
+  }
+
+  private CompletableFuture<FileWriter> createFile(String path, WriterClaim claim) {
+    CreateRequest.Builder request =
+        CreateRequest.newBuilder().setPath(path).setCreateParents(true).setClaim(claim);
+    return client
+        .mutate(NamespaceMethods.CREATE, call -> request.setCall(call).build())
+        .thenCompose(client.getWriteSession()::openWriter);
+  }
+
+  private static <T> CompletableFuture<T> handleError(
+      CompletableFuture<T> call, ErrorCode code, int attempt, Supplier<CompletableFuture<T>> next) {
+    return call.exceptionallyCompose(
+        error ->
+            ChainFsException.from(error).getCode() == code && attempt < MAX_ATTEMPT_COUNT
+                ? next.get()
+                : failedFuture(error));
+  }
+}
