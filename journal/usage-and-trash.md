@@ -27,3 +27,22 @@ compared by counting work; only the chosen ones were built.
 - The space reserve for logs first relied on heartbeats alone. On simulated 64 MiB disks, one batch writer used the
   whole reserve, and a new log waited 300 s and failed. Placement now charges recent blocks too, and requires
   the reserve to remain after the block.
+
+## Writers in the trash, retention's permissions, and Hadoop's trash
+
+**Problem.** A writer below a trashed path kept getting acks for records that the expiry then purged. A user could expire
+another's private directory by moving it below a policy. Hadoop's shell bypassed the trash. The options were compared by
+reading; only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Stopping a trashed file's writer | The leader proposes ordinary lease recoveries, 256 at a time, and answers at the first fence of each chain. This needs no new command, so it works at feature level 2. | Starting the recoveries inside the delete, which is unbounded and changes level 2. Waiting for the close, which needs three nodes. Deleting a replica, which loses flushed bytes. |
+| What a retried call waits for | From level 3 its cached result names the inodes. At level 2 it waits for the whole trash. | Always the whole trash: one unreachable chain would block every `rm`. A lookup by path, which a purge or a second deletion defeats. |
+| Retention's permissions | A move below a stricter rule passes the check of `rm -r`. The state machine refuses an unchecked one, which closes the race with other renames. Backdating a file needs the access to unlink it. | Checking at expiry with the mover's identity, which would have to be stored per directory and would leave files that silently never expire. |
+| Hadoop's trash | A trash root that does not exist: the client turns a rename below it into a move to the trash. Hadoop's shell and Python's `hdfs` both use only `mkdirs` and `rename` there. | A `TrashPolicy` class, which needs client configuration and does not reach WebHDFS. A root named `/.Trash`: Hadoop deletes permanently every path that starts with the root's string, such as `/.Trash-1000`. |
+
+A delete waits only for the writers that it removed. If one call is still waiting for an unreachable chain, a second call
+finds the path absent at once. The simulator's check therefore counts a confirmation only from a file's sole deletion.
+
+The clock of permanent expiry could gain 10%, so a wall clock that stayed ahead deleted 7-day logs 15 hours early. From level 3 it
+gains 0.1%, twice NTP's largest slew rate. The cost: after an hour of downtime, such deletions are late by up to an hour for six weeks.

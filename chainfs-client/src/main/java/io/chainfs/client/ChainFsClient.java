@@ -90,6 +90,10 @@ public final class ChainFsClient implements Closeable {
 
   public ChainFsOutputStream create(String path, CreateOptions options) throws IOException {
     PathArguments.checkEncoding(path);
+    if (ChainFsTrash.isInRoot(path)) {
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT, "path is reserved for the trash: " + path);
+    }
     return new ChainFsOutputStream(
         LoopCalls.call(loop, () -> client.create(path, options), FileWriter::close));
   }
@@ -211,7 +215,9 @@ public final class ChainFsClient implements Closeable {
 
   public void createDirectories(String path, int mode) throws IOException {
     PathArguments.checkEncoding(path);
-    LoopCalls.call(loop, () -> client.createDirectories(path, mode));
+    if (!ChainFsTrash.isInRoot(path)) {
+      LoopCalls.call(loop, () -> client.createDirectories(path, mode));
+    }
   }
 
   /** Renames atomically. {@code destination} is the new path itself, and must not exist. */
@@ -223,7 +229,11 @@ public final class ChainFsClient implements Closeable {
   public void rename(String source, String destination, boolean overwrite) throws IOException {
     PathArguments.checkEncoding(source);
     PathArguments.checkEncoding(destination);
-    LoopCalls.call(loop, () -> client.rename(source, destination, overwrite));
+    if (ChainFsTrash.isInRoot(destination)) {
+      getTrash().renameToRoot(source);
+    } else {
+      LoopCalls.call(loop, () -> client.rename(source, destination, overwrite));
+    }
   }
 
   /** Deletes a file or an empty directory. */

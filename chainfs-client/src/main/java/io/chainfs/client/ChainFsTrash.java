@@ -1,20 +1,37 @@
 package io.chainfs.client;
 
 import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.ClusterSummary;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ListTrashResponse;
 import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.TrashInfo;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.regex.Pattern;
 
 /**
  * Deletions that can be undone for the cluster's {@code trash.retention}. A user reaches only that
  * user's entries, and an administrator all. Thread-safe.
  */
 public final class ChainFsTrash {
+  /**
+   * The trash directory that Hadoop and WebHDFS clients are given. It does not exist: a rename to a
+   * path below it is {@link #delete}, and creating directories there has no effect.
+   */
+  public static final String ROOT_PATH = "/.chainfs-trash";
+
+  private static final Pattern ROOT_PATTERN =
+      Pattern.compile("/+" + Pattern.quote(ROOT_PATH.substring(1)) + "(/|\\z)");
+
+  /** Assumed for a server of 0.2.0, which does not report its setting. */
+  private static final Duration DEFAULT_RETENTION = Duration.ofHours(24);
+
   /** Receives the entries of a listing. */
   public interface Visitor {
     void visitEntry(TrashEntry entry) throws IOException;
@@ -28,7 +45,33 @@ public final class ChainFsTrash {
     this.client = client;
   }
 
-  /** Moves a path to the trash atomically. Writers below it continue until the entry is purged. */
+  static boolean isInRoot(String path) {
+    return ROOT_PATTERN.matcher(path).lookingAt();
+  }
+
+  /** Returns {@code trash.retention}, rounded up. It is 0 if the trash is disabled. */
+  public long getRetentionMinutes() throws IOException {
+    ClusterSummary summary = new ChainFsAdmin(loop, client).getClusterSummary();
+    Duration retention =
+        summary.hasTrashRetentionMillis()
+            ? Duration.ofMillis(summary.getTrashRetentionMillis())
+            : DEFAULT_RETENTION;
+    return retention.plusMinutes(1).minusMillis(1).toMinutes();
+  }
+
+  /**
+   * Unlike {@link #delete}, fails if the trash is disabled, because a rename must keep the data.
+   */
+  void renameToRoot(String path) throws IOException {
+    if (getRetentionMinutes() == 0) {
+      throw new ChainFsException(
+          ErrorCode.PERMISSION_DENIED,
+          "cannot move %s to the trash, because trash.retention=0s".formatted(path));
+    }
+    delete(path, /* recursive= */ true);
+  }
+
+  /** Moves a path to the trash atomically. Fences its writers, and keeps what they have flushed. */
   public void delete(String path, boolean recursive) throws IOException {
     PathArguments.checkEncoding(path);
     LoopCalls.call(loop, () -> client.moveToTrash(path, recursive));

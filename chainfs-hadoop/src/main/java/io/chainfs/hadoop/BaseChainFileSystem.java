@@ -1,6 +1,7 @@
 package io.chainfs.hadoop;
 
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsTrash;
 import io.chainfs.client.ClientSettings;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.LengthMode;
@@ -34,6 +35,7 @@ import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FsServerDefaults;
 import org.apache.hadoop.fs.FsStatus;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
@@ -73,6 +75,7 @@ public class BaseChainFileSystem extends FileSystem {
   private OutputStreams outputStreams;
   private volatile Path workingDirectory;
   private volatile long defaultBlockSize;
+  private volatile long trashMinutes;
 
   @Override
   public void initialize(URI name, Configuration configuration) throws IOException {
@@ -107,6 +110,28 @@ public class BaseChainFileSystem extends FileSystem {
   @Override
   public Path getHomeDirectory() {
     return new Path(SCHEME, uri.getAuthority(), USER_HOME_PREFIX + "/" + identity.getName());
+  }
+
+  @Override
+  public Path getTrashRoot(@Nullable Path path) {
+    return new Path(SCHEME, uri.getAuthority(), ChainFsTrash.ROOT_PATH);
+  }
+
+  /** The trash interval makes Hadoop's shell use the trash, whatever its own configuration says. */
+  @Override
+  @SuppressWarnings("deprecation")
+  public FsServerDefaults getServerDefaults() throws IOException {
+    FsServerDefaults defaults = super.getServerDefaults();
+    return new FsServerDefaults(
+        defaults.getBlockSize(),
+        defaults.getBytesPerChecksum(),
+        defaults.getWritePacketSize(),
+        defaults.getReplication(),
+        defaults.getFileBufferSize(),
+        defaults.getEncryptDataTransfer(),
+        getTrashMinutes(),
+        defaults.getChecksumType(),
+        defaults.getKeyProviderUri());
   }
 
   @Override
@@ -482,6 +507,17 @@ public class BaseChainFileSystem extends FileSystem {
         }
       }
     }
+  }
+
+  /**
+   * Cached, because {@code FileContext} reads the server defaults for each new file. A cached 0
+   * could become a permanent deletion.
+   */
+  private long getTrashMinutes() throws IOException {
+    if (trashMinutes <= 0) {
+      trashMinutes = runQuery(client.getTrash()::getRetentionMinutes);
+    }
+    return trashMinutes;
   }
 
   private FsPermission applyUmask(@Nullable FsPermission permission, FsPermission fallback) {

@@ -3,14 +3,19 @@ package io.chainfs.hadoop;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.client.ChainFsClient;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.hadoop.fs.FsShell;
+import org.apache.hadoop.util.ToolRunner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FsShellIT {
   @Test
@@ -41,12 +46,32 @@ class FsShellIT {
     assertThat(runShell("-ls", "/shell")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void removeUsesTheTrashOfTheCluster(int intervalMinutes) throws Exception {
+    String directory = "/trashed-" + intervalMinutes;
+    try (ChainFsClient client = ChainFsClient.connect(SharedCluster.CLUSTER.getUri())) {
+      client.create(directory + "/kept/file").close();
+      client.create(directory + "/skipped").close();
+      runShell("-Dfs.trash.interval=" + intervalMinutes, "-rm", "-r", directory + "/kept");
+      runShell("-rm", "-skipTrash", directory + "/skipped");
+
+      List<String> trashedPaths = new ArrayList<>();
+      client.getTrash().visitEntries(directory, entry -> trashedPaths.add(entry.path()));
+      assertThat(trashedPaths).containsExactly(directory + "/kept");
+      assertThat(runShell("-ls", directory)).isEmpty();
+      client.getTrash().restore(directory + "/kept");
+      assertThat(runShell("-ls", "-R", directory)).contains("/kept/file");
+      client.delete(directory, true);
+    }
+  }
+
   private static String runShell(String... arguments) throws Exception {
     PrintStream originalOutput = System.out;
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     System.setOut(new PrintStream(output, true, UTF_8));
     try {
-      assertThat(new FsShell(SharedCluster.createConfiguration()).run(arguments))
+      assertThat(ToolRunner.run(SharedCluster.createConfiguration(), new FsShell(), arguments))
           .as("exit status of %s", List.of(arguments))
           .isZero();
     } finally {

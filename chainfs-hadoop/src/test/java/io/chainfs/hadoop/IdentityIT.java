@@ -89,14 +89,14 @@ class IdentityIT {
   }
 
   @Test
-  void trashIsInTheHomeDirectoryOfTheCertificate() throws IOException {
+  void trashNeedsNoWritableDirectory() throws IOException {
     Path file = new Path("/user/alice/file");
     alice.createNewFile(file);
     Configuration configuration = new Configuration(aliceConfiguration);
     configuration.setInt("fs.trash.interval", 60);
 
     assertThat(new Trash(alice, configuration).moveToTrash(file)).isTrue();
-    assertThat(alice.exists(new Path("/user/alice/.Trash/Current" + file))).isTrue();
+    assertThat(alice.listStatus(alice.getHomeDirectory())).isEmpty();
   }
 
   @Test

@@ -30,7 +30,7 @@ public final class RemoveCommand extends ClientCommand {
 
   @Option(
       names = {"--skip-trash", "-skipTrash"},
-      description = "Delete permanently, and fence the writers of open files.")
+      description = "Delete permanently.")
   boolean skipTrash;
 
   @Override

@@ -108,6 +108,11 @@ final class ClusterLeader implements Leader {
   }
 
   @Override
+  public CompletableFuture<Void> awaitFences(List<OpenFile> files) {
+    return recoveries.awaitFences(files);
+  }
+
+  @Override
   public Duration getLeaseTimeout() {
     return leaseTimeout;
   }

@@ -1,6 +1,7 @@
 package io.chainfs.metadata.service;
 
 import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.StateListener;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
@@ -42,6 +43,9 @@ public interface Leader extends StateListener {
    * retried delete passes the same blocks again, possibly to a later leader.
    */
   CompletableFuture<Void> fenceDeletedBlocks(List<BlockRecord> blocks);
+
+  /** Completes once each file is closed, or its lease recovery has stopped its writer. */
+  CompletableFuture<Void> awaitFences(List<OpenFile> files);
 
   Duration getLeaseTimeout();
 

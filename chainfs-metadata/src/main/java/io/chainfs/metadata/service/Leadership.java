@@ -25,9 +25,10 @@ final class Leadership {
     this.dependencies = dependencies;
     context = new LeadershipContext(dependencies, state);
     leader = leaderFactory.startLeader(context);
-    reclaimDriver = new ReclaimDriver(context, state, leader);
-    new NamespaceHandlers(context, state, leader, reclaimDriver).registerHandlers();
-    maintenance = new NamespaceMaintenance(context, state.getReader());
+    reclaimDriver = new ReclaimDriver(context, state);
+    WriterFencer fencer = new WriterFencer(context, state, leader);
+    new NamespaceHandlers(context, state, leader, fencer).registerHandlers();
+    maintenance = new NamespaceMaintenance(context, state.getReader(), fencer);
     UpgradeHandler upgrades = new UpgradeHandler(context, dependencies.features());
     context.register(GroupMethods.UPGRADE, (peer, request) -> upgrades.handleUpgrade(request));
     new ReachabilityMonitor(dependencies.log(), context).scheduleRound();

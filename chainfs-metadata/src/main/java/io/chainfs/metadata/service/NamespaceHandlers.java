@@ -32,7 +32,10 @@ import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.PurgeTrashRequest;
+import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.RecordVisibleLengthRequest;
+import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.RpcServer;
 import java.util.List;
@@ -56,20 +59,20 @@ final class NamespaceHandlers {
   private final LeaderContext context;
   private final MetadataState state;
   private final Leader leader;
-  private final ReclaimDriver reclaimDriver;
+  private final WriterFencer fencer;
   private final QueryBatcher queryBatcher;
   private final SubtreeGuard subtreeGuard;
   private final long defaultBlockSize;
   private @Nullable BlockTokens tokens;
 
   NamespaceHandlers(
-      LeadershipContext context, MetadataState state, Leader leader, ReclaimDriver reclaimDriver) {
+      LeadershipContext context, MetadataState state, Leader leader, WriterFencer fencer) {
     this.context = context;
     this.state = state;
     this.leader = leader;
-    this.reclaimDriver = reclaimDriver;
+    this.fencer = fencer;
     this.queryBatcher = new QueryBatcher(context, state.getPrefetcher());
-    this.subtreeGuard = new SubtreeGuard(context);
+    this.subtreeGuard = new SubtreeGuard(context, state.getReader());
     this.defaultBlockSize = context.getSettings().get(ServiceSettings.BLOCK_SIZE);
   }
 
@@ -119,11 +122,7 @@ final class NamespaceHandlers {
             proposeCommand(
                 createCommand(peer, request.getCall())
                     .setCreateDirectories(request.toBuilder().clearCall())));
-    registerHandler(
-        NamespaceMethods.RENAME,
-        (peer, request) ->
-            proposeCommand(
-                createCommand(peer, request.getCall()).setRename(request.toBuilder().clearCall())));
+    registerHandler(NamespaceMethods.RENAME, this::renamePath);
     registerHandler(
         NamespaceMethods.SET_ATTRIBUTES,
         (peer, request) ->
@@ -163,12 +162,7 @@ final class NamespaceHandlers {
                     createCommand(peer, request.getCall())
                         .setConcat(request.toBuilder().clearCall()))
                 .thenApply(result -> Empty.getDefaultInstance()));
-    registerHandler(
-        NamespaceMethods.PURGE_TRASH,
-        (peer, request) ->
-            proposeBulkCommand(
-                    createCommand(peer, request.getCall()).setPurgeTrash(request.getSelection()))
-                .thenApply(CommandResult::getPurge));
+    registerHandler(NamespaceMethods.PURGE_TRASH, this::purgeTrash);
     registerQueryHandlers();
   }
 
@@ -339,13 +333,47 @@ final class NamespaceHandlers {
     RequestClass requestClass = request.getRecursive() ? RequestClass.BULK : RequestClass.NAMESPACE;
     CompletableFuture<CommandResult> applied =
         request.getRecursive() && command.getCaller().getRestricted()
-            ? subtreeGuard.proposeDelete(
-                command,
-                state.getReader().createSubtreeCheck(command.getCaller(), request.getPath()))
+            ? subtreeGuard.proposeAfterCheck(command, request.getPath())
             : context.propose(command, requestClass);
     return applied
-        .thenCompose(reclaimDriver::awaitFencing)
-        .thenApply(unused -> Empty.getDefaultInstance());
+        .thenCompose(
+            result ->
+                result.getDeletedFileId() != 0
+                    ? fencer.fenceWriters(result.getDeletedFileId())
+                    : useTrash ? fenceTrashAtLevel2() : CompletableFuture.completedFuture(null))
+        .thenApply(fenced -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<PurgeTrashResponse> purgeTrash(
+      PeerIdentity peer, PurgeTrashRequest request) {
+    Command.Builder command =
+        createCommand(peer, request.getCall()).setPurgeTrash(request.getSelection());
+    return fenceTrashAtLevel2()
+        .thenCompose(fenced -> proposeBulkCommand(command))
+        .thenCompose(
+            result ->
+                CompletableFuture.allOf(
+                        result.getPurgedFileIdsList().stream()
+                            .map(fencer::fenceWriters)
+                            .toArray(CompletableFuture<?>[]::new))
+                    .thenApply(fenced -> result.getPurge()));
+  }
+
+  /** At feature level 2, no result names the entries of the trash that contain open files. */
+  private CompletableFuture<Void> fenceTrashAtLevel2() {
+    return state.getSummary().getFormatVersion() <= 2
+        ? fencer.fenceWriters(WriterFencer.TRASH_ID)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<Empty> renamePath(PeerIdentity peer, RenameRequest request) {
+    Command.Builder command =
+        createCommand(peer, request.getCall()).setRename(request.toBuilder().clearCall());
+    return state.getReader().needsSubtreeCheck(command.getCaller(), request)
+        ? subtreeGuard
+            .proposeAfterCheck(command.setSubtreeChecked(true).build(), request.getSource())
+            .thenApply(result -> Empty.getDefaultInstance())
+        : proposeCommand(command);
   }
 
   private CompletableFuture<Empty> proposeCommand(Command.Builder command) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The leader's periodic namespace jobs. Each has at most one bounded command in the log. */
+/** The leader's periodic namespace jobs. Each has a bounded amount of work in the log. */
 final class NamespaceMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(NamespaceMaintenance.class);
 
@@ -33,13 +33,17 @@ final class NamespaceMaintenance {
   private @Nullable RetentionScan retentionScan;
   private boolean closed;
 
-  NamespaceMaintenance(LeaderContext context, NamespaceReader reader) {
+  NamespaceMaintenance(LeaderContext context, NamespaceReader reader, WriterFencer fencer) {
     this.context = context;
     this.reader = reader;
     interval = context.getSettings().get(ServiceSettings.EXPIRY_INTERVAL);
     trashRetention = context.getSettings().get(ServiceSettings.TRASH_RETENTION);
     jobs =
-        List.of(new Job(this::countUsage), new Job(this::expireTrash), new Job(this::expireFiles));
+        List.of(
+            new Job(this::countUsage),
+            new Job(this::expireTrash),
+            new Job(this::expireFiles),
+            new Job(() -> fencer.recoverLeasesInTrash().thenApply(started -> interval)));
   }
 
   void close() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.metadata.state.namespace.SubtreeCheck;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
@@ -14,10 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
 /**
- * Makes a recursive delete atomic with its permission check, which precedes the proposal because
- * one log entry cannot visit a whole subtree. A command that may change the result cancels the
- * check, and the client retries. All commands use one queue, so they are applied in the order seen
- * here.
+ * Makes a recursive delete, or a move below a stricter retention rule, atomic with its permission
+ * check, which precedes the proposal because one log entry cannot visit a whole subtree. A command
+ * that may change the result cancels the check, and the client retries. All commands use one queue,
+ * so they are applied in the order seen here.
  */
 final class SubtreeGuard {
   private static final Pattern SLASHES = Pattern.compile("/+");
@@ -26,11 +27,13 @@ final class SubtreeGuard {
   private record Subtree(String path, String user) {}
 
   private final LeaderContext context;
+  private final NamespaceReader reader;
   private final Map<SubtreeCheck, Subtree> runningChecks = new LinkedHashMap<>();
   private CompletableFuture<?> lastProposal = completedFuture(null);
 
-  SubtreeGuard(LeaderContext context) {
+  SubtreeGuard(LeaderContext context, NamespaceReader reader) {
     this.context = context;
+    this.reader = reader;
   }
 
   /** Every command that links an inode or changes its attributes must be proposed here. */
@@ -45,22 +48,20 @@ final class SubtreeGuard {
     return proposal;
   }
 
-  CompletableFuture<CommandResult> proposeDelete(Command command, SubtreeCheck check) {
-    runningChecks.put(
-        check,
-        new Subtree(normalizePath(command.getDelete().getPath()), command.getCaller().getUser()));
+  /** The command fails unless its caller may delete everything below {@code path}. */
+  CompletableFuture<CommandResult> proposeAfterCheck(Command command, String path) {
+    SubtreeCheck check = reader.createSubtreeCheck(command.getCaller(), path);
+    runningChecks.put(check, new Subtree(normalizePath(path), command.getCaller().getUser()));
     return lastProposal
         .handle((result, error) -> null)
         .thenCompose(applied -> checkSubtree(command, check))
         .thenCompose(
             checked ->
                 runningChecks.remove(check) != null
-                    ? context.propose(checked, RequestClass.NAMESPACE)
+                    ? proposeChange(checked)
                     : failedFuture(
                         new ChainFsException(
-                            ErrorCode.OVERLOADED,
-                            command.getDelete().getPath()
-                                + " changed during its permission check")))
+                            ErrorCode.OVERLOADED, path + " changed during its permission check")))
         .whenComplete((result, error) -> runningChecks.remove(check));
   }
 

@@ -100,7 +100,7 @@ final class CommandDispatcher {
       case COMMIT -> writers.commitWrite(caller, command.getCommit(), timeMillis);
       case CREATE_DIRECTORIES ->
           namespace.createDirectories(caller, command.getCreateDirectories(), timeMillis);
-      case RENAME -> namespace.renamePath(caller, command.getRename(), timeMillis);
+      case RENAME -> namespace.renamePath(command, timeMillis);
       case DELETE ->
           result.mergeFrom(namespace.deletePath(caller, command.getDelete(), timeMillis));
       case SET_ATTRIBUTES -> namespace.setAttributes(caller, command.getSetAttributes());
@@ -112,7 +112,7 @@ final class CommandDispatcher {
       case SET_RETENTION -> retention.setRetention(caller, command.getSetRetention(), timeMillis);
       case EXPIRE_FILES -> retention.expireFiles(command.getExpireFiles(), timeMillis);
       case RESTORE_TRASH -> namespace.restoreEntry(caller, command.getRestoreTrash(), timeMillis);
-      case PURGE_TRASH -> result.setPurge(trash.purgeEntries(caller, command.getPurgeTrash()));
+      case PURGE_TRASH -> result.mergeFrom(trash.purgeEntries(caller, command.getPurgeTrash()));
       case EXPIRE_TRASH -> trash.expireEntries(command.getExpireTrash());
       case COUNT_USAGE -> tables.usage.runScanStep();
       case RECLAIM -> reclaimer.runStep();

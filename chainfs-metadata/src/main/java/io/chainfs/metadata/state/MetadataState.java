@@ -117,9 +117,16 @@ public final class MetadataState implements StateView {
     return tables.leases.getTree().hasDeletedFiles() || reclaimer.hasWork();
   }
 
-  /** Returns whether the inode, which may be unlinked, is or contains an open file. */
-  public boolean containsOpenFiles(long fileId) {
-    return tables.leases.getTree().containsInode(fileId);
+  /** Returns whether the inode is permanently deleted, and is or contains an open file. */
+  public boolean containsDeletedOpenFiles(long fileId) {
+    return tables.leases.getTree().isUnlinked(fileId);
+  }
+
+  /** Lists the open files of an entry of the trash, or with {@code fileId} 0 of all entries. */
+  public List<OpenFile> listOpenFilesInTrash(long fileId) {
+    return tables.leases.getTree().listOpenFileIdsInTrash(fileId).stream()
+        .map(tables.leases.getFiles()::get)
+        .toList();
   }
 
   /** Lists the committed open blocks that a recent delete removed, in ascending order of ID. */

@@ -2,6 +2,7 @@ package io.chainfs.metadata.service;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import java.time.Duration;
@@ -45,6 +46,11 @@ final class FixedPlacementLeader implements Leader {
     CompletableFuture<Void> fence = new CompletableFuture<>();
     fences.add(fence);
     return fence;
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitFences(List<OpenFile> files) {
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

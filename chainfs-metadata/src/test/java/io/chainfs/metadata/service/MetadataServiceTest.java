@@ -46,7 +46,9 @@ import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.RetentionRule;
 import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.protocol.message.SetRetentionRequest;
 import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.MetadataChannel;
@@ -61,6 +63,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -370,6 +373,48 @@ class MetadataServiceTest {
           .as("delete fails with delayMicros=%d", delayMicros)
           .isNotEqualTo(rename.isCompletedExceptionally());
     }
+  }
+
+  @Test
+  void moveBelowARetentionRuleNeedsTheAccessToDeleteTheSubtree() {
+    for (String path : List.of("/shared/deletable", "/expiring")) {
+      callLeader(
+          NamespaceMethods.CREATE_DIRECTORIES,
+          CreateDirectoriesRequest.newBuilder()
+              .setCall(createCall())
+              .setPath(path)
+              .setMode(0777)
+              .build());
+    }
+    simulation.await(createFile("/shared/deletable/file"));
+    simulation.await(createFile("/shared/protected/file"));
+    callLeader(
+        NamespaceMethods.SET_RETENTION,
+        SetRetentionRequest.newBuilder()
+            .setCall(createCall())
+            .setPath("/expiring")
+            .setRetention(RetentionRule.newBuilder().setMaxAgeMillis(1000).setSkipTrash(true))
+            .build());
+    SimulatedProcess user = simulation.startProcess("user");
+    user.setIdentity(new PeerIdentity("user", List.of(), Role.USER, true));
+    MetadataChannel userChannel =
+        new MetadataChannel(user.getEventLoop(), new RpcClient(user), ADDRESSES);
+    BiFunction<String, String, CompletableFuture<Empty>> rename =
+        (source, destination) ->
+            userChannel.mutate(
+                NamespaceMethods.RENAME,
+                call ->
+                    RenameRequest.newBuilder()
+                        .setCall(call)
+                        .setSource(source)
+                        .setDestination(destination)
+                        .build(),
+                TIMEOUT);
+
+    simulation.await(rename.apply("/shared/protected", "/shared/renamed"));
+    assertThat(simulation.awaitFailure(rename.apply("/shared/renamed", "/expiring/a")))
+        .hasMessageContaining("needs write access");
+    simulation.await(rename.apply("/shared/deletable", "/expiring/b"));
   }
 
   @Test

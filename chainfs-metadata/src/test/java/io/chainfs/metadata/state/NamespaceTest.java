@@ -162,7 +162,7 @@ class NamespaceTest {
         fixture.applyCommand(Commands.deletePath("/logs", true)).getDeletedFileId();
     assertThat(fixture.state.listRevokedBlocks(deletedFileId, 0, 1000))
         .hasSize(Reclaimer.STEP_SIZE);
-    assertThat(fixture.state.containsOpenFiles(deletedFileId)).isTrue();
+    assertThat(fixture.state.containsDeletedOpenFiles(deletedFileId)).isTrue();
     fixture.reloadState();
     writers.forEach(writer -> fixture.assertRefused(Commands.sealAndClose(writer, 1), LEASE_LOST));
 

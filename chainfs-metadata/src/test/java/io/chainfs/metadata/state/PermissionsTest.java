@@ -14,6 +14,9 @@ import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.RetentionRule;
+import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.protocol.message.SetRetentionRequest;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.transport.PeerIdentity;
 import java.util.List;
@@ -139,12 +142,61 @@ class PermissionsTest {
   }
 
   @Test
+  void moveToAStricterRetentionRuleNeedsTheLeadersCheck() {
+    for (String path : List.of("/home/long", "/home/short", "/home/permanent")) {
+      fixture.applyCommand(Commands.createDirectories(path).setCaller(OWNER));
+    }
+    fixture.createClosedFile("/home/long/a/file", 1);
+    setRetention("/home/long", 9000, false);
+    setRetention("/home/short", 5000, false);
+    setRetention("/home/permanent", 9000, true);
+
+    fixture.applyCommand(renameAsOwner("/home/long/a", "/home/long/b"));
+    fixture.assertRefused(renameAsOwner("/home/long/b", "/home/permanent/b"), PERMISSION_DENIED);
+    fixture.assertRefused(renameAsOwner("/home/long/b", "/home/short/b"), PERMISSION_DENIED);
+    fixture.applyCommand(renameAsOwner("/home/long/b", "/home/short/b").setSubtreeChecked(true));
+    fixture.applyCommand(renameAsOwner("/home/short/b", "/home/b"));
+    fixture.assertRefused(renameAsOwner("/home/b", "/home/long/b"), PERMISSION_DENIED);
+  }
+
+  @Test
+  void backdatingAFileBelowARetentionRuleNeedsTheAccessToDeleteIt() {
+    fixture.applyCommand(Commands.setAttributes("/home/file", "owner", "staff", 0660));
+    fixture.applyCommand(setModificationTime(500).setCaller(MEMBER));
+    setRetention("/home", 5000, true);
+
+    fixture.assertRefused(setModificationTime(400).setCaller(MEMBER), PERMISSION_DENIED);
+    fixture.applyCommand(setModificationTime(600).setCaller(MEMBER));
+    fixture.applyCommand(setModificationTime(400).setCaller(OWNER));
+  }
+
+  @Test
   void cachedResultIsNotReturnedToAnotherUser() {
     Command.Builder command =
         Commands.createFile("/home/a")
             .setCall(CallId.newBuilder().setClientId("client").setSequence(1));
     fixture.applyCommand(command.setCaller(OWNER));
     fixture.assertRefused(command.setCaller(OTHER), PERMISSION_DENIED);
+  }
+
+  private void setRetention(String path, long maxAgeMillis, boolean skipTrash) {
+    RetentionRule.Builder rule =
+        RetentionRule.newBuilder().setMaxAgeMillis(maxAgeMillis).setSkipTrash(skipTrash);
+    fixture.applyCommand(
+        Command.newBuilder()
+            .setSetRetention(SetRetentionRequest.newBuilder().setPath(path).setRetention(rule)));
+  }
+
+  private static Command.Builder renameAsOwner(String source, String destination) {
+    return Commands.renamePath(source, destination, false).setCaller(OWNER);
+  }
+
+  private static Command.Builder setModificationTime(long timeMillis) {
+    return Command.newBuilder()
+        .setSetAttributes(
+            SetAttributesRequest.newBuilder()
+                .setPath("/home/file")
+                .setModificationTimeMillis(timeMillis));
   }
 
   private static Caller createUser(String name, String group) {

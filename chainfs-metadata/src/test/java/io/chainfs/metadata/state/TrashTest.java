@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TrashTest {
   private final StateFixture fixture = new StateFixture();
@@ -82,6 +84,18 @@ class TrashTest {
     assertThat(fixture.listDeletions(1))
         .containsExactly(writer.getPipeline().getMembers(0).getReplicaId());
     assertThat(listTrash("/")).map(TrashInfo::getPath).containsExactly("/new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void resultsNameTheEntriesWithOpenFilesFromFeatureLevel3(int level) {
+    StateFixture levelFixture = new StateFixture(level);
+    long fileId = levelFixture.createFile("/log").getHandle().getFileId();
+
+    assertThat(levelFixture.applyCommand(Commands.moveToTrash("/log")).getDeletedFileId())
+        .isEqualTo(level == 2 ? 0 : fileId);
+    assertThat(levelFixture.applyCommand(Commands.purgeTrash("/")).getPurgedFileIdsList())
+        .isEqualTo(level == 2 ? List.of() : List.of(fileId));
   }
 
   @Test
@@ -153,13 +167,13 @@ class TrashTest {
         fixture.locateBlocks("/logs/file").getFile().getModificationTimeMillis()
             + Duration.ofDays(365).toMillis();
 
-    fixture.advanceClock(Duration.ofSeconds(40));
+    fixture.advanceClock(Duration.ofSeconds(49));
     fixture.reloadState();
     requestExpiryOfAllInodes(wrongTimeMillis);
     requestExpiryOfAllInodes(wrongTimeMillis);
     assertThat(fixture.listDeletions(1)).isEmpty();
 
-    fixture.advanceClock(Duration.ofSeconds(10));
+    fixture.advanceClock(Duration.ofSeconds(1));
     requestExpiryOfAllInodes(wrongTimeMillis);
     assertThat(fixture.listDeletions(1)).hasSize(1);
   }

@@ -1,5 +1,7 @@
 package io.chainfs.simulation.history;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -8,7 +10,9 @@ public final class FileRecord {
   private final String path;
   private final NavigableMap<Long, WriterRecord> writersByEpoch = new TreeMap<>();
   private long flushedLength;
-  private boolean deletionRequested;
+  private final Map<WriterRecord, Long> lengthsAtDeletion = new HashMap<>();
+  private int deletionRequestCount;
+  private boolean restorable;
   private boolean deleted;
   private int unfinishedRecoveryCount;
   private long lastRecoveryEndNanos = -1;
@@ -36,11 +40,12 @@ public final class FileRecord {
   }
 
   public boolean isDeletionRequested() {
-    return deletionRequested;
+    return deletionRequestCount > 0;
   }
 
   public void recordDeletionRequest() {
-    deletionRequested = true;
+    deletionRequestCount++;
+    restorable = false;
   }
 
   /** Returns whether a deletion has succeeded. */
@@ -48,8 +53,30 @@ public final class FileRecord {
     return deleted;
   }
 
-  public void recordDeletion() {
+  /** Of several concurrent deletions, this one may have removed only the parent directory. */
+  public void recordDeletion(boolean inTrash) {
     deleted = true;
+    if (deletionRequestCount == 1) {
+      restorable = inTrash;
+      writersByEpoch
+          .values()
+          .forEach(writer -> lengthsAtDeletion.put(writer, writer.getWrittenLength()));
+    }
+  }
+
+  /** Returns what the writer had written when the deletion was confirmed, if it was. */
+  public long getMaxFlushableLength(WriterRecord writer) {
+    return lengthsAtDeletion.getOrDefault(writer, Long.MAX_VALUE);
+  }
+
+  public boolean isRestorable() {
+    return restorable;
+  }
+
+  public void recordRestore() {
+    deletionRequestCount = 0;
+    deleted = false;
+    restorable = false;
   }
 
   public void recordRecoveryRequest() {

@@ -25,6 +25,10 @@ public final class History {
     return files.stream().filter(file -> !file.isDeletionRequested()).toList();
   }
 
+  public List<FileRecord> listRestorableFiles() {
+    return files.stream().filter(FileRecord::isRestorable).toList();
+  }
+
   /** Returns the files that may still exist, because their deletion may have failed. */
   public List<FileRecord> listUnconfirmedDeletions() {
     return files.stream().filter(file -> file.isDeletionRequested() && !file.isDeleted()).toList();

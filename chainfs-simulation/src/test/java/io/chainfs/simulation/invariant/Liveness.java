@@ -5,6 +5,7 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -77,6 +78,15 @@ public final class Liveness {
     for (FileRecord file : history.listUnconfirmedDeletions()) {
       client.getClient().delete(file.getPath(), /* recursive= */ false);
     }
+    for (FileRecord file : history.listRestorableFiles()) {
+      awaitCall(
+          "restore of " + file,
+          client.getClient().restoreFromTrash(file.getPath(), 0, file.getPath()));
+      file.recordRestore();
+    }
+    awaitCall(
+        "purge of the trash",
+        client.getClient().purgeTrash(TrashSelection.newBuilder().setPath("/").build()));
     Map<FileRecord, byte[]> contents = new LinkedHashMap<>();
     for (FileRecord file : history.listExistingFiles()) {
       file.recordRecoveryRequest();

@@ -55,6 +55,10 @@ public final class SingleWriter implements HistoryListener {
 
   @Override
   public void onFlushReturned(WriterRecord writer, long requestedLength, long length) {
+    if (length > writer.getFile().getMaxFlushableLength(writer)) {
+      throw new Violation(
+          this, "%s flushed length=%d after its file was deleted".formatted(writer, length));
+    }
     for (WriterRecord successor :
         writer.getFile().getWriters().tailMap(writer.getEpoch(), false).values()) {
       if (length > successor.getStartOffset()) {

@@ -1,5 +1,7 @@
 package io.chainfs.simulation.workload;
 
+import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.history.FileRecord;
 import java.util.List;
@@ -61,9 +63,23 @@ final class WriterActor extends Actor {
     file.recordDeletionRequest();
     String path = file.getPath();
     String parent = path.substring(0, path.lastIndexOf('/'));
-    return host.getClient()
-        .delete(sampler.choose(List.of(path, parent)), /* recursive= */ true)
-        .thenRun(file::recordDeletion);
+    int choice = sampler.chooseInt(0, 3);
+    AsyncClient client = host.getClient();
+    if (choice < 2) {
+      return client
+          .delete(choice == 0 ? path : parent, /* recursive= */ true)
+          .thenRun(() -> file.recordDeletion(/* inTrash= */ false));
+    }
+    if (choice == 2) {
+      return client
+          .moveToTrash(path, /* recursive= */ false)
+          .thenRun(() -> file.recordDeletion(/* inTrash= */ true));
+    }
+    return client
+        .moveToTrash(parent, /* recursive= */ true)
+        .thenRun(() -> file.recordDeletion(/* inTrash= */ false))
+        .thenCompose(
+            moved -> client.purgeTrash(TrashSelection.newBuilder().setPath(parent).build()));
   }
 
   private CompletableFuture<RecordedWriter> recordWriter(

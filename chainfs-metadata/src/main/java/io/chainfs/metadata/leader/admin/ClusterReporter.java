@@ -61,6 +61,8 @@ public final class ClusterReporter {
         .setLeaderAddress(context.getLeaderAddress())
         .addAllMemberAddresses(context.getMemberAddresses())
         .setDefaultBlockSize(defaultBlockSize)
+        .setTrashRetentionMillis(
+            context.getSettings().get(ServiceSettings.TRASH_RETENTION).toMillis())
         .setCapacityBytes(loads.stream().mapToLong(NodeLoad::getCapacityBytes).sum())
         .setAvailableBytes(loads.stream().mapToLong(NodeLoad::getAvailableBytes).sum())
         .setUsedBytes(loads.stream().mapToLong(NodeLoad::getUsedBytes).sum())

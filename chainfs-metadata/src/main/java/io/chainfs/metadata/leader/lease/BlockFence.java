@@ -105,6 +105,12 @@ final class BlockFence {
     }
   }
 
+  /** An ack needs all members, so one that is fenced or has lost its replica stops the chain. */
+  boolean isChainStopped() {
+    return members.isEmpty()
+        || members.stream().anyMatch(member -> member.answer != null || member.hasRefused());
+  }
+
   /** Returns whether the longest answer covers every flushed byte and no other is worth a wait. */
   boolean isDecided() {
     List<FencedReplica> answers = listAnswers();

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Stops the writers of deleted files. An ack needs all members, so one deletion stops a block. */
 public final class DeletedBlockFencer {
@@ -65,18 +66,27 @@ public final class DeletedBlockFencer {
       return CompletableFuture.completedFuture(null);
     }
     deletionsByStorageId.forEach(this::sendDeletions);
+    return failAfterTimeout(runtime, result, unfencedBlockIds::size);
+  }
+
+  static CompletableFuture<Void> failAfterTimeout(
+      LeaderRuntime runtime, CompletableFuture<Void> fence, LongSupplier unfencedCount) {
+    if (fence.isDone()) {
+      return fence;
+    }
     EventLoop.Timer timer =
         runtime.schedule(
             TIMEOUT,
             () -> {
-              runtime.countEvents(LeaderEvent.DELETED_BLOCK_FENCE_TIMEOUT, unfencedBlockIds.size());
-              result.completeExceptionally(
+              int count = (int) unfencedCount.getAsLong();
+              runtime.countEvents(LeaderEvent.DELETED_BLOCK_FENCE_TIMEOUT, count);
+              fence.completeExceptionally(
                   new ChainFsException(
                       ErrorCode.UNAVAILABLE,
-                      "the path is deleted, but the writers of blockCount=%d are not fenced because no member of their chains answers"
-                          .formatted(unfencedBlockIds.size())));
+                      "the path is deleted, but its writers are not fenced because no member of chainCount=%d answers"
+                          .formatted(count)));
             });
-    return result.thenRun(timer::cancel);
+    return fence.thenRun(timer::cancel);
   }
 
   private void sendDeletions(long storageId, NodeDeletions deletions) {

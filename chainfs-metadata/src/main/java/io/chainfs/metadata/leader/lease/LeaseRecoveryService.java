@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ public final class LeaseRecoveryService {
     final long startMillis;
     final Set<Node> suspects = new LinkedHashSet<>();
     final Set<Runnable> waiters = new LinkedHashSet<>();
+    final CompletableFuture<Void> fenced = new CompletableFuture<>();
     Supplier<String> pendingReason = () -> "a new leader is restarting the recovery";
     int failureCount;
 
@@ -86,7 +88,8 @@ public final class LeaseRecoveryService {
   /** Runs the attempt whose stamp has just been committed. */
   public void startAttempt(OpenFile file) {
     Recovery recovery = getOrAddRecovery(file);
-    RecoveryAttempt attempt = new RecoveryAttempt(context, file, recovery.suspects);
+    RecoveryAttempt attempt =
+        new RecoveryAttempt(context, file, recovery.suspects, recovery.fenced);
     recovery.pendingReason = attempt::getPendingReason;
     runtime.handleResult(
         attempt.start(),
@@ -107,7 +110,23 @@ public final class LeaseRecoveryService {
     Recovery recovery = recoveries.remove(fileId);
     if (recovery != null) {
       List.copyOf(recovery.waiters).forEach(Runnable::run);
+      // The waiters read the view, whose other notifications may still be undelivered.
+      runtime.execute(() -> recovery.fenced.complete(null));
     }
+  }
+
+  /** Completes once no file is under a recovery that has yet to stop its writer. */
+  public CompletableFuture<Void> awaitFences(List<OpenFile> files) {
+    CompletableFuture<?>[] fences =
+        files.stream()
+            .map(file -> recoveries.get(file.getFileId()))
+            .filter(recovery -> recovery != null && !recovery.fenced.isDone())
+            .map(recovery -> recovery.fenced)
+            .toArray(CompletableFuture<?>[]::new);
+    return DeletedBlockFencer.failAfterTimeout(
+        runtime,
+        CompletableFuture.allOf(fences),
+        () -> Stream.of(fences).filter(fence -> !fence.isDone()).count());
   }
 
   public boolean isRecovering(long fileId) {

@@ -31,6 +31,7 @@ final class RecoveryAttempt {
   private final LeaderRuntime runtime;
   private final OpenFile file;
   private final Set<Node> suspects;
+  private final CompletableFuture<Void> fenced;
   private final long startMillis;
   private final List<BlockFence> fences = new ArrayList<>();
   private final CompletableFuture<Void> result = new CompletableFuture<>();
@@ -41,8 +42,11 @@ final class RecoveryAttempt {
    * Creates an attempt.
    *
    * @param suspects the nodes on which copies have failed, oldest first; the attempt adds to it
+   * @param fenced completed once the writer can complete no further flush
    */
-  RecoveryAttempt(RecoveryContext context, OpenFile file, Set<Node> suspects) {
+  RecoveryAttempt(
+      RecoveryContext context, OpenFile file, Set<Node> suspects, CompletableFuture<Void> fenced) {
+    this.fenced = fenced;
     this.context = context;
     this.file = file;
     this.suspects = suspects;
@@ -102,6 +106,9 @@ final class RecoveryAttempt {
       return;
     }
     fences.forEach(BlockFence::fenceMembers);
+    if (fences.stream().allMatch(BlockFence::isChainStopped)) {
+      fenced.complete(null);
+    }
     List<BlockRecoveryPlan> plans = new ArrayList<>();
     for (BlockFence fence : fences) {
       BlockRecoveryPlan plan = planBlock(fence);
@@ -115,6 +122,7 @@ final class RecoveryAttempt {
       }
     }
     planned = true;
+    fenced.complete(null);
     pendingReason = () -> "copying the last blocks to three nodes";
     fences
         .subList(0, plans.size())

@@ -1,6 +1,8 @@
 package io.chainfs.metadata.state.deletion;
 
+import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.store.Key;
 import io.chainfs.metadata.state.store.RecordStore;
@@ -27,10 +29,35 @@ public final class RetentionTable {
   }
 
   /** Returns the rule of the deepest ancestor that has one. */
-  @Nullable RetentionRule findEffectiveRule(ResolvedPath file) {
+  public @Nullable RetentionRule findEffectiveRule(ResolvedPath file) {
+    return findDeepestRule(file.entries().subList(0, file.getExistingDepth()));
+  }
+
+  /**
+   * Returns whether a move could expire files that the caller may not delete: whether it gives the
+   * entries below {@code source}, which must exist, a stricter rule.
+   */
+  public boolean needsSubtreeCheck(Caller caller, ResolvedPath source, ResolvedPath destination) {
+    Inode inode = source.getLastEntry().inode();
+    if (!caller.getRestricted()
+        || inode.getChildCount() == 0
+        || findRule(inode.getFileId()) != null) {
+      return false;
+    }
+    // The rule of a replaced directory is removed with it.
+    int ancestorCount = Math.min(destination.entries().size(), destination.path().getDepth());
+    RetentionRule newRule = findDeepestRule(destination.entries().subList(0, ancestorCount));
+    RetentionRule oldRule = findEffectiveRule(source);
+    return newRule != null
+        && (oldRule == null
+            || newRule.getMaxAgeMillis() < oldRule.getMaxAgeMillis()
+            || (newRule.getSkipTrash() && !oldRule.getSkipTrash()));
+  }
+
+  private @Nullable RetentionRule findDeepestRule(List<DirectoryEntry> ancestors) {
     RetentionRule rule = null;
-    for (int depth = file.getExistingDepth() - 1; depth >= 0 && rule == null; depth--) {
-      rule = findRule(file.entries().get(depth).getFileId());
+    for (int depth = ancestors.size() - 1; depth >= 0 && rule == null; depth--) {
+      rule = findRule(ancestors.get(depth).getFileId());
     }
     return rule;
   }

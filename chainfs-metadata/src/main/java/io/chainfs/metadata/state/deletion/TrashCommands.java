@@ -3,6 +3,7 @@ package io.chainfs.metadata.state.deletion;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.ExpireTrashCommand;
 import io.chainfs.metadata.message.TrashRecord;
 import io.chainfs.metadata.state.Tables;
@@ -16,7 +17,8 @@ import io.chainfs.protocol.message.TrashSelection;
 
 /**
  * Moves entries to the trash and purges them. An inode in the trash has no parent, so no path
- * reaches it and no quota counts it. Its blocks are repaired and its writers continue.
+ * reaches it and no quota counts it. Its blocks are repaired, and the leader recovers the leases of
+ * its open files.
  */
 public final class TrashCommands {
   private final Tables tables;
@@ -54,13 +56,22 @@ public final class TrashCommands {
             .build());
   }
 
-  public PurgeTrashResponse purgeEntries(Caller caller, TrashSelection selection)
+  public CommandResult purgeEntries(Caller caller, TrashSelection selection)
       throws ChainFsException {
     TrashTable.Page page = tables.trash.listEntries(caller, selection);
-    page.entries().forEach(entry -> purgeEntry(caller, "PurgeTrash", entry));
-    return PurgeTrashResponse.newBuilder()
-        .setEntryCount(page.entries().size())
-        .setNextPageToken(page.nextPageToken())
+    CommandResult.Builder result = CommandResult.newBuilder();
+    for (TrashRecord entry : page.entries()) {
+      purgeEntry(caller, "PurgeTrash", entry);
+      if (tables.counters.getFeatureLevel() >= 3
+          && tables.leases.getTree().containsInode(entry.getFileId())) {
+        result.addPurgedFileIds(entry.getFileId());
+      }
+    }
+    return result
+        .setPurge(
+            PurgeTrashResponse.newBuilder()
+                .setEntryCount(page.entries().size())
+                .setNextPageToken(page.nextPageToken()))
         .build();
   }
 

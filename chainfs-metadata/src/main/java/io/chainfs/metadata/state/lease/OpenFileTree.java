@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.InodeLink;
 import io.chainfs.metadata.state.namespace.Namespace;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -86,6 +89,30 @@ public final class OpenFileTree {
   /** Returns whether the inode is or contains an open file. */
   public boolean containsInode(long fileId) {
     return parentIds.containsKey(fileId);
+  }
+
+  public boolean isUnlinked(long fileId) {
+    return parentIds.getOrDefault(fileId, Namespace.ROOT_ID) == DELETED_ID;
+  }
+
+  /** {@link Namespace#NO_PARENT_ID} selects all entries of the trash. */
+  public List<Long> listOpenFileIdsInTrash(long entryId) {
+    List<Long> fileIds = new ArrayList<>();
+    for (long id : childIds.getOrDefault(Namespace.NO_PARENT_ID, Collections.emptyNavigableSet())) {
+      if (entryId == id || entryId == Namespace.NO_PARENT_ID) {
+        collectOpenFileIds(id, fileIds);
+      }
+    }
+    return fileIds;
+  }
+
+  private void collectOpenFileIds(long id, List<Long> fileIds) {
+    NavigableSet<Long> ids = childIds.get(id);
+    if (ids == null) {
+      fileIds.add(id);
+    } else {
+      ids.forEach(childId -> collectOpenFileIds(childId, fileIds));
+    }
   }
 
   /** Requires {@link #containsInode}. */

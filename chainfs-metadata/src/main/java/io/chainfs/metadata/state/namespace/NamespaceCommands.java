@@ -125,8 +125,9 @@ public final class NamespaceCommands {
     createDirectory(caller, parent, resolved.path().getLastName(), mode, timeMillis);
   }
 
-  public void renamePath(Caller caller, RenameRequest request, long timeMillis)
-      throws ChainFsException {
+  public void renamePath(Command command, long timeMillis) throws ChainFsException {
+    Caller caller = command.getCaller();
+    RenameRequest request = command.getRename();
     ResolvedPath source = namespace.resolvePath(caller, request.getSource());
     ResolvedPath destination = namespace.resolvePath(caller, request.getDestination());
     DirectoryEntry entry = source.requireEntry();
@@ -160,6 +161,14 @@ public final class NamespaceCommands {
     }
     new PathLimitCheck(namespace, tables.usage, destination.path())
         .checkMove(entry.inode(), source.path());
+    if (tables.counters.getFeatureLevel() >= 3
+        && !command.getSubtreeChecked()
+        && tables.retention.needsSubtreeCheck(caller, source, destination)) {
+      throw Permissions.createDenial(
+          caller,
+          source.path(),
+          "must repeat the rename, because a concurrent call has changed which files it would expire");
+    }
 
     if (destination.exists()) {
       deleteEntry(destinationParent, destination.getLastEntry(), timeMillis);
@@ -180,7 +189,10 @@ public final class NamespaceCommands {
     }
     if (request.getUseTrash()) {
       trash.moveToTrash(resolved, caller.getUser(), /* expired= */ false, timeMillis);
-      return CommandResult.getDefaultInstance();
+      boolean fence =
+          tables.counters.getFeatureLevel() >= 3
+              && tables.leases.getTree().containsInode(entry.getFileId());
+      return CommandResult.newBuilder().setDeletedFileId(fence ? entry.getFileId() : 0).build();
     }
     deleteEntry(parent, entry, timeMillis);
     if (!tables.leases.getTree().updateParent(entry.getFileId())) {
@@ -232,6 +244,13 @@ public final class NamespaceCommands {
       inode.setAccessTimeMillis(request.getAccessTimeMillis());
     }
     Permissions.checkSetAttributes(caller, entry.inode(), request, resolved.path());
+    // An earlier modification time makes retention delete the file.
+    if (tables.counters.getFeatureLevel() >= 3
+        && !entry.isDirectory()
+        && inode.getModificationTimeMillis() < entry.inode().getModificationTimeMillis()
+        && tables.retention.findEffectiveRule(resolved) != null) {
+      resolved.checkUnlink(caller);
+    }
     namespace.updateInode(entry, inode.build());
   }
 

@@ -27,7 +27,9 @@ import io.chainfs.protocol.message.ListTrashResponse;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.TrashInfo;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.protocol.message.UsageInfo;
 import java.time.Duration;
@@ -150,8 +152,16 @@ public final class NamespaceReader {
       throws ChainFsException {
     TrashTable.Page page = tables.trash.listEntries(caller, selection);
     return ListTrashResponse.newBuilder()
-        .addAllEntries(page.entries().stream().map(TrashRecord::getInfo).toList())
+        .addAllEntries(page.entries().stream().map(this::createTrashInfo).toList())
         .setNextPageToken(page.nextPageToken())
+        .build();
+  }
+
+  /** Lease recovery extends the files that were open at their deletion. */
+  private TrashInfo createTrashInfo(TrashRecord record) {
+    Inode inode = requireNonNull(tables.namespace.findEntry(record.getFileId())).inode();
+    return record.getInfo().toBuilder()
+        .setSealedLength(tables.usage.getUsage(inode).getSealedLength())
         .build();
   }
 
@@ -171,6 +181,21 @@ public final class NamespaceReader {
 
   public RetentionScan createRetentionScan() {
     return new RetentionScan(tables);
+  }
+
+  /** Returns false for a rename that fails anyway, because its command reports the cause. */
+  public boolean needsSubtreeCheck(Caller caller, RenameRequest request) {
+    if (!caller.getRestricted()) {
+      return false;
+    }
+    try {
+      ResolvedPath source = tables.namespace.resolvePath(caller, request.getSource());
+      return source.exists()
+          && tables.retention.needsSubtreeCheck(
+              caller, source, tables.namespace.resolvePath(caller, request.getDestination()));
+    } catch (ChainFsException e) {
+      return false;
+    }
   }
 
   public SubtreeCheck createSubtreeCheck(Caller caller, String path) {

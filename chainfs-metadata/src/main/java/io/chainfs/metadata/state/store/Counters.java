@@ -118,10 +118,11 @@ public final class Counters {
         .clearNextTokenKey();
   }
 
-  /** Returns a clock that follows {@code wallMillis}, but gains at most 10% on the elapsed time. */
+  /** Returns a clock that follows {@code wallMillis}, but gains no more than clocks drift. */
   public long advanceSlewedTime(long wallMillis) {
     long previousMillis = summary.getSlewedTimeMillis();
-    long maxStepMillis = (getElapsedMillis() - summary.getSlewedElapsedMillis()) * 11 / 10;
+    long stepMillis = getElapsedMillis() - summary.getSlewedElapsedMillis();
+    long maxStepMillis = stepMillis + stepMillis / (getFeatureLevel() >= 3 ? 1000 : 10);
     setSlewedTime(Math.max(previousMillis, Math.min(wallMillis, previousMillis + maxStepMillis)));
     return summary.getSlewedTimeMillis();
   }

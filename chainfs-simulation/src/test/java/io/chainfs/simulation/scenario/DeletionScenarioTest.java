@@ -1,0 +1,104 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.TrashSelection;
+import io.chainfs.simulation.cluster.ClusterOptions;
+import io.chainfs.simulation.cluster.StorageHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No flush succeeds after a deletion of its file has been confirmed. */
+class DeletionScenarioTest extends Scenario {
+  private final AsyncClient client = cluster.getDefaultClient().getClient();
+
+  DeletionScenarioTest() {
+    super(new ClusterOptions().setStorageNodeCount(3).set("trash.retention", "5s"));
+  }
+
+  @Test
+  void trashFencesTheWriterAndKeepsItsFlushedBytes() {
+    file.writeAndFlush(BLOCK_BYTES + 100);
+    simulation.await(client.moveToTrash(file.getPath(), /* recursive= */ false));
+    assertFenced(file);
+
+    simulation.await(client.restoreFromTrash(file.getPath(), 0, file.getPath()));
+    assertThat(file.verifyReplicas()).isEqualTo(BLOCK_BYTES + 100);
+  }
+
+  @Test
+  void trashDoesNotWaitForARecoveryThatLacksAThirdNode() {
+    file.writeAndFlush(100);
+    StorageHost member = file.locateChain().get(1);
+    cluster.getMetadataHosts().forEach(host -> network.block(host.getName(), member.getName()));
+
+    simulation.await(client.moveToTrash(file.getPath(), /* recursive= */ false));
+    assertFenced(file);
+  }
+
+  /** The writer keeps its chain, so only the pending calls can tell that it still gets acks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trashAndPurgeWaitForTheFence(boolean expire) {
+    file.writeAndFlush(100);
+    isolateStorageFromMetadata();
+    CompletableFuture<?> delete = client.moveToTrash(file.getPath(), /* recursive= */ false);
+    simulation.runFor(Duration.ofSeconds(1));
+    CompletableFuture<?> purge =
+        expire ? delete : client.purgeTrash(TrashSelection.newBuilder().setPath("/").build());
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(delete).isNotDone();
+    assertThat(purge).isNotDone();
+
+    network.heal();
+    simulation.await(CompletableFuture.anyOf(delete, purge));
+    assertFenced(file);
+    simulation.await(CompletableFuture.allOf(delete, purge));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recursiveDeleteThatIsRetriedUnderANewLeaderFencesEveryWriter(boolean useTrash) {
+    List<ScenarioFile> logs =
+        IntStream.range(0, 300)
+            .mapToObj(index -> new ScenarioFile(cluster, "logs/" + index, 0, 1000))
+            .toList();
+    logs.forEach(log -> log.writeAndFlush(100));
+    isolateStorageFromMetadata();
+    CompletableFuture<?> delete =
+        useTrash
+            ? client.moveToTrash("/logs", /* recursive= */ true)
+            : client.delete("/logs", /* recursive= */ true);
+    simulation.runFor(Duration.ofMillis(3));
+    cluster.changeLeader();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(delete).isNotDone();
+
+    network.heal();
+    simulation.await(delete);
+    assertFenced(logs.toArray(ScenarioFile[]::new));
+  }
+
+  private void isolateStorageFromMetadata() {
+    for (StorageHost member : cluster.getStorageHosts()) {
+      cluster.getMetadataHosts().forEach(host -> network.block(host.getName(), member.getName()));
+    }
+  }
+
+  private void assertFenced(ScenarioFile... logs) {
+    List<CompletableFuture<Long>> flushes =
+        Stream.of(logs)
+            .map(log -> log.startWrite(1).thenCompose(written -> log.startFlush(0)))
+            .toList();
+    assertThat(flushes)
+        .allMatch(flush -> simulation.awaitFailure(flush).getCode() == ErrorCode.LEASE_LOST);
+  }
+}
