@@ -213,7 +213,7 @@ public final class Liveness {
     return Optional.of(cluster.getStorageHost(location))
         .filter(host -> host.isReady() && host.getStore().getStorageId() == location.getStorageId())
         .map(host -> host.getReplica(location.getReplicaId()))
-        .filter(replica -> replica.isSealed() && !replica.isDamaged());
+        .filter(replica -> replica.isSealed() && replica.isAvailable());
   }
 
   private void awaitResolution(Supplier<Optional<String>> problemFinder) {

@@ -9,6 +9,7 @@ import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.replica.ReplicaStore;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ public final class ReplicaTable {
   /** Recently deleted unsealed replicas, which a delayed request must not create again. */
   private final Set<Long> tombstones = new LinkedHashSet<>();
 
-  private Set<Long> withheldReplicaIds = Set.of();
+  private final Set<Long> withheldReplicaIds = new HashSet<>();
   private Runnable damageListener = () -> {};
 
   public ReplicaTable(ReplicaStore store) {
@@ -37,9 +38,10 @@ public final class ReplicaTable {
     damageListener = listener;
   }
 
-  /** Serves these replicas to nobody until the next registration, but keeps them. */
+  /** Serves these replicas to nobody until the next registration or their seal, but keeps them. */
   public void withholdReplicas(List<Long> replicaIds) {
-    withheldReplicaIds = Set.copyOf(replicaIds);
+    withheldReplicaIds.clear();
+    withheldReplicaIds.addAll(replicaIds);
   }
 
   /** Returns the state of a replica that is not sealed. */
@@ -56,12 +58,16 @@ public final class ReplicaTable {
     return replica;
   }
 
-  /** Returns a replica that is undamaged, and sealed or at {@code minimumStamp} or above. */
+  /** Returns a replica that is available, and sealed or at {@code minimumStamp} or above. */
   public Replica getTrusted(long replicaId, long minimumStamp) throws ChainFsException {
     Replica replica = getExisting(replicaId);
     if (replica.isDamaged()) {
       throw new ChainFsException(
           ErrorCode.REPLICA_UNKNOWN, "replicaId=" + replicaId + " is damaged");
+    }
+    if (!replica.isAvailable()) {
+      throw new ChainFsException(
+          ErrorCode.DISK_FAILED, "replicaId=" + replicaId + " is unavailable");
     }
     if (!replica.isSealed() && replica.getStamp() < minimumStamp) {
       throw new ChainFsException(
@@ -107,7 +113,7 @@ public final class ReplicaTable {
   public CompletableFuture<Void> sealReplica(long replicaId, long length) {
     Replica replica = store.getReplica(replicaId);
     CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
-    if (replica == null || replica.isDamaged()) {
+    if (replica == null || !replica.isAvailable()) {
       return result;
     }
     if (replica.isSealed() ? replica.getLength() != length : replica.getLength() < length) {
@@ -116,6 +122,7 @@ public final class ReplicaTable {
     } else if (!replica.isSealed()) {
       result = replica.seal(length);
     }
+    withheldReplicaIds.remove(replicaId);
     deactivate(replicaId, ErrorCode.STALE_STAMP, "is sealed");
     return result;
   }
@@ -144,7 +151,7 @@ public final class ReplicaTable {
   }
 
   public void reportDamage(long replicaId) {
-    deactivate(replicaId, ErrorCode.REPLICA_UNKNOWN, "is damaged");
+    deactivate(replicaId, ErrorCode.REPLICA_UNKNOWN, "is damaged or unavailable");
     if (unreportedDamage.add(replicaId)) {
       damageListener.run();
     }
@@ -152,6 +159,10 @@ public final class ReplicaTable {
 
   public List<Long> listUnreportedDamage() {
     return unreportedDamage.stream().limit(Limits.MAX_PAGE_ENTRIES).toList();
+  }
+
+  public void cancelDamageReport(long replicaId) {
+    unreportedDamage.remove(replicaId);
   }
 
   public void confirmDamageReported(List<Long> replicaIds) {
@@ -165,7 +176,7 @@ public final class ReplicaTable {
         .setStamp(replica.getStamp())
         .setLength(replica.getDurableLength())
         .setSealed(replica.isSealed())
-        .setDamaged(replica.isDamaged())
+        .setDamaged(!replica.isAvailable())
         .build();
   }
 

@@ -30,6 +30,10 @@ final class Membership {
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration WITNESS_RECORD_INTERVAL = Duration.ofSeconds(5);
   private static final Duration IDLE_REPORT_INTERVAL = Duration.ofSeconds(10);
+
+  /** Lets the replicas that return together share one registration. */
+  private static final Duration REGISTRATION_DELAY = Duration.ofMillis(500);
+
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
   private final EventLoop loop;
@@ -45,12 +49,14 @@ final class Membership {
   /** Null while a call is running. */
   private EventLoop.@Nullable Timer heartbeatTimer;
 
+  private EventLoop.@Nullable Timer registrationTimer;
   private volatile boolean registered;
   private volatile NodeLoad lastLoad = NodeLoad.getDefaultInstance();
   private long bootId;
   private long nextWitnessRecordNanos;
   private long nextIdleReportNanos;
   private boolean heartbeatRequested;
+  private boolean registrationRequested;
   private boolean reportedIdle;
   private boolean draining;
   private boolean closed;
@@ -115,7 +121,25 @@ final class Membership {
     shards.runOnAll(shard -> shard.getStreams().cancelStreams(cause));
   }
 
+  /**
+   * Registers again, because only a registration makes an invalid open replica valid. It ends the
+   * node's streams, whose progress would outdate its report.
+   */
+  void requestRegistration() {
+    if (registrationTimer != null) {
+      registrationTimer.cancel();
+    }
+    registrationTimer =
+        loop.schedule(
+            REGISTRATION_DELAY,
+            () -> {
+              registrationRequested = true;
+              requestHeartbeat();
+            });
+  }
+
   private void startRegistration() {
+    registrationRequested = false;
     bootId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
     registerNode();
   }
@@ -239,6 +263,11 @@ final class Membership {
     if (request.getDraining()
         && (request.getLoad().getStreamCount() == 0 || !response.getLeavePipelines())) {
       drained.complete(null);
+    }
+    if (registrationRequested && !draining) {
+      stopServing(new ChainFsException(ErrorCode.UNAVAILABLE, "the storage node registers again"));
+      startRegistration();
+      return;
     }
     boolean urgent =
         heartbeatRequested || request.getDamagedReplicaIdsCount() == Limits.MAX_PAGE_ENTRIES;

@@ -17,6 +17,7 @@ final class NodeLoads {
       total
           .setUsedBytes(total.getUsedBytes() + load.getUsedBytes())
           .setReplicaCount(total.getReplicaCount() + load.getReplicaCount())
+          .setRestorationCount(total.getRestorationCount() + load.getRestorationCount())
           .setStreamCount(total.getStreamCount() + load.getStreamCount())
           .setFlushCount(total.getFlushCount() + load.getFlushCount())
           .setPacketCount(total.getPacketCount() + load.getPacketCount())

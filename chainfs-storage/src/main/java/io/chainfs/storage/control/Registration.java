@@ -89,8 +89,29 @@ final class Registration {
             .flatMap(List::stream)
             .sorted(Comparator.comparingLong(ReplicaReport::getReplicaId).reversed())
             .toList();
-    return sendPages(request, reports, 0, RegisterNodeResponse.newBuilder())
+    return recordSupersedingJournal(request)
+        .thenCompose(own -> sendPages(own, reports, 0, RegisterNodeResponse.newBuilder()))
         .thenCompose(response -> reconcileReplicas(response).thenApply(reconciled -> response));
+  }
+
+  /**
+   * If another journal has superseded this one, first registers that one as lost. That invalidates
+   * every open replica which may have grown since. The returned request then presents this journal
+   * as complete, so the replicas that were invalidated together with it count again.
+   */
+  private CompletableFuture<RegisterNodeRequest> recordSupersedingJournal(
+      RegisterNodeRequest request) {
+    long sequence = store.getSupersedingSequence();
+    if (sequence == 0) {
+      return CompletableFuture.completedFuture(request);
+    }
+    RegisterNodeRequest loss =
+        request.toBuilder()
+            .setBootId(request.getBootId() % Long.MAX_VALUE + 1)
+            .setDurableSequence(sequence)
+            .build();
+    return sendPages(loss, List.of(), 0, RegisterNodeResponse.newBuilder())
+        .thenApply(recorded -> request.toBuilder().setJournalLost(false).build());
   }
 
   private CompletableFuture<RegisterNodeResponse> sendPages(

@@ -106,6 +106,11 @@ public final class StorageNode {
           }
 
           @Override
+          public void onOpenReplicaRestored() {
+            loop.execute(membership::requestRegistration);
+          }
+
+          @Override
           public void onFirstStream() {
             loop.execute(membership::reportActivity);
           }

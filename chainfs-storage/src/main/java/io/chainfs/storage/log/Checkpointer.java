@@ -27,6 +27,7 @@ public final class Checkpointer {
   private long lastClosedBytes;
   private long lastCheckpointBytes;
   private boolean running = true;
+  private boolean requested;
 
   /**
    * @param errorListener see {@link SegmentedLog.Listener#onLogError}
@@ -50,7 +51,13 @@ public final class Checkpointer {
   public boolean isDue() {
     return !running
         && !log.isStopped()
-        && log.getClosedBytes() - lastClosedBytes >= computeIntervalBytes();
+        && (requested || log.getClosedBytes() - lastClosedBytes >= computeIntervalBytes());
+  }
+
+  /** Makes a checkpoint due after the next batch. */
+  public void requestCheckpoint() {
+    requested = true;
+    log.sync();
   }
 
   /**
@@ -66,6 +73,7 @@ public final class Checkpointer {
   /** Captures the state now, and writes it once the records that it includes are durable. */
   public CompletableFuture<Void> writeCheckpoint() {
     running = true;
+    requested = false;
     CompletableFuture<Void> earlierRecords = log.sync();
     CheckpointHeader header = log.createCheckpointHeader();
     List<ByteBuf> batches = CheckpointFile.encodeBatches(header, stateWriter);

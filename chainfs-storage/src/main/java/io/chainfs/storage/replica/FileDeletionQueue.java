@@ -62,6 +62,7 @@ final class FileDeletionQueue {
 
   private Disk.@Nullable Task createTask() {
     if (!enabled || volume.isFailed()) {
+      running = false;
       return null;
     }
     List<StoredReplica> batch = new ArrayList<>();

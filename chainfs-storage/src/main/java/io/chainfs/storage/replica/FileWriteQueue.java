@@ -132,13 +132,13 @@ final class FileWriteQueue {
         .forEach(writer -> writer.failWaiters(volume.createNoSpaceError()));
     if (!paused) {
       paused = true;
-      loop.schedule(
-          Volume.RETRY_DELAY,
-          () -> {
-            paused = false;
-            List.copyOf(writersByClass.keySet()).forEach(this::requestTask);
-          });
+      loop.schedule(Volume.RETRY_DELAY, this::resumeWrites);
     }
+  }
+
+  void resumeWrites() {
+    paused = false;
+    List.copyOf(writersByClass.keySet()).forEach(this::requestTask);
   }
 
   private final class WriteTask implements Disk.Task {

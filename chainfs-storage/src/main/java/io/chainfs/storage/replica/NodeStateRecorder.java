@@ -28,6 +28,10 @@ final class NodeStateRecorder implements VolumeSet.Registry {
   private final VolumeSet volumes;
   private final boolean primary;
   private final Map<SegmentedLog, Long> recordedSequences = new LinkedHashMap<>();
+
+  /** The highest sequence number in the markers at start. */
+  private final long markerSequence;
+
   private NodeState state;
   private NodeState durableState;
 
@@ -40,6 +44,19 @@ final class NodeStateRecorder implements VolumeSet.Registry {
     this.state = state;
     durableState = state;
     primary = log.getLayout().shardIndex() == 0;
+    markerSequence =
+        primary
+            ? volumes.listMarkers().stream().mapToLong(VolumeMarker::sequence).max().orElse(0)
+            : 0;
+  }
+
+  /** Returns whether the data directories have seen a later journal, until the registration. */
+  boolean isSuperseded() {
+    return log.getDurableSequence() < markerSequence;
+  }
+
+  long getMarkerSequence() {
+    return markerSequence;
   }
 
   /** Only for shard 0. Completes when every usable data directory has a marker. */
@@ -71,7 +88,7 @@ final class NodeStateRecorder implements VolumeSet.Registry {
               "clusterId is longer than %d bytes".formatted(NodeState.MAX_CLUSTER_ID_BYTES)));
     }
     CompletableFuture<Void> recorded = recordState(state.withRegistration(clusterId, false));
-    log.raiseSequence(minimumSequence);
+    log.raiseSequence(Math.max(minimumSequence, markerSequence));
     return primary
         ? recorded.thenCompose(unused -> volumes.updateMarkers()).thenCompose(unused -> log.sync())
         : recorded;
@@ -106,7 +123,7 @@ final class NodeStateRecorder implements VolumeSet.Registry {
     return new VolumeMarker(
         storageId,
         volumeId,
-        log.getDurableSequence(),
+        Math.max(log.getDurableSequence(), markerSequence),
         durableState.witnessedLogIndex(),
         state.clusterId());
   }

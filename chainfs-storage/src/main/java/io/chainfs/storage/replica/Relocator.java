@@ -37,7 +37,7 @@ final class Relocator {
     }
     ReplicaContent content = writer.getContent();
     if (content.buffer.getStart() > content.fileLength) {
-      if (loadingWriters.add(writer)) {
+      if (!writer.isSuspended() && loadingWriters.add(writer)) {
         logVolume.submit(loop, WorkClass.REWRITE, () -> createLoadTask(writer));
       }
     } else if (content.recordedLength > content.fileLength) {
@@ -81,7 +81,7 @@ final class Relocator {
       range.release();
       ReplicaBuffer buffer = writer.getContent().buffer;
       if (error != null) {
-        writer.getReplica().onLogUnreadable(error);
+        writer.getReplica().onCompactionError(error);
       } else if (writer.getUnwrittenBytes() > 0
           && buffer.getStart() == range.getStart() + range.getLength()) {
         buffer.prependBytes(Unpooled.wrappedBuffer(bytes));

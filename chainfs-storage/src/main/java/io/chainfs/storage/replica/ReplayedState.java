@@ -71,6 +71,7 @@ final class ReplayedState implements ReplayHandler {
           int overlapBytes = content.buffer.getEnd() - blockOffset;
           if (overlapBytes < 0) {
             markDamaged(instanceId);
+            content.truncateToFile();
           } else if (address != NO_ADDRESS) {
             addRecord(content, address, blockOffset + data.readableBytes(), startsExtent);
           } else if (overlapBytes < data.readableBytes()) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica instance, under the threading rules of {@link ReplicaStore}. Pending futures fail
- * when the replica is damaged or deleted.
+ * when the replica becomes unavailable or is deleted.
  */
 public interface Replica {
   /**
@@ -34,9 +34,19 @@ public interface Replica {
 
   boolean isSealed();
 
-  /** A damaged replica is not provably intact, and its lengths mean nothing. This is durable. */
+  /**
+   * Returns whether a checksum or a length has proved the replica wrong. This is durable, and only
+   * a complete verification at the next start revokes it.
+   */
   boolean isDamaged();
 
+  /**
+   * Returns false for a damaged replica, and for one that an I/O error or a missing file keeps from
+   * being read or written. The latter keeps all its bytes, and returns once they are verified.
+   */
+  boolean isAvailable();
+
+  /** Requires proof, as {@link #isDamaged} describes. */
   void markDamaged(String reason);
 
   /** Raises the stamp of an open replica. {@link #sync} awaits its durability. */
@@ -78,7 +88,7 @@ public interface Replica {
 
   /**
    * Reads and verifies chunks that cover a range within the durable length. A mismatch marks the
-   * replica as damaged. Intact chunks of a damaged replica stay readable where possible.
+   * replica as damaged, and another error as unavailable. Its intact chunks stay readable.
    */
   CompletableFuture<Chunks> read(long offset, int length);
 }

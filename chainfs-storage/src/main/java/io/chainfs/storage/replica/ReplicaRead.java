@@ -5,7 +5,6 @@ import static io.chainfs.protocol.Checksums.CHUNK_BYTES;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.storage.disk.CorruptDataException;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.DiskFile;
@@ -178,10 +177,12 @@ final class ReplicaRead implements Disk.Task {
       return;
     }
     ErrorCode code = ErrorCode.OVERLOADED;
-    if (!(error instanceof ResourceExhaustedException)) {
+    if (StoredReplica.provesDamage(error)) {
       replica.markDamaged(error.toString());
-      boolean corrupt = error instanceof CorruptDataException;
-      code = corrupt ? ErrorCode.CHECKSUM_MISMATCH : ErrorCode.REPLICA_UNKNOWN;
+      code = ErrorCode.CHECKSUM_MISMATCH;
+    } else if (!(error instanceof ResourceExhaustedException)) {
+      replica.markUnavailable(error.toString());
+      code = ErrorCode.DISK_FAILED;
     }
     result.completeExceptionally(replica.createError(code, "cannot be read: " + error));
   }

@@ -15,13 +15,19 @@ import org.jspecify.annotations.Nullable;
 public interface ReplicaStore {
   /** Receives events that concern the whole node. */
   interface Listener {
-    /** A read, the scrubber, a failed data disk or {@link Replica#markDamaged} found damage. */
-    void onReplicaDamaged(Replica replica);
+    /**
+     * {@link Replica#isAvailable} has become false. For the finalized replicas of a failed data
+     * disk, only the load's count of failed disks changes.
+     */
+    void onReplicaUnavailable(Replica replica);
+
+    /** An unavailable replica has been verified, and is available again. */
+    void onReplicaRestored(Replica replica);
 
     /** {@link Replica#isSaturated} has returned true for a budget, and would now return false. */
     void onSaturationEnded();
 
-    /** The journal or the last data disk has failed. Nothing becomes durable anymore. */
+    /** The journal has failed. Nothing becomes durable anymore. */
     void onStoreFailed(ChainFsException cause);
   }
 
@@ -47,6 +53,12 @@ public interface ReplicaStore {
 
   /** Returns false while the journal's directory is unmounted or inaccessible. Thread-safe. */
   boolean isJournalAvailable();
+
+  /**
+   * If the journal is complete, but another one has used the data directories since, returns the
+   * sequence number that they have recorded for it. Otherwise returns 0.
+   */
+  long getSupersedingSequence();
 
   /** Durably records the cluster and raises the sequence, after all earlier mutations. */
   CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence);
@@ -75,10 +87,11 @@ public interface ReplicaStore {
   /** Returns up to {@code limit} replicas in ascending order of ID. */
   List<Replica> listReplicas(long startAfterReplicaId, int limit);
 
-  /** Returns the replicas that are not sealed, damaged ones included. */
+  /** Returns the replicas that are not sealed, unavailable ones included. */
   List<Replica> listOpenReplicas();
 
-  List<Replica> listDamagedReplicas();
+  /** Returns the replicas of {@link Listener#onReplicaUnavailable}, and those found at start. */
+  List<Replica> listUnavailableReplicas();
 
   /** Moves the replica to the front of the scrubber's queue. */
   void scrubReplica(long replicaId);

@@ -5,8 +5,10 @@ import io.chainfs.storage.disk.DiskFile;
 import io.chainfs.storage.log.LogRange;
 import io.chainfs.storage.volume.ReplicaFile;
 import io.chainfs.storage.volume.ReplicaFileName;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,10 @@ final class ReplicaWrite {
   private final boolean last;
   private final Directory.Mode mode;
   private int[] pendingChecksums;
-  private @Nullable IOException logError;
-  private boolean fileTooShort;
+
+  /** Concerns this replica alone, whereas an exception of {@link #run} fails the volume. */
+  private @Nullable IOException replicaError;
+
   private boolean written;
 
   /** The bytes are those of {@code logged}, followed by those of {@code buffered}. */
@@ -59,17 +63,19 @@ final class ReplicaWrite {
       try {
         logged.readBytes(data.get(0));
       } catch (IOException error) {
-        logError = error;
+        replicaError = error;
         return;
       }
+    }
+    try {
+      requireWrittenPrefix(directory);
+    } catch (NoSuchFileException | EOFException error) {
+      replicaError = error;
+      return;
     }
     data.addAll(buffered.getViews());
     String openName = name.toOpen().toString();
     try (DiskFile file = directory.open(openName, mode)) {
-      fileTooShort = file.getSize() < ReplicaFile.getPosition(start);
-      if (fileTooShort) {
-        return;
-      }
       pendingChecksums =
           new ReplicaFile(file, storageId, name).append(start, pendingChecksums, data, last);
       file.sync();
@@ -78,6 +84,32 @@ final class ReplicaWrite {
       directory.rename(openName, name.toString());
     }
     written = true;
+  }
+
+  /** Opening for a write would replace a missing file with an empty one, which proves damage. */
+  private void requireWrittenPrefix(Directory directory) throws IOException {
+    if (start == 0) {
+      return;
+    }
+    try (DiskFile file = openExistingFile(directory)) {
+      if (file.getSize() < ReplicaFile.getPosition(start)) {
+        throw new EOFException("its file is shorter than fileLength=" + start);
+      }
+    }
+  }
+
+  private DiskFile openExistingFile(Directory directory) throws IOException {
+    String openName = name.toOpen().toString();
+    try {
+      return directory.open(openName, Directory.Mode.READ);
+    } catch (NoSuchFileException absent) {
+      if (!name.isSealed()) {
+        throw absent;
+      }
+      // An earlier attempt may have failed after its rename.
+      directory.rename(name.toString(), openName);
+      return directory.open(openName, Directory.Mode.READ);
+    }
   }
 
   boolean needsDirectorySync() {
@@ -96,10 +128,8 @@ final class ReplicaWrite {
     }
     if (written && synced) {
       writer.applyWrite(start + getLength(), pendingChecksums, last);
-    } else if (logError != null) {
-      writer.getReplica().onLogUnreadable(logError);
-    } else if (fileTooShort) {
-      writer.getReplica().abandon("its file is shorter than fileLength=" + start);
+    } else if (replicaError != null) {
+      writer.getReplica().onCompactionError(replicaError);
     }
     writer.finishWrite();
   }

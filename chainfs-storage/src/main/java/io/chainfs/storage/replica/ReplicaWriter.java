@@ -69,6 +69,9 @@ final class ReplicaWriter implements SegmentedLog.Observer {
   /** The file receives no more writes. */
   private boolean retired;
 
+  /** The file receives no writes until the replica is verified. */
+  private boolean suspended;
+
   ReplicaWriter(
       EventLoop loop,
       SegmentedLog log,
@@ -82,6 +85,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
     this.replica = replica;
     this.content = content;
     this.hasFile = hasFile;
+    suspended = replica.getHealth() == StoredReplica.Health.UNAVAILABLE;
     buffer = content.buffer;
     instanceId = replica.getName().instanceId();
     durableLength = content.recordedLength;
@@ -198,7 +202,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
     receivedNotificationCount++;
     if (length > durableLength) {
       durableLength = length;
-      if (durabilityListener != null && !retired && !replica.isDamaged()) {
+      if (durabilityListener != null && !retired && replica.isAvailable()) {
         durabilityListener.run();
       }
     }
@@ -301,7 +305,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
 
   /** Returns the class of the next file write, or null if none is due. */
   @Nullable WorkClass getPendingWork() {
-    if (writing || retired) {
+    if (writing || retired || suspended) {
       return null;
     }
     if (getDirectBytes() > 0) {
@@ -313,6 +317,15 @@ final class ReplicaWriter implements SegmentedLog.Observer {
         roundDownToChunk(Math.min(rewriteEnd, buffer.getEnd())) > content.fileLength
             || (rewriteEnd > buffer.getEnd() && canFinalize());
     return due ? WorkClass.REWRITE : null;
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  void setSuspended(boolean newSuspended) {
+    suspended = newSuspended;
+    updateState();
   }
 
   private boolean canFinalize() {
@@ -346,12 +359,12 @@ final class ReplicaWriter implements SegmentedLog.Observer {
     int directBytes = chunkEnd > content.recordedLength ? chunkEnd - content.recordedLength : 0;
     chargeBytes(
         chunkEnd - content.fileLength - directBytes,
-        directBytes,
+        suspended ? 0 : directBytes, // They must not hold up the volume's other streams.
         Math.max(0, chunkEnd - buffer.getStart() - directBytes));
     WorkClass workClass = getPendingWork();
     if (workClass != null) {
       replica.getPartition().getWriteQueue().add(this, workClass);
-    } else if (retired) {
+    } else if (retired || suspended) {
       replica.getPartition().getWriteQueue().remove(this);
     }
   }

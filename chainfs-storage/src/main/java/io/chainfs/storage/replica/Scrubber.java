@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads every replica of one partition at a limited rate. The reads detect and report damage. */
 final class Scrubber {
   /** Large enough that a hard disk spends less time on seeks than on transfers. */
-  private static final int READ_BYTES = 1 << 20;
+  static final int READ_BYTES = 1 << 20;
 
   /** The least charge for a read, which limits the seek rate on small replicas. */
   private static final int MIN_CHARGED_BYTES = 128 << 10;
@@ -84,7 +84,7 @@ final class Scrubber {
             });
   }
 
-  private void resumeReading() {
+  void resumeReading() {
     if (!reading) {
       reading = true;
       loop.execute(this::scrubNextReplica);
@@ -92,11 +92,11 @@ final class Scrubber {
   }
 
   private void scrubNextReplica() {
-    StoredReplica replica = stopped ? null : chooseReplica();
+    StoredReplica replica = stopped || partition.getVolume().isFailed() ? null : chooseReplica();
     if (replica == null) {
       reading = false;
     } else {
-      scrubRange(replica, 0, replica.isDamaged() ? 0 : replica.getDurableLength());
+      scrubRange(replica, 0, replica.isAvailable() ? replica.getDurableLength() : 0);
     }
   }
 

@@ -2,7 +2,6 @@ package io.chainfs.storage.replica;
 
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.NodeLoad;
@@ -12,6 +11,7 @@ import io.chainfs.storage.log.Checkpointer;
 import io.chainfs.storage.log.LogReplay;
 import io.chainfs.storage.log.RecordHandler;
 import io.chainfs.storage.log.SegmentedLog;
+import io.chainfs.storage.replica.StoredReplica.Health;
 import io.chainfs.storage.volume.JournalMonitor;
 import io.chainfs.storage.volume.ReplicaFileName;
 import io.chainfs.storage.volume.Volume;
@@ -21,13 +21,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -66,8 +63,9 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private final BooleanSupplier logBudget;
   private final StoreMetrics metrics;
   private final Map<VolumePartition, Scrubber> scrubbers = new LinkedHashMap<>();
-  private final Set<StoredReplica> damagedReplicas = new LinkedHashSet<>();
   private final @Nullable JournalMonitor journalMonitor;
+
+  private final UnavailableReplicas unavailableReplicas;
   private @Nullable Listener listener;
   private @Nullable ChainFsException stopCause;
   private @Nullable CompletableFuture<Void> closed;
@@ -118,9 +116,16 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
         log.getLayout().shardIndex() == 0
             ? new JournalMonitor(loop, logVolume, this::onLogError)
             : null;
+
+    unavailableReplicas =
+        new UnavailableReplicas(
+            loop,
+            log.getEncoder(),
+            checkpointer::requestCheckpoint,
+            replica -> notifyListener(target -> target.onReplicaRestored(replica)));
     metrics = new StoreMetrics(meters, log.getLayout().shardIndex());
     metrics.addGauge("chainfs.storage.replicas", index::countReplicas);
-    metrics.addGauge("chainfs.storage.damaged.replicas", damagedReplicas::size);
+    metrics.addGauge("chainfs.storage.damaged.replicas", unavailableReplicas::countReplicas);
     metrics.addGauge("chainfs.storage.cached.bytes", residents::getCachedBytes);
     metrics.addGauge("chainfs.storage.journal.live.bytes", residents::getLoggedBytes);
     metrics.addGauge("chainfs.storage.journal.size.bytes", log.getSegments()::getAllocatedBytes);
@@ -156,13 +161,16 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private void startPartition(VolumePartition partition, Scrubber scrubber) {
     scrubber.start();
     partition.getDeletionQueue().setEnabled(true);
+    partition.getVolume().addFailureListener(loop, cause -> onVolumeFailed(partition, cause));
     partition
         .getVolume()
-        .addFailureListener(
+        .addRestoreListener(
             loop,
-            cause -> {
-              scrubber.stop();
-              onVolumeFailed(partition, cause);
+            () -> {
+              partition.getWriteQueue().resumeWrites();
+              partition.getDeletionQueue().setEnabled(stopCause == null);
+              scrubber.resumeReading();
+              unavailableReplicas.recordRestoration();
             });
   }
 
@@ -172,7 +180,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
    * @param volume null if it has no file
    */
   void restoreReplica(
-      ReplayedState.ReplayedReplica replayed, @Nullable Volume volume, boolean damaged) {
+      ReplayedState.ReplayedReplica replayed, @Nullable Volume volume, Health health) {
     ReplicaContent content = replayed.content;
     VolumePartition partition =
         volume != null
@@ -189,7 +197,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     log.retainExtents(content.extents);
     ReplicaWriter writer =
         createWriter(
-            new StoredReplica(this, partition, replayed.name, damaged),
+            new StoredReplica(this, partition, replayed.name, health),
             content,
             volume != null || content.fileLength > 0);
     if (addRestoredReplica(writer.getReplica(), false)) {
@@ -200,8 +208,13 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   /** Adds a finalized replica, or removes a file. */
-  void restoreFile(ReplicaFileName name, Volume volume, boolean damaged, boolean deleted) {
-    addRestoredReplica(new StoredReplica(this, index.getPartition(volume), name, damaged), deleted);
+  void restoreFile(ReplicaFileName name, Volume volume, Health health, boolean deleted) {
+    StoredReplica existing = index.get(name.replicaId());
+    // The deletion of a second file of one instance would be logged as that of the instance.
+    if (existing == null || existing.getName().instanceId() != name.instanceId()) {
+      addRestoredReplica(
+          new StoredReplica(this, index.getPartition(volume), name, health), deleted);
+    }
   }
 
   private boolean addRestoredReplica(StoredReplica replica, boolean deleted) {
@@ -210,8 +223,8 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
       return false;
     }
     replica.addToPartition();
-    if (replica.isDamaged()) {
-      damagedReplicas.add(replica);
+    if (replica.getHealth() != Health.INTACT) {
+      unavailableReplicas.addAtStart(replica);
     }
     return true;
   }
@@ -229,6 +242,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     volumes.listVolumes().forEach(index::getPartition);
     started = true;
     scrubbers.forEach(this::startPartition);
+    unavailableReplicas.setVerificationEnabled(true);
     runMaintenance();
     LOG.info(
         "Opened shardIndex={} of storageId={} with replicaCount={}",
@@ -311,7 +325,14 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
 
   @Override
   public boolean isJournalLost() {
-    return nodeState.getState().journalLost();
+    return nodeState.getState().journalLost() || nodeState.isSuperseded();
+  }
+
+  @Override
+  public long getSupersedingSequence() {
+    return nodeState.isSuperseded() && !nodeState.getState().journalLost()
+        ? nodeState.getMarkerSequence()
+        : 0;
   }
 
   @Override
@@ -359,7 +380,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
                             .formatted(storageId)));
     ReplicaFileName name =
         ReplicaFileName.createOpen(replicaId, blockId, loop.getRandom().nextLong());
-    StoredReplica replica = new StoredReplica(this, partition, name, false);
+    StoredReplica replica = new StoredReplica(this, partition, name, Health.INTACT);
     if (index.get(replicaId) != null) {
       throw replica.createError(ErrorCode.INVALID_ARGUMENT, "already exists");
     }
@@ -388,7 +409,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     StoredReplica replica = index.get(replicaId);
     if (replica != null) {
       replica.removeFromPartition();
-      damagedReplicas.remove(replica);
+      unavailableReplicas.remove(replica);
       discardReplica(replica);
     }
     return log.sync();
@@ -422,8 +443,8 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   @Override
-  public List<Replica> listDamagedReplicas() {
-    return List.copyOf(damagedReplicas);
+  public List<Replica> listUnavailableReplicas() {
+    return unavailableReplicas.listReplicas();
   }
 
   @Override
@@ -451,6 +472,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
                 .sum());
     load.setReplicaCount(index.countReplicas());
     load.setFailedDiskCount((int) all.stream().filter(Volume::isFailed).count());
+    load.setRestorationCount(unavailableReplicas.getRestorationCount());
     log.collectLoad(load);
     // A node whose data disks are all blocked counts as slow, so that its chains leave.
     long blockedNanos = volumes.checkBlockedWrites();
@@ -498,10 +520,14 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   @Override
-  public void onReplicaDamaged(StoredReplica replica) {
-    damagedReplicas.add(replica);
-    log.getEncoder().markDamaged(replica.getName().instanceId());
-    notifyListener(target -> target.onReplicaDamaged(replica));
+  public void onReplicaUnavailable(StoredReplica replica) {
+    unavailableReplicas.add(replica);
+    notifyListener(target -> target.onReplicaUnavailable(replica));
+  }
+
+  @Override
+  public void onDamageConfirmed(StoredReplica replica) {
+    unavailableReplicas.confirmDamage(replica);
   }
 
   @Override
@@ -536,38 +562,22 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
           .getReplicas()
           .forEach(replica -> records.deleteReplica(replica.getName().instanceId()));
     }
-    damagedReplicas.forEach(replica -> records.markDamaged(replica.getName().instanceId()));
+    unavailableReplicas.writeRecords(records);
     residents
         .getWriters()
         .forEach(
             writer -> writer.getContent().writeRecords(writer.getReplica().getName(), records));
   }
 
+  /** A replica without a file needs no data disk, unless it has direct appends. */
   private void onVolumeFailed(VolumePartition partition, ChainFsException cause) {
-    if (volumes.listVolumes().stream().allMatch(Volume::isFailed)) {
-      // The log still covers the failed write, so a restart can recover every replica.
-      fail(cause);
-    } else if (!log.isStopped()) {
-      for (ReplicaWriter writer : listWriters(partition)) {
-        if (!index.tryMoveReplica(writer, 0)) {
-          writer.getReplica().recordDamage();
-          writer.abandon(cause);
-        }
+    if (log.isStopped()) {
+      return;
+    }
+    for (ReplicaWriter writer : listWriters(partition)) {
+      if (!index.tryMoveReplica(writer, 0) && (!writer.canMove() || writer.getDirectBytes() > 0)) {
+        writer.getReplica().markUnavailable(cause.toResponse().getMessage());
       }
-      damageReplicas(partition, Long.MIN_VALUE);
-    }
-  }
-
-  /** A volume has up to a million replicas, so flushes run between the pages. */
-  private void damageReplicas(VolumePartition partition, long firstReplicaId) {
-    Iterator<StoredReplica> replicas =
-        partition.getReplicas().tailMap(firstReplicaId, true).values().iterator();
-    for (int count = 0; count < Limits.MAX_PAGE_ENTRIES && replicas.hasNext(); count++) {
-      replicas.next().recordDamage();
-    }
-    if (replicas.hasNext() && stopCause == null) {
-      long nextReplicaId = replicas.next().getReplicaId();
-      loop.schedule(Duration.ofMillis(1), () -> damageReplicas(partition, nextReplicaId));
     }
   }
 
@@ -584,6 +594,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     stopCause = cause;
     nodeState.stopRecording();
     scrubbers.values().forEach(Scrubber::stop);
+    unavailableReplicas.setVerificationEnabled(false);
     index.getPartitions().forEach(partition -> partition.getDeletionQueue().setEnabled(false));
     log.stop(cause);
     residents.getWriters().forEach(writer -> writer.abandon(cause));

@@ -144,6 +144,8 @@ final class StoreRecovery {
       throw KnownDirectories.createMissingJournalError(journalDisk.getName(), storageId);
     }
     List<KnownDirectories.DataDirectory> directories = new ArrayList<>();
+    // Then a marker that the journal does not know is that of a disk which was declared replaced.
+    boolean allMounted = scans.stream().allMatch(VolumeScan::hasMarker);
     for (VolumeScan scan : scans) {
       String name = scan.getDisk().getName();
       // A directory with the node's other files is mounted, and has lost only its marker.
@@ -153,7 +155,9 @@ final class StoreRecovery {
           scan.isFailed()
               ? new KnownDirectories.DataDirectory(name, 0, false)
               : new KnownDirectories.DataDirectory(
-                  name, scan.getMarker().volumeId(), scan.isDeclaredReplaced() || markerLost));
+                  name,
+                  scan.getMarker().volumeId(),
+                  scan.isDeclaredReplaced() || markerLost || allMounted));
     }
     KnownDirectories.checkVolumes(
         shards.get(0).state.volumeSequences.keySet(),
@@ -167,9 +171,7 @@ final class StoreRecovery {
   }
 
   private CompletableFuture<Void> restoreStores(JournalScan journal) {
-    Optional<String> lossReason = storageId == 0 ? Optional.empty() : findLossReason();
-    lossReason.ifPresent(
-        reason -> LOG.warn("The journal in {} is lost: {}", journalDisk.getName(), reason));
+    Reconciler.JournalState journalState = classifyJournal();
     if (storageId == 0) {
       storageId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
       LOG.info("Formatting {} with storageId={}", journalDisk.getName(), storageId);
@@ -182,7 +184,7 @@ final class StoreRecovery {
             settings.get(StoreSettings.RESERVED_SIZE));
     Volume logVolume = factory.createVolume(journalDisk, journal.deviceId(), journal.space());
     VolumeSet volumes = new VolumeSet(loop, scans, factory);
-    NodeState nodeState = mergeNodeState(lossReason.isPresent());
+    NodeState nodeState = mergeNodeState(journalState == Reconciler.JournalState.LOST);
     List<VolumeScan> rolledBackScans = scans.stream().filter(this::isRolledBack).toList();
     Function<Shard, CompletableFuture<?>> restoration =
         shard ->
@@ -191,7 +193,7 @@ final class StoreRecovery {
                   Reconciler reconciler =
                       new Reconciler(shard.state, scans, shard.index, shardCount);
                   reconciler.reconcileState(
-                      lossReason.isPresent(), shard.replay.getSegmentNumbers(), rolledBackScans);
+                      journalState, shard.replay.getSegmentNumbers(), rolledBackScans);
                   shard.store =
                       new ShardStore(
                           shard.loop,
@@ -199,7 +201,7 @@ final class StoreRecovery {
                           logVolume,
                           volumes,
                           shard.replay,
-                          createOrigin(shard),
+                          createOrigin(shard, nodeState),
                           nodeState,
                           createDiskCloser(environment, closedShardCount, shardCount));
                   reconciler.restoreReplicas(shard.getStore(), volumes.listVolumes());
@@ -228,10 +230,24 @@ final class StoreRecovery {
         return Optional.of("the log of shardIndex=%d has been rolled back".formatted(shard.index));
       }
     }
-    return scans.stream()
-        .filter(scan -> scan.getMarker().sequence() > first.replay.getSequence())
-        .map(scan -> "it is older than data directory " + scan.getDisk().getName())
-        .findFirst();
+    return Optional.empty();
+  }
+
+  private Reconciler.JournalState classifyJournal() {
+    Optional<String> lossReason = storageId == 0 ? Optional.empty() : findLossReason();
+    if (lossReason.isPresent()) {
+      LOG.warn("The journal in {} is lost: {}", journalDisk.getName(), lossReason.get());
+      return Reconciler.JournalState.LOST;
+    }
+    if (getMarkerSequence() > shards.get(0).replay.getSequence()) {
+      LOG.warn("The journal in {} is older than the data directories", journalDisk.getName());
+      return Reconciler.JournalState.SUPERSEDED;
+    }
+    return Reconciler.JournalState.CURRENT;
+  }
+
+  private long getMarkerSequence() {
+    return scans.stream().mapToLong(scan -> scan.getMarker().sequence()).max().orElse(0);
   }
 
   private NodeState mergeNodeState(boolean recordsLost) {
@@ -259,11 +275,9 @@ final class StoreRecovery {
     return marker.sequence() < recordedSequence;
   }
 
-  private CheckpointHeader createOrigin(Shard shard) {
-    long markerSequence =
-        shard.index == 0
-            ? scans.stream().mapToLong(scan -> scan.getMarker().sequence()).max().orElse(0)
-            : 0;
+  /** A superseded journal keeps its sequence number, which vouches for its replicas. */
+  private CheckpointHeader createOrigin(Shard shard, NodeState nodeState) {
+    long markerSequence = shard.index == 0 && nodeState.journalLost() ? getMarkerSequence() : 0;
     return shard.replay.createOrigin(
         storageId, shard.loop.getRandom().nextLong(), shardCount, markerSequence);
   }

@@ -3,10 +3,12 @@ package io.chainfs.storage.replica;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.CorruptDataException;
 import io.chainfs.storage.disk.ResourceExhaustedException;
 import io.chainfs.storage.volume.ReplicaFileName;
 import io.chainfs.storage.volume.WorkClass;
 import io.netty.buffer.ByteBuf;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,13 @@ import org.slf4j.LoggerFactory;
  * which exists until the replica is <i>finalized</i>: sealed, with a complete and durable file.
  */
 final class StoredReplica implements Replica {
+  enum Health {
+    INTACT,
+    /** An error has shown nothing about the bytes. */
+    UNAVAILABLE,
+    DAMAGED
+  }
+
   /** What a replica asks of its store. */
   interface Owner {
     void requireRunning() throws ChainFsException;
@@ -32,7 +41,11 @@ final class StoredReplica implements Replica {
 
     void startRead(StoredReplica replica, ReplicaRead.Request request);
 
-    void onReplicaDamaged(StoredReplica replica);
+    /** The replica has become damaged or unavailable. */
+    void onReplicaUnavailable(StoredReplica replica);
+
+    /** A damaged replica has failed again, so its verification ends. */
+    void onDamageConfirmed(StoredReplica replica);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
@@ -45,15 +58,15 @@ final class StoredReplica implements Replica {
   /** Repeats {@code name.isSealed()}, which would add a cache miss to every append and ack. */
   private boolean sealed;
 
-  private boolean damaged;
+  private Health health;
   private boolean deleted;
 
-  StoredReplica(Owner owner, VolumePartition partition, ReplicaFileName name, boolean damaged) {
+  StoredReplica(Owner owner, VolumePartition partition, ReplicaFileName name, Health health) {
     this.owner = owner;
     this.partition = partition;
     this.name = name;
     sealed = name.isSealed();
-    this.damaged = damaged;
+    this.health = health;
   }
 
   VolumePartition getPartition() {
@@ -134,43 +147,74 @@ final class StoredReplica implements Replica {
     return sealed;
   }
 
+  Health getHealth() {
+    return health;
+  }
+
   @Override
   public boolean isDamaged() {
-    return damaged;
+    return health == Health.DAMAGED;
+  }
+
+  @Override
+  public boolean isAvailable() {
+    return health == Health.INTACT && (writer != null || !partition.getVolume().isFailed());
   }
 
   @Override
   public void markDamaged(String reason) {
-    if (recordDamage()) {
-      LOG.warn("replicaId={} of blockId={} is damaged: {}", getReplicaId(), getBlockId(), reason);
-    }
+    lowerHealth(Health.DAMAGED, reason);
   }
 
-  /** Returns false if the replica was already damaged or deleted. */
-  boolean recordDamage() {
-    if (damaged || deleted) {
-      return false;
-    }
-    damaged = true;
+  void markUnavailable(String reason) {
     if (writer != null) {
-      writer.failWaiters(createError(ErrorCode.REPLICA_UNKNOWN, "is damaged"));
+      writer.setSuspended(true);
     }
-    owner.onReplicaDamaged(this);
-    return true;
+    lowerHealth(Health.UNAVAILABLE, reason);
   }
 
-  /** Marks the replica as damaged, and gives up the bytes that cannot reach its file. */
-  void abandon(String reason) {
-    markDamaged(reason);
+  private void lowerHealth(Health newHealth, String reason) {
+    if (deleted || newHealth.compareTo(health) <= 0) {
+      if (newHealth == Health.DAMAGED) {
+        owner.onDamageConfirmed(this);
+      }
+      return;
+    }
+    health = newHealth;
+    ChainFsException cause = createHealthError();
+    LOG.warn("{}: {}", cause.getMessage(), reason);
     if (writer != null) {
-      writer.abandon(createError(ErrorCode.REPLICA_UNKNOWN, "is damaged"));
+      writer.failWaiters(cause);
+    }
+    owner.onReplicaUnavailable(this);
+  }
+
+  /** Requires that all durable bytes have been verified. */
+  void markIntact() {
+    health = Health.INTACT;
+    LOG.info("replicaId={} of blockId={} is verified intact", getReplicaId(), getBlockId());
+    if (writer != null) {
+      writer.setSuspended(false);
     }
   }
 
-  /** Compaction cannot read the replica's bytes, which must not pin their segments forever. */
-  void onLogUnreadable(IOException error) {
-    if (!(error instanceof ResourceExhaustedException)) {
-      abandon("its bytes in the log cannot be read: " + error);
+  /** Returns whether an error shows a wrong checksum or length. */
+  static boolean provesDamage(IOException error) {
+    return error instanceof CorruptDataException || error instanceof EOFException;
+  }
+
+  /**
+   * Handles a failure to move the logged bytes. Those that are provably wrong are given up, so that
+   * they do not pin their segments.
+   */
+  void onCompactionError(IOException error) {
+    if (provesDamage(error)) {
+      markDamaged(error.toString());
+      if (writer != null) {
+        writer.abandon(createHealthError());
+      }
+    } else if (!(error instanceof ResourceExhaustedException)) {
+      markUnavailable(error.toString());
     }
   }
 
@@ -283,7 +327,7 @@ final class StoredReplica implements Replica {
       }
       if (offset > Math.min(getDurableLength(), getStoredLength()) - length) {
         throw createError(
-            damaged ? ErrorCode.REPLICA_UNKNOWN : ErrorCode.STALE_REPLICA,
+            isDamaged() ? ErrorCode.REPLICA_UNKNOWN : ErrorCode.STALE_REPLICA,
             "has durableLength=%d, which does not cover offset=%d length=%d"
                 .formatted(getDurableLength(), offset, length));
       }
@@ -303,9 +347,15 @@ final class StoredReplica implements Replica {
 
   private void requireIntact() throws ChainFsException {
     requirePresent();
-    if (damaged) {
-      throw createError(ErrorCode.REPLICA_UNKNOWN, "is damaged");
+    if (health != Health.INTACT) {
+      throw createHealthError();
     }
+  }
+
+  private ChainFsException createHealthError() {
+    return isDamaged()
+        ? createError(ErrorCode.REPLICA_UNKNOWN, "is damaged")
+        : createError(ErrorCode.DISK_FAILED, "is unavailable");
   }
 
   ChainFsException createError(ErrorCode code, String predicate) {

@@ -143,6 +143,9 @@ final class WarmUp implements Shard.Listener {
   public void onReplicaDamaged() {}
 
   @Override
+  public void onOpenReplicaRestored() {}
+
+  @Override
   public void onFirstStream() {}
 
   @Override

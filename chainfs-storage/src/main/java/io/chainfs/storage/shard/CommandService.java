@@ -15,6 +15,7 @@ import io.chainfs.storage.chain.ReplicaCopy;
 import io.chainfs.storage.chain.ReplicaTable;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.replica.ReplicaStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -115,13 +116,9 @@ public final class CommandService {
 
   /** Stops serving the replicas that a registration has found unknown or invalid. */
   public void excludeReplicas(RegisterNodeResponse response) {
-    replicas.withholdReplicas(response.getUnknownReplicaIdsList());
-    for (long replicaId : response.getInvalidReplicaIdsList()) {
-      Replica replica = store.getReplica(replicaId);
-      if (replica != null && !replica.isDamaged()) {
-        replica.markDamaged("invalidated by the metadata service");
-      }
-    }
+    List<Long> replicaIds = new ArrayList<>(response.getUnknownReplicaIdsList());
+    replicaIds.addAll(response.getInvalidReplicaIdsList());
+    replicas.withholdReplicas(replicaIds);
   }
 
   public List<ReplicaReport> listReplicas(long startAfterReplicaId, int limit) {

@@ -28,6 +28,8 @@ public final class Shard {
   public interface Listener {
     void onReplicaDamaged();
 
+    void onOpenReplicaRestored();
+
     void onFirstStream();
 
     void onStoreFailed(ChainFsException cause);
@@ -91,14 +93,24 @@ public final class Shard {
   }
 
   public void start(Listener listener) {
-    store.listDamagedReplicas().forEach(replica -> replicas.reportDamage(replica.getReplicaId()));
+    store
+        .listUnavailableReplicas()
+        .forEach(replica -> replicas.reportDamage(replica.getReplicaId()));
     replicas.setDamageListener(listener::onReplicaDamaged);
     streams.setFirstStreamListener(listener::onFirstStream);
     store.setListener(
         new ReplicaStore.Listener() {
           @Override
-          public void onReplicaDamaged(Replica replica) {
+          public void onReplicaUnavailable(Replica replica) {
             replicas.reportDamage(replica.getReplicaId());
+          }
+
+          @Override
+          public void onReplicaRestored(Replica replica) {
+            replicas.cancelDamageReport(replica.getReplicaId());
+            if (!replica.isSealed()) {
+              listener.onOpenReplicaRestored();
+            }
           }
 
           @Override
@@ -151,7 +163,7 @@ public final class Shard {
             .addAllDamagedReplicaIds(replicas.listUnreportedDamage());
     if (includeIdleBlocks) {
       store.listOpenReplicas().stream()
-          .filter(replica -> !replica.isDamaged() && !streams.hasStream(replica.getStamp()))
+          .filter(replica -> replica.isAvailable() && !streams.hasStream(replica.getStamp()))
           .limit(Limits.MAX_PAGE_ENTRIES)
           .forEach(replica -> report.addIdleOpenBlockIds(replica.getBlockId()));
     }

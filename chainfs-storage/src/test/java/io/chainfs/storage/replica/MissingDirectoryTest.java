@@ -74,7 +74,7 @@ class MissingDirectoryTest {
     String key = StoreSettings.REMOVED_VOLUMES.key();
     fixture.settings.put(key, message.substring(message.indexOf(key) + key.length() + 1));
     fixture.openStore();
-    assertThat(fixture.store.listDamagedReplicas()).hasSizeBetween(1, REPLICA_COUNT - 1);
+    assertThat(fixture.store.listUnavailableReplicas()).hasSizeBetween(1, REPLICA_COUNT - 1);
   }
 
   @Test

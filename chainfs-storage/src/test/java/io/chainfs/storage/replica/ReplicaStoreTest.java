@@ -130,7 +130,7 @@ class ReplicaStoreTest {
 
     verifyChunks(1, 0, 10_700, read.join());
     assertThat(fixture.meters.counter("chainfs.storage.scrubbed.bytes").count()).isEqualTo(10_700);
-    assertThat(fixture.damagedReplicaIds).isEmpty();
+    assertThat(fixture.unavailableReplicaIds).isEmpty();
   }
 
   @Test

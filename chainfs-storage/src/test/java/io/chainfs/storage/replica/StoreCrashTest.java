@@ -68,7 +68,7 @@ class StoreCrashTest {
   }
 
   @Test
-  void failedSyncLosesNothingExceptReplicasOfOneAmongSeveralDisks() {
+  void failedSyncLosesNothing() {
     runSeeds(
         (fixture, model) -> {
           SimulatedDisk disk = chooseDisk(fixture);
@@ -79,7 +79,7 @@ class StoreCrashTest {
           disk.failNextSync(name -> false);
           crashRepeatedly(fixture);
           fixture.openStore();
-          model.verifyRecovery(fixture.dataDisks.size() > 1 && disk != fixture.journalDisk);
+          model.verifyRecovery(false);
         });
   }
 

@@ -23,18 +23,17 @@ class StoreFaultTest {
   private final StoreFixture fixture = new StoreFixture(1, 1).startStore();
   private final Simulation simulation = fixture.simulation;
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void failedSyncIsNeverRetriedOrAcknowledged(boolean direct) throws Exception {
+  @Test
+  void failedLogSyncIsNeverRetriedOrAcknowledged() throws Exception {
     // No segment is prepared meanwhile, so every sync belongs to the append.
     fixture.settings.put("storage.journal.size", "4MiB");
     fixture.restartAfterPowerLoss();
-    Replica replica = fixture.createReplica(1, 10_000, direct);
-    SimulatedDisk disk = direct ? fixture.getDataDisk() : fixture.journalDisk;
+    Replica replica = fixture.createReplica(1, 10_000, false);
+    SimulatedDisk disk = fixture.journalDisk;
     fixture.runBackgroundWork();
     long syncCount = disk.getSyncCount();
     disk.failNextSync(name -> true);
-    appendContent(replica, 5000, direct);
+    appendContent(replica, 5000, false);
 
     assertThat(simulation.awaitFailure(replica.sync()).getCode()).isEqualTo(ErrorCode.DISK_FAILED);
     assertThat(simulation.awaitFailure(replica.sync()).getCode()).isEqualTo(ErrorCode.DISK_FAILED);
@@ -44,6 +43,21 @@ class StoreFaultTest {
     assertThat(disk.getSyncCount()).isEqualTo(syncCount + 1);
     fixture.restartAfterPowerLoss();
     fixture.assertIntact(1, 10_000);
+  }
+
+  @Test
+  void failedFileSyncCountsOnlyAfterItsBytesAreWrittenAgain() throws Exception {
+    Replica replica = fixture.createReplica(1, 10_000, true);
+    fixture.getDataDisk().failNextSync(name -> true);
+    appendContent(replica, 5000, true);
+    assertThat(simulation.awaitFailure(replica.sync()).getCode()).isEqualTo(ErrorCode.DISK_FAILED);
+    assertThat(simulation.awaitFailure(replica.sync()).getCode()).isEqualTo(ErrorCode.DISK_FAILED);
+    assertThat(replica.getDurableLength()).isEqualTo(10_000);
+
+    simulation.runUntil(replica::isAvailable);
+    simulation.await(replica.sync());
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(1, 15_000);
   }
 
   @Test
@@ -120,24 +134,25 @@ class StoreFaultTest {
   }
 
   @Test
-  void failedDataDiskDamagesOnlyItsReplicas() throws Exception {
+  void failedDataDiskAffectsOnlyItsReplicasAndLosesNone() throws Exception {
     List<Long> expectedIds = populateTwoDisks();
-    fixture.getDataDisk().failNextSync(name -> true);
+    fixture.getDataDisk().setFailed(true);
     appendContent(fixture.store.getReplica(expectedIds.get(0)), 9000, true);
     fixture.runBackgroundWork();
 
-    assertThat(fixture.damagedReplicaIds).containsExactlyInAnyOrderElementsOf(expectedIds);
-    assertThat(fixture.collectLoad().getFailedDiskCount()).as("the disk works again").isZero();
+    assertThat(fixture.unavailableReplicaIds).containsExactlyInAnyOrderElementsOf(expectedIds);
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
     for (long replicaId = 100; replicaId < 110; replicaId++) {
       fixture.createReplica(replicaId, 9000, true);
     }
+    fixture.getDataDisk().setFailed(false);
     fixture.restartAfterPowerLoss();
-    assertOnlyDamaged(expectedIds);
+    expectedIds.forEach(replicaId -> fixture.assertIntact(replicaId, 9000));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"wiped", "rolled back"})
-  void lostDataDirectoryDamagesOnlyItsOpenReplicas(String fault) throws Exception {
+  void lostDataDirectoryAffectsOnlyItsOpenReplicas(String fault) throws Exception {
     List<Long> expectedIds = populateTwoDisks();
     SimulatedDisk.Snapshot snapshot = fixture.getDataDisk().takeSnapshot();
     fixture.registerStore();
@@ -150,7 +165,7 @@ class StoreFaultTest {
     }
     fixture.openStore();
 
-    assertOnlyDamaged(expectedIds);
+    assertOnlyUnavailable(expectedIds);
   }
 
   @Test
@@ -165,11 +180,10 @@ class StoreFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"wiped", "rolled back", "corrupt"})
+  @ValueSource(strings = {"wiped", "corrupt"})
   void lostJournalDamagesOpenReplicasAndKeepsSealedOnes(String fault) throws Exception {
     long storageId = fixture.store.getStorageId();
     Replica open = fixture.createReplica(1, 9000, true);
-    SimulatedDisk.Snapshot snapshot = fixture.journalDisk.takeSnapshot();
     fixture.createFinalizedReplica(2, 9000);
     fixture.appendDurably(open, 300, false);
 
@@ -180,7 +194,6 @@ class StoreFaultTest {
         fixture.journalDisk.wipe();
         fixture.journalDisk.declareReplaced();
       }
-      case "rolled back" -> fixture.journalDisk.rollBack(snapshot);
       default -> fixture.flipBitOfLoggedBytes(1, 9000);
     }
     fixture.openStore();
@@ -191,7 +204,30 @@ class StoreFaultTest {
     assertThat(fixture.store.getClusterId()).isEqualTo(StoreFixture.CLUSTER_ID);
     fixture.registerStore();
     fixture.restartAfterPowerLoss();
-    assertOnlyDamaged(List.of(1L));
+    assertOnlyUnavailable(List.of(1L));
+    fixture.assertIntact(2, 9000);
+  }
+
+  @Test
+  void journalOlderThanTheMarkersCountsAsLostUntilRegistration() throws Exception {
+    Replica open = fixture.createReplica(1, 9000, true);
+    SimulatedDisk.Snapshot snapshot = fixture.journalDisk.takeSnapshot();
+    fixture.createFinalizedReplica(2, 9000);
+    fixture.appendDurably(open, 300, false);
+    long laterSequence = fixture.store.getDurableSequence();
+    fixture.registerStore();
+    fixture.losePower();
+    fixture.journalDisk.rollBack(snapshot);
+    fixture.openStore();
+    fixture.createReplica(3, 200_000, false);
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.store.isJournalLost()).isTrue();
+    assertThat(fixture.store.getDurableSequence()).isLessThan(laterSequence);
+    assertThat(fixture.store.getSupersedingSequence()).isGreaterThan(laterSequence);
+    fixture.registerStore();
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.store.isJournalLost()).isFalse();
     fixture.assertIntact(2, 9000);
   }
 
@@ -215,9 +251,9 @@ class StoreFaultTest {
     assertThat(simulation.awaitFailure(replica.read(4096, 10)).getCode())
         .isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
     fixture.runBackgroundWork();
-    assertThat(fixture.damagedReplicaIds).containsExactly(1L);
+    assertThat(fixture.unavailableReplicaIds).containsExactly(1L);
     fixture.restartAfterPowerLoss();
-    assertOnlyDamaged(List.of(1L));
+    assertOnlyUnavailable(List.of(1L));
     verifyChunks(1, 8192, 9000, simulation.await(fixture.store.getReplica(1).read(8192, 9000)));
   }
 
@@ -229,10 +265,10 @@ class StoreFaultTest {
       fixture.createFinalizedReplica(position, 20);
       fixture.getDataDisk().flipBit(fixture.getFileName(position), position);
     }
-    assertThat(fixture.damagedReplicaIds).isEmpty();
+    assertThat(fixture.unavailableReplicaIds).isEmpty();
     simulation.runFor(Duration.ofMinutes(11));
 
-    assertThat(fixture.damagedReplicaIds).hasSize(fileSize).doesNotContain(1000L);
+    assertThat(fixture.unavailableReplicaIds).hasSize(fileSize).doesNotContain(1000L);
   }
 
   @Test
@@ -269,13 +305,13 @@ class StoreFaultTest {
     assertThat(simulation.awaitFailure(fixture.getReplica(1).read(0, 10)).getCode())
         .isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
     fixture.assertIntact(2, 300);
-    assertOnlyDamaged(List.of(1L));
+    assertOnlyUnavailable(List.of(1L));
   }
 
   @Test
-  void appendToRemovedFileIsNotAcknowledged() throws Exception {
+  void appendToTruncatedFileIsNotAcknowledged() throws Exception {
     Replica replica = fixture.createReplica(1, 9000, true);
-    fixture.getDataDisk().removeFile(fixture.getFileName(1));
+    fixture.getDataDisk().truncateFile(fixture.getFileName(1), 4096);
     appendContent(replica, 9000, true);
 
     assertThat(simulation.awaitFailure(replica.sync()).getCode())
@@ -300,9 +336,9 @@ class StoreFaultTest {
     return names.stream().map(name -> ReplicaFileName.parse(name).replicaId()).toList();
   }
 
-  private void assertOnlyDamaged(List<Long> expectedIds) {
+  private void assertOnlyUnavailable(List<Long> expectedIds) {
     assertThat(fixture.store.isJournalLost()).isFalse();
-    assertThat(fixture.store.listDamagedReplicas())
+    assertThat(fixture.store.listUnavailableReplicas())
         .map(Replica::getReplicaId)
         .containsExactlyInAnyOrderElementsOf(expectedIds);
   }

@@ -40,7 +40,8 @@ final class StoreFixture implements ReplicaStore.Listener {
   final List<SimulatedDisk> dataDisks = new ArrayList<>();
   final Map<String, String> settings = new HashMap<>(SimulatedDisk.SMALL_STORE_SETTINGS);
   final MeterRegistry meters = new SimpleMeterRegistry();
-  final List<Long> damagedReplicaIds = new ArrayList<>();
+  final List<Long> unavailableReplicaIds = new ArrayList<>();
+  final List<Long> restoredReplicaIds = new ArrayList<>();
   SimulatedProcess process;
   List<ReplicaStore> stores;
 
@@ -200,7 +201,7 @@ final class StoreFixture implements ReplicaStore.Listener {
 
   void assertIntact(long replicaId, long expectedLength) {
     Replica replica = getReplica(replicaId);
-    assertThat(replica.isDamaged()).as("replicaId=%d is damaged", replicaId).isFalse();
+    assertThat(replica.isAvailable()).as("replicaId=%d is available", replicaId).isTrue();
     assertThat(replica.getDurableLength()).isEqualTo(expectedLength);
     for (long offset = 0; offset < expectedLength; offset += Limits.MAX_READ_BYTES) {
       int length = (int) Math.min(Limits.MAX_READ_BYTES, expectedLength - offset);
@@ -244,8 +245,13 @@ final class StoreFixture implements ReplicaStore.Listener {
   }
 
   @Override
-  public void onReplicaDamaged(Replica replica) {
-    damagedReplicaIds.add(replica.getReplicaId());
+  public void onReplicaUnavailable(Replica replica) {
+    unavailableReplicaIds.add(replica.getReplicaId());
+  }
+
+  @Override
+  public void onReplicaRestored(Replica replica) {
+    restoredReplicaIds.add(replica.getReplicaId());
   }
 
   @Override

@@ -73,7 +73,7 @@ final class StoreModel {
       if (expected == null || expected.deletionAcked) {
         trackReplica(fixture.getStore(nextBlockId).createReplica(replicaId, nextBlockId++, 1));
       }
-    } else if (choice < (replica.isSealed() || replica.isDamaged() ? 20 : 2)) {
+    } else if (choice < (replica.isSealed() || !replica.isAvailable() ? 20 : 2)) {
       expected.deleted = true;
       operations.add(
           fixture
@@ -146,7 +146,8 @@ final class StoreModel {
   /**
    * Checks a reopened store, and then expects everything that it has recovered to stay.
    *
-   * @param lossAllowed whether a replica may be absent or damaged. It may never be short or wrong.
+   * @param lossAllowed whether a replica may be absent or unavailable. It may never be short or
+   *     wrong.
    */
   void verifyRecovery(boolean lossAllowed) {
     operations.clear();
@@ -174,7 +175,7 @@ final class StoreModel {
       }
       if (replica != null) {
         Expected recovered = trackReplica(replica);
-        recovered.deleted = replica.isDamaged();
+        recovered.deleted = !replica.isAvailable();
         trackAcknowledgment(replica.sync(), replica, recovered);
       }
     }
@@ -185,11 +186,11 @@ final class StoreModel {
     Replica.Chunks chunks =
         fixture.simulation.await(replica.read(0, length).exceptionally(error -> null));
     if (chunks == null) {
-      assertThat(replica.isDamaged()).isTrue();
+      assertThat(replica.isAvailable()).isFalse();
     } else {
       StoreFixture.verifyChunks(replica.getBlockId(), 0, length, chunks);
     }
-    return !replica.isDamaged();
+    return replica.isAvailable();
   }
 
   private static void verifyReplica(Replica replica, Expected expected) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.volume.VolumeMarker;
@@ -61,7 +60,7 @@ class VolumeFaultTest {
     faultyDisk.setFailed(true);
     StoreFixture.appendContent(lost, 9000, true);
     fixture.runBackgroundWork();
-    assertThat(fixture.damagedReplicaIds).containsExactly(lost.getReplicaId());
+    assertThat(fixture.unavailableReplicaIds).containsExactly(lost.getReplicaId());
 
     faultyDisk.listFiles().forEach(faultyDisk::removeFile);
     faultyDisk.setFailed(false);
@@ -76,7 +75,7 @@ class VolumeFaultTest {
     Replica added = createReplicaOn(faultyDisk);
     fixture.restartAfterPowerLoss();
     fixture.assertIntact(added.getReplicaId(), 9000);
-    assertThat(fixture.store.listDamagedReplicas())
+    assertThat(fixture.store.listUnavailableReplicas())
         .map(Replica::getReplicaId)
         .containsExactly(lost.getReplicaId());
   }
@@ -134,19 +133,24 @@ class VolumeFaultTest {
   }
 
   @Test
-  void failureOfLargeVolumeIsReportedInPages() throws Exception {
-    for (long replicaId = 1; replicaId <= 5000; replicaId++) {
+  void finalizedReplicasAreUnavailableExactlyWhileTheirVolumeIs() throws Exception {
+    for (long replicaId = 1; replicaId <= 50; replicaId++) {
       fixture.store.createReplica(replicaId, replicaId, 1).seal(0);
     }
     simulation.runFor(Duration.ofSeconds(5));
     int replicaCount = StoreFixture.listReplicaFiles(faultyDisk).size();
     faultyDisk.setFailed(true);
     fixture.collectLoad();
-
-    simulation.runUntil(() -> !fixture.damagedReplicaIds.isEmpty());
-    assertThat(fixture.store.listDamagedReplicas()).hasSize(Limits.MAX_PAGE_ENTRIES);
     fixture.runBackgroundWork();
-    assertThat(fixture.damagedReplicaIds).hasSize(replicaCount).hasSizeGreaterThan(2000);
+    assertThat(fixture.store.listReplicas(0, 50))
+        .filteredOn(replica -> !replica.isAvailable())
+        .hasSize(replicaCount)
+        .isNotEmpty();
+
+    faultyDisk.setFailed(false);
+    fixture.runBackgroundWork();
+    assertThat(fixture.store.listReplicas(0, 50)).allMatch(Replica::isAvailable);
+    assertThat(fixture.collectLoad().getRestorationCount()).isOne();
   }
 
   @Test

@@ -150,7 +150,9 @@ public final class MembershipService {
   }
 
   private HeartbeatResponse.Builder applyHeartbeat(Node node, HeartbeatRequest request) {
-    boolean disksChanged = request.getLoad().getFailedDiskCount() != node.load.getFailedDiskCount();
+    boolean disksChanged =
+        request.getLoad().getFailedDiskCount() != node.load.getFailedDiskCount()
+            || request.getLoad().getRestorationCount() != node.load.getRestorationCount();
     node.applyHeartbeat(request);
     sequences.recordSequence(node.record, request.getDurableSequence());
 

@@ -165,6 +165,10 @@ public final class NodeCommands {
     ReplicaRecord.Builder replica = Blocks.getReplica(block, replicaId).toBuilder();
     if (replica.getIntactSequences().getEnd() > node.getMinimumSequence()) {
       replica.getIntactSequencesBuilder().setEnd(node.getMinimumSequence());
+      if (replicaCommands.supportsUnavailableReplicas()) {
+        // The replica may have acked bytes after the number that was on record when it failed.
+        replica.getIntactSequencesBuilder().setStart(node.getDurableSequence());
+      }
       tables.blocks.updateBlock(Blocks.replaceReplica(block, replica).build());
     }
   }

@@ -48,10 +48,19 @@ public final class ReplicaCommands {
     invalidateReplica(storageId, replicaId, ReplicaRecord::getAbsent);
   }
 
-  /** Makes an invalid replica valid again, unless its node has received another one meanwhile. */
+  /**
+   * Makes an invalid replica valid again, unless its node has received another one meanwhile. An
+   * unfinished one of an open block yields, because its sources may be gone.
+   */
   public void revalidateReplica(BlockRecord block, ReplicaRecord replica) {
-    if (Blocks.findUsableReplica(block.getReplicasList(), replica.getStorageId()) == null
-        && supportsRevalidation()) {
+    ReplicaRecord other = Blocks.findUsableReplica(block.getReplicasList(), replica.getStorageId());
+    if (other != null
+        && other.getState() != REPLICA_VALID
+        && !block.getSealed()
+        && supportsUnavailableReplicas()) {
+      invalidateReplica(other.getStorageId(), other.getReplicaId());
+      revalidateReplica(requireNonNull(tables.blocks.findBlock(block.getBlockId())), replica);
+    } else if (other == null && supportsRevalidation()) {
       tables.blocks.updateBlock(
           Blocks.replaceReplica(
                   block,
@@ -116,6 +125,11 @@ public final class ReplicaCommands {
    */
   private boolean supportsRevalidation() {
     return tables.counters.getSummary().getFormatVersion() > 1;
+  }
+
+  /** From level 3 on, nodes also report replicas that are only unavailable for a while. */
+  public boolean supportsUnavailableReplicas() {
+    return tables.counters.getSummary().getFormatVersion() > 2;
   }
 
   private void adoptReplica(long storageId, ReplicaReport replica) {

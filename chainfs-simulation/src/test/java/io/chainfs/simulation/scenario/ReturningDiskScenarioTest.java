@@ -1,0 +1,130 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.simulation.cluster.ClusterOptions;
+import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.storage.disk.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One disk of each of a block's three members is away for a while, and returns intact. */
+class ReturningDiskScenarioTest extends Scenario {
+  private static final int FLUSHED_LENGTH = 115_000;
+  private static final Duration OUTAGE_DURATION = Duration.ofSeconds(15);
+
+  private final List<StorageHost> hosts = cluster.getStorageHosts();
+
+  ReturningDiskScenarioTest() {
+    super(
+        new ClusterOptions()
+            .setStorageNodeCount(3)
+            .setSeparateDataDiskCount(1)
+            .set("storage.journal.max.size", "64KiB")
+            .set("storage.cache.size", "64KiB"));
+    for (int length = 0; length < FLUSHED_LENGTH; length += 1000) {
+      file.writeAndFlush(1000);
+    }
+    simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void writerContinuesAfterReadErrorsOnAllMembers(int diskIndex) {
+    restartHosts();
+    listDisks(diskIndex).forEach(disk -> disk.setReadsFailed(true));
+    hosts.forEach(
+        host -> host.listReplicas().forEach(replica -> replica.read(0, (int) replica.getLength())));
+    simulation.runFor(OUTAGE_DURATION);
+    assertThat(hosts).allMatch(host -> !host.listReplicas().get(1).isAvailable());
+
+    listDisks(diskIndex).forEach(disk -> disk.setReadsFailed(false));
+    file.writeAndFlush(1000);
+    file.closeAndVerify();
+  }
+
+  @Test
+  void leaseRecoveryFinishesAfterAllDataDisksWereUnmounted() {
+    file.getClient().crash();
+    listDisks(1).forEach(disk -> disk.setUnmounted(true));
+    simulation.runFor(OUTAGE_DURATION);
+    CompletableFuture<?> recovery = file.startLeaseRecovery();
+    simulation.runFor(OUTAGE_DURATION);
+
+    listDisks(1).forEach(disk -> disk.setUnmounted(false));
+    simulation.await(recovery);
+    assertThat(file.verifyReplicas()).isEqualTo(FLUSHED_LENGTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void openFileSurvivesWrongDeclarationsOnAllMembers(int diskIndex) {
+    file.getClient().crash();
+    hosts.forEach(StorageHost::crash);
+    List<SimulatedDisk> disks = listDisks(diskIndex);
+    List<SimulatedDisk.Snapshot> intactDisks = declareReplaced(disks);
+    restartHosts();
+    CompletableFuture<?> recovery = file.startLeaseRecovery();
+    simulation.runFor(OUTAGE_DURATION);
+    restartHosts();
+    assertThat(recovery).isNotDone();
+
+    mountDisks(disks, intactDisks);
+    simulation.await(recovery);
+    assertThat(file.verifyReplicas()).isEqualTo(FLUSHED_LENGTH);
+  }
+
+  @Test
+  void olderJournalDecidesNoLengthEvenIfOnlyTheMarkersKnowTheLaterOne() {
+    hosts.forEach(StorageHost::crash);
+    List<SimulatedDisk.Snapshot> oldJournals =
+        listDisks(0).stream().map(SimulatedDisk::takeSnapshot).toList();
+    hosts.forEach(StorageHost::start);
+    file.writeAndFlush(1000);
+    file.getClient().crash();
+    hosts.forEach(StorageHost::crash);
+    List<SimulatedDisk.Snapshot> newJournals =
+        listDisks(0).stream().map(SimulatedDisk::takeSnapshot).toList();
+
+    mountDisks(listDisks(0), oldJournals);
+    CompletableFuture<?> recovery = file.startLeaseRecovery();
+    simulation.runFor(OUTAGE_DURATION);
+    restartHosts();
+    simulation.runFor(OUTAGE_DURATION);
+    assertThat(recovery).isNotDone();
+
+    mountDisks(listDisks(0), newJournals);
+    simulation.await(recovery);
+    assertThat(file.verifyReplicas()).isEqualTo(FLUSHED_LENGTH + 1000);
+  }
+
+  private List<SimulatedDisk> listDisks(int diskIndex) {
+    return hosts.stream().map(host -> host.getDisks().get(diskIndex)).toList();
+  }
+
+  private static List<SimulatedDisk.Snapshot> declareReplaced(List<SimulatedDisk> disks) {
+    List<SimulatedDisk.Snapshot> snapshots =
+        disks.stream().map(SimulatedDisk::takeSnapshot).toList();
+    disks.forEach(SimulatedDisk::wipe);
+    disks.forEach(SimulatedDisk::declareReplaced);
+    return snapshots;
+  }
+
+  private void mountDisks(List<SimulatedDisk> disks, List<SimulatedDisk.Snapshot> snapshots) {
+    hosts.forEach(StorageHost::crash);
+    for (int index = 0; index < disks.size(); index++) {
+      disks.get(index).rollBack(snapshots.get(index));
+    }
+    restartHosts();
+  }
+
+  private void restartHosts() {
+    hosts.forEach(StorageHost::crash);
+    hosts.forEach(StorageHost::start);
+    simulation.runUntil(() -> hosts.stream().allMatch(StorageHost::isReady));
+  }
+}

@@ -1,0 +1,102 @@
+package io.chainfs.storage.replica;
+
+import io.chainfs.storage.log.RecordHandler;
+import io.chainfs.transport.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The damaged and unavailable replicas of a shard, and their way back into service. */
+final class UnavailableReplicas {
+  private final RecordHandler log;
+  private final Runnable checkpointRequester;
+  private final Consumer<StoredReplica> restoreListener;
+  private final ReplicaVerifier verifier;
+  private final Set<StoredReplica> replicas = new LinkedHashSet<>();
+  private long restorationCount;
+
+  UnavailableReplicas(
+      EventLoop loop,
+      RecordHandler log,
+      Runnable checkpointRequester,
+      Consumer<StoredReplica> restoreListener) {
+    this.log = log;
+    this.checkpointRequester = checkpointRequester;
+    this.restoreListener = restoreListener;
+    verifier = new ReplicaVerifier(loop, this::restoreReplica, this::recordRestoration);
+  }
+
+  /**
+   * Adds a replica at start. Damage is verified again, because a disk may have returned wrong bytes
+   * only once, and release 0.2.0 recorded every I/O error as damage.
+   */
+  void addAtStart(StoredReplica replica) {
+    replicas.add(replica);
+    if (!replica.isDamaged() || hasProvableLength(replica)) {
+      verifier.add(replica);
+    }
+  }
+
+  /** An open replica that ends with its file may have given up acknowledged bytes in the log. */
+  private static boolean hasProvableLength(StoredReplica replica) {
+    ReplicaWriter writer = replica.getWriter();
+    return writer == null || replica.isSealed() || writer.getUnwrittenBytes() > 0;
+  }
+
+  void add(StoredReplica replica) {
+    replicas.add(replica);
+    if (replica.isDamaged()) {
+      verifier.remove(replica);
+      log.markDamaged(replica.getName().instanceId());
+    } else {
+      verifier.add(replica);
+    }
+  }
+
+  void confirmDamage(StoredReplica replica) {
+    verifier.remove(replica);
+  }
+
+  void remove(StoredReplica replica) {
+    replicas.remove(replica);
+    verifier.remove(replica);
+  }
+
+  void setVerificationEnabled(boolean enabled) {
+    verifier.setEnabled(enabled);
+  }
+
+  private void restoreReplica(StoredReplica replica) {
+    if (replica.isDamaged()) {
+      // No record revokes damage, but a checkpoint omits it.
+      checkpointRequester.run();
+    }
+    replicas.remove(replica);
+    replica.markIntact();
+    restoreListener.accept(replica);
+  }
+
+  void recordRestoration() {
+    restorationCount++;
+  }
+
+  /** See {@code NodeLoad.restoration_count}. */
+  long getRestorationCount() {
+    return restorationCount;
+  }
+
+  int countReplicas() {
+    return replicas.size();
+  }
+
+  List<Replica> listReplicas() {
+    return List.copyOf(replicas);
+  }
+
+  void writeRecords(RecordHandler records) {
+    replicas.stream()
+        .filter(StoredReplica::isDamaged)
+        .forEach(replica -> records.markDamaged(replica.getName().instanceId()));
+  }
+}
