@@ -196,14 +196,14 @@ class FileCommandsIT {
     client.createDirectories("/interrupted");
     try (Execution put = runner.startCommand("put", "-", "/interrupted/file")) {
       put.writeInput("partial");
-      await().atMost(TIMEOUT).until(() -> !client.listDirectory("/interrupted").isEmpty());
-      assertThat(client.listDirectory("/interrupted").get(0).getName()).endsWith(".partial");
+      await().atMost(TIMEOUT).until(() -> client.getUsage("/interrupted").reservedBytes() > 0);
 
       put.process().toHandle().destroy();
       put.process().onExit().join();
     }
 
     assertThat(client.listDirectory("/interrupted")).isEmpty();
+    assertThat(client.getUsage("/interrupted").reservedBytes()).isZero();
   }
 
   @Test

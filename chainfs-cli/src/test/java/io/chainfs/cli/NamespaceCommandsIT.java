@@ -152,6 +152,24 @@ class NamespaceCommandsIT {
   }
 
   @Test
+  void trashUsesQuotaUntilItIsEmptied() throws IOException {
+    client.createDirectories("/recycled");
+    runner.expectSuccess("quota", "set", "/recycled", "--bytes", "150000");
+    Path source = Files.write(directory.resolve("file"), new byte[100_000]);
+    runner.expectSuccess("put", source, "/recycled");
+    runner.expectSuccess("put", "-f", source, "/recycled");
+    runner.expectSuccess("rm", "/recycled/file");
+
+    assertThat(runner.expectError(1, "put", source, "/recycled"))
+        .contains("100000 of them are in the trash", "trash empty");
+    assertThat(runner.expectJson("quota", "get", "/recycled").get("trash_bytes").asLong())
+        .isEqualTo(100_000);
+
+    runner.expectSuccess("trash", "empty", "/recycled");
+    runner.expectSuccess("put", source, "/recycled");
+  }
+
+  @Test
   void expiredFilesCanBeRestored() throws IOException {
     byte[] content = writeFile("/retained/2026/old", 10);
     writeFile("/retained/recent", 10);

@@ -98,6 +98,23 @@ public final class ChainFsClient implements Closeable {
         LoopCalls.call(loop, () -> client.create(path, options), FileWriter::close));
   }
 
+  /**
+   * Starts a file that is created or replaced atomically, with the checks of {@link #create}. While
+   * it is staged, a creation of {@code path} without overwrite is refused. Only the bytes beyond
+   * the length of the replaced file need quota.
+   */
+  public StagedFile createStaged(String path, CreateOptions options) throws IOException {
+    PathArguments.checkEncoding(path);
+    try {
+      return LeasedStagedFile.create(loop, client, path, options);
+    } catch (ChainFsException e) {
+      if (e.getCode() != ErrorCode.UNSUPPORTED_VERSION) {
+        throw e;
+      }
+      return RenamedStagedFile.create(this, path, options);
+    }
+  }
+
   /** Takes the lease of a closed file and continues it in a new block. */
   public ChainFsOutputStream append(String path) throws IOException {
     PathArguments.checkEncoding(path);

@@ -7,10 +7,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param length the sum of the file lengths; for open files, see {@link LengthMode}
  * @param directoryCount includes the directory itself
+ * @param reservedBytes what open blocks and staged files may still add to {@code length}
+ * @param trashBytes the deleted bytes that count toward this directory's quota
  */
 public record DirectoryUsage(
     long length,
     long fileCount,
     long directoryCount,
     Quota quota,
-    @Nullable RetentionPolicy retention) {}
+    @Nullable RetentionPolicy retention,
+    long reservedBytes,
+    long trashBytes) {
+  /** Describes a tree without open blocks and trash. */
+  public DirectoryUsage(
+      long length,
+      long fileCount,
+      long directoryCount,
+      Quota quota,
+      @Nullable RetentionPolicy retention) {
+    this(length, fileCount, directoryCount, quota, retention, 0, 0);
+  }
+
+  /** Returns the bytes that the directory's quota limits. */
+  public long getChargedBytes() {
+    return length + reservedBytes + trashBytes;
+  }
+}

@@ -22,12 +22,12 @@ final class UsageReader {
     this.client = client;
   }
 
-  /** Takes one metadata call, and omits open blocks. */
+  /** Takes one metadata call, and counts what the quota counts. */
   QuotaUsage readQuotaUsage(String path) throws IOException {
     DirectoryUsage usage = client.getUsage(path);
     return new QuotaUsage.Builder()
         .fileAndDirectoryCount(usage.fileCount() + usage.directoryCount())
-        .spaceConsumed(convertToSpace(usage.length()))
+        .spaceConsumed(convertToSpace(usage.getChargedBytes()))
         .quota(getEntryQuota(usage.quota()))
         .spaceQuota(getSpaceQuota(usage.quota()))
         .build();

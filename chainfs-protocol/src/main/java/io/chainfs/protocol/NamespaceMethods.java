@@ -8,6 +8,7 @@ import io.chainfs.protocol.message.ConcatRequest;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.DiscardRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryRequest;
@@ -18,6 +19,7 @@ import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.PublishRequest;
 import io.chainfs.protocol.message.PurgeTrashRequest;
 import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.RecordVisibleLengthRequest;
@@ -40,6 +42,16 @@ public final class NamespaceMethods {
   public static final RpcMethod<CreateRequest, OpenWriterResponse> CREATE =
       new RpcMethod<>(
           100, "Create", Role.USER, CreateRequest.parser(), OpenWriterResponse.parser());
+
+  /** Creates a file that has no name until {@link #PUBLISH}. Needs feature level 3. */
+  public static final RpcMethod<CreateRequest, OpenWriterResponse> CREATE_STAGED =
+      new RpcMethod<>(
+          140, "CreateStaged", Role.USER, CreateRequest.parser(), OpenWriterResponse.parser());
+
+  public static final RpcMethod<PublishRequest, Empty> PUBLISH =
+      new RpcMethod<>(141, "Publish", Role.USER, PublishRequest.parser(), Empty.parser());
+  public static final RpcMethod<DiscardRequest, Empty> DISCARD =
+      new RpcMethod<>(142, "Discard", Role.USER, DiscardRequest.parser(), Empty.parser());
   public static final RpcMethod<AppendRequest, OpenWriterResponse> APPEND =
       new RpcMethod<>(
           101, "Append", Role.USER, AppendRequest.parser(), OpenWriterResponse.parser());

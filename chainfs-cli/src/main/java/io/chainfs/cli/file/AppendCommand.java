@@ -6,7 +6,6 @@ import io.chainfs.cli.client.RemotePath;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.error.PathNotFoundException;
-import io.chainfs.client.error.QuotaExceededException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -51,10 +50,6 @@ public final class AppendCommand extends ClientCommand {
       for (String source : sources) {
         appendSource(source, output);
       }
-    } catch (QuotaExceededException e) {
-      // A failed stream keeps its lease until that expires.
-      file.client().recoverLease(file.path());
-      throw e;
     }
   }
 

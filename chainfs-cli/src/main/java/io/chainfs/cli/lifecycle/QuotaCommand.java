@@ -63,6 +63,8 @@ public final class QuotaCommand {
     record Report(
         String path,
         long usedBytes,
+        long reservedBytes,
+        long trashBytes,
         @Nullable Long maxBytes,
         long usedEntries,
         @Nullable Long maxEntries) {}
@@ -78,11 +80,21 @@ public final class QuotaCommand {
           new Table("", "USED", "LIMIT")
               .addRow(
                   "Bytes:",
-                  Units.formatSize(usage.length()),
+                  Units.formatSize(usage.getChargedBytes()),
                   quota.maxBytes() == null ? "none" : Units.formatSize(quota.maxBytes()))
+              .addRow("  in files:", Units.formatSize(usage.length()))
+              .addRow("  reserved by writers:", Units.formatSize(usage.reservedBytes()))
+              .addRow("  in the trash:", Units.formatSize(usage.trashBytes()))
               .addRow("Entries:", entryCount, Objects.toString(quota.maxEntries(), "none"));
       output.printReport(
-          new Report(path, usage.length(), quota.maxBytes(), entryCount, quota.maxEntries()),
+          new Report(
+              path,
+              usage.getChargedBytes(),
+              usage.reservedBytes(),
+              usage.trashBytes(),
+              quota.maxBytes(),
+              entryCount,
+              quota.maxEntries()),
           table::print);
     }
   }

@@ -12,9 +12,11 @@ import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.client.CreateOptions;
 import io.chainfs.client.DirectoryUsage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.Quota;
+import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.LeaseHeldException;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.metadata.server.MetadataBackup;
@@ -106,6 +108,7 @@ class UpgradeIT {
       await().atMost(TIMEOUT).until(() -> !client.getStatus("/open/recovering").open());
       if (formatVersion >= 2) {
         verifyPoliciesAndTrash(client);
+        verifyReplacement(client);
       }
     }
 
@@ -210,5 +213,23 @@ class UpgradeIT {
 
   private Path getExpectedFile(String path) {
     return directory.resolve("expected" + path);
+  }
+
+  /** The upgrade is not finalized, so the client has to stage files under a temporary name. */
+  private static void verifyReplacement(ChainFsClient client) throws IOException {
+    client.create("/replaced/file", CreateOptions.DEFAULT.withMode(0640)).close();
+    CreateOptions options = CreateOptions.DEFAULT.withOverwrite(true);
+    try (StagedFile published = client.createStaged("/replaced/file", options);
+        StagedFile discarded = client.createStaged("/replaced/file", options)) {
+      published.getOutput().write(new byte[10]);
+      discarded.getOutput().write(new byte[20]);
+      published.publish();
+    }
+    assertThat(client.listDirectory("/replaced"))
+        .singleElement()
+        .extracting(FileStatus::length, FileStatus::mode)
+        .containsExactly(10L, 0640);
+    assertThatThrownBy(() -> client.createStaged("/open/small", options))
+        .isInstanceOf(LeaseHeldException.class);
   }
 }

@@ -131,9 +131,10 @@ class WebHdfsIT extends GatewayTestBase {
         sendRawRequest(
             "PUT /webhdfs/v1/interrupted/file?op=CREATE&overwrite=true&data=true",
             "Host: localhost\r\nContent-Length: 9")) {
-      await().atMost(TIMEOUT).until(() -> client.listDirectory("/interrupted").size() == 2);
+      await().atMost(TIMEOUT).until(() -> client.getUsage("/interrupted").reservedBytes() > 0);
     }
-    await().atMost(TIMEOUT).until(() -> client.listDirectory("/interrupted").size() == 1);
+    await().atMost(TIMEOUT).until(() -> client.getUsage("/interrupted").reservedBytes() == 0);
+    assertThat(client.listDirectory("/interrupted")).hasSize(1);
     assertThat(readText("/interrupted/file")).isEqualTo("old");
   }
 

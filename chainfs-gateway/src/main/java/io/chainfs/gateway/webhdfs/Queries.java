@@ -71,7 +71,7 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
             .put("fileCount", usage.fileCount())
             .put("directoryCount", usage.directoryCount())
             .put("fileAndDirectoryCount", usage.fileCount() + usage.directoryCount())
-            .put("spaceConsumed", Limits.REPLICA_COUNT * usage.length())
+            .put("spaceConsumed", Limits.REPLICA_COUNT * usage.getChargedBytes())
             .put("quota", maxEntries == null ? -1 : maxEntries + 1)
             .put("spaceQuota", maxBytes == null ? -1 : Limits.REPLICA_COUNT * maxBytes));
   }

@@ -5,37 +5,35 @@ import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
-import java.util.UUID;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.util.Blocker;
 
 /** {@code CREATE} and {@code APPEND}. Both respond after the file is closed, and thus durable. */
 record Upload(Exchange exchange, ChainFsClient client, String path) {
-  /** Writes a temporary file and renames it, so that an interrupted upload replaces nothing. */
+  /**
+   * An interrupted upload replaces nothing. A replacement keeps the old mode unless one is named.
+   */
   void createFile() throws IOException {
-    boolean overwrite = exchange.getFlag("overwrite", false) || hasOverwriteCreateFlag();
     CreateOptions options =
         CreateOptions.DEFAULT
+            .withOverwrite(exchange.getFlag("overwrite", false) || hasOverwriteCreateFlag())
             .withCreateParents(exchange.getFlag("createparent", true))
             .withBlockSize(exchange.findLong("blocksize").orElse(0L))
             .withMode(Mutations.parseMode(exchange, CreateOptions.DEFAULT.mode()));
-    checkDestination(overwrite);
+    checkDestination(options.overwrite());
     if (Redirects.sendLocation(exchange)) {
       return;
     }
-    String temporaryPath =
-        path.substring(0, path.lastIndexOf('/')) + "/.chainfs-upload-" + UUID.randomUUID();
-    try {
-      writeAndRename(temporaryPath, options, overwrite);
-    } catch (ChainFsException e) {
-      throw new ChainFsException(
-          e.getCode(), String.valueOf(e.getMessage()).replace(temporaryPath, path), e);
+    try (StagedFile file = client.createStaged(path, options)) {
+      copyBody(file.getOutput());
+      file.publish(/* keepAttributes= */ exchange.findParameter("permission").isEmpty());
     }
     exchange.getResponse().setStatus(HttpStatus.CREATED_201);
   }
@@ -54,7 +52,7 @@ record Upload(Exchange exchange, ChainFsClient client, String path) {
     return exchange.findParameter("createflag").orElse("").matches("(?i).*\\boverwrite\\b.*");
   }
 
-  /** Refuses before the transfer what the rename would refuse after it. */
+  /** Refuses before the redirect, so that the client sends no body. */
   private void checkDestination(boolean overwrite) throws IOException {
     FileStatus status;
     try {
@@ -70,24 +68,6 @@ record Upload(Exchange exchange, ChainFsClient client, String path) {
     }
     if (status.open()) {
       throw new ChainFsException(ErrorCode.LEASE_HELD, path + " is open for writing");
-    }
-  }
-
-  private void writeAndRename(String temporaryPath, CreateOptions options, boolean overwrite)
-      throws IOException {
-    ChainFsOutputStream output = client.create(temporaryPath, options);
-    try {
-      copyBody(output);
-      output.close();
-      client.rename(temporaryPath, path, overwrite);
-    } catch (IOException | RuntimeException e) {
-      output.abort();
-      try {
-        client.delete(temporaryPath);
-      } catch (IOException deletionError) {
-        e.addSuppressed(deletionError);
-      }
-      throw e;
     }
   }
 

@@ -64,6 +64,9 @@ public final class AuditLog {
     Caller caller = command.getCaller();
     switch (command.getOperationCase()) {
       case CREATE -> recordMutation(caller, "Create", command.getCreate().getRequest());
+      case CREATE_STAGED ->
+          recordMutation(caller, "CreateStaged", command.getCreateStaged().getRequest());
+      case PUBLISH -> recordMutation(caller, "Publish", command.getPublish().getPath());
       case APPEND -> recordMutation(caller, "Append", command.getAppend().getPath());
       case CREATE_DIRECTORIES ->
           recordMutation(caller, "CreateDirectories", command.getCreateDirectories());

@@ -12,7 +12,16 @@ import java.util.Map;
  * @param commandLevels the commands that need more than the lowest of {@code levels}
  */
 record FeatureSet(VersionRange levels, Map<Command.OperationCase, Integer> commandLevels) {
-  static final FeatureSet CURRENT = new FeatureSet(VersionRange.FEATURE_LEVELS, Map.of());
+  static final FeatureSet CURRENT =
+      new FeatureSet(
+          VersionRange.FEATURE_LEVELS,
+          Map.of(
+              Command.OperationCase.CREATE_STAGED,
+              3,
+              Command.OperationCase.PUBLISH,
+              3,
+              Command.OperationCase.DISCARD,
+              3));
 
   /** A new cluster starts at the highest level, and an existing one keeps its own. */
   int getLevel(StateSummary summary) {

@@ -79,6 +79,9 @@ final class NamespaceHandlers {
   static List<RpcMethod<?, ?>> getMethods() {
     return List.of(
         NamespaceMethods.CREATE,
+        NamespaceMethods.CREATE_STAGED,
+        NamespaceMethods.PUBLISH,
+        NamespaceMethods.DISCARD,
         NamespaceMethods.APPEND,
         NamespaceMethods.ALLOCATE_PIPELINE,
         NamespaceMethods.COMMIT,
@@ -101,7 +104,27 @@ final class NamespaceHandlers {
   }
 
   void registerHandlers() {
-    registerHandler(NamespaceMethods.CREATE, this::createFile);
+    registerHandler(
+        NamespaceMethods.CREATE,
+        (peer, request) ->
+            openWriter(createCommand(peer, request.getCall()).setCreate(planCreation(request))));
+    registerHandler(
+        NamespaceMethods.CREATE_STAGED,
+        (peer, request) ->
+            openWriter(
+                createCommand(peer, request.getCall()).setCreateStaged(planCreation(request))));
+    registerHandler(
+        NamespaceMethods.PUBLISH,
+        (peer, request) ->
+            proposeCommand(
+                createCommand(peer, request.getCall())
+                    .setPublish(request.toBuilder().clearCall())));
+    registerHandler(
+        NamespaceMethods.DISCARD,
+        (peer, request) ->
+            proposeCommand(
+                createCommand(peer, request.getCall())
+                    .setDiscard(request.toBuilder().clearCall())));
     registerHandler(NamespaceMethods.APPEND, this::appendFile);
     registerHandler(NamespaceMethods.ALLOCATE_PIPELINE, this::allocatePipeline);
     registerHandler(NamespaceMethods.RECORD_VISIBLE_LENGTH, this::recordVisibleLength);
@@ -230,8 +253,7 @@ final class NamespaceHandlers {
     }
   }
 
-  private CompletableFuture<OpenWriterResponse> createFile(
-      PeerIdentity peer, CreateRequest request) {
+  private CreateCommand.Builder planCreation(CreateRequest request) {
     long blockSize = request.getBlockSize() == 0 ? defaultBlockSize : request.getBlockSize();
     CreateCommand.Builder create =
         CreateCommand.newBuilder()
@@ -241,7 +263,7 @@ final class NamespaceHandlers {
       create.addAllStorageIds(
           chooseFirstPipeline(Limits.resolveCapacity(request.getFirstBlockCapacity(), blockSize)));
     }
-    return openWriter(createCommand(peer, request.getCall()).setCreate(create));
+    return create;
   }
 
   private CompletableFuture<OpenWriterResponse> appendFile(

@@ -83,6 +83,9 @@ final class SubtreeGuard {
   private void cancelAffectedChecks(Command command) {
     switch (command.getOperationCase()) {
       case CREATE -> cancelForCreation(command, command.getCreate().getRequest().getPath());
+      case CREATE_STAGED ->
+          cancelForCreation(command, command.getCreateStaged().getRequest().getPath());
+      case PUBLISH -> cancelOverlappingChecks(command.getPublish().getPath());
       case CREATE_DIRECTORIES ->
           cancelForCreation(command, command.getCreateDirectories().getPath());
       case SET_ATTRIBUTES -> cancelOverlappingChecks(command.getSetAttributes().getPath());

@@ -42,7 +42,7 @@ final class CommandDispatcher {
     namespace = new NamespaceCommands(tables, writers, trash, reclaimer);
     extents = new ExtentCommands(tables);
     retention = new RetentionCommands(tables, trash, reclaimer);
-    recovery = new RecoveryCommands(tables, writers);
+    recovery = new RecoveryCommands(tables, writers, reclaimer);
     nodes = new NodeCommands(tables, replicas);
   }
 
@@ -94,6 +94,9 @@ final class CommandDispatcher {
     CommandResult.Builder result = CommandResult.newBuilder();
     switch (command.getOperationCase()) {
       case CREATE -> result.setWriter(namespace.createFile(command, timeMillis));
+      case CREATE_STAGED -> result.setWriter(namespace.createStagedFile(command, timeMillis));
+      case PUBLISH -> namespace.publishFile(caller, command.getPublish(), timeMillis);
+      case DISCARD -> namespace.discardFile(caller, command.getDiscard());
       case APPEND -> result.setWriter(namespace.appendFile(command));
       case ALLOCATE_PIPELINE ->
           result.setPipeline(writers.allocatePipeline(caller, command.getAllocatePipeline()));

@@ -13,8 +13,8 @@ import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.deletion.Reclaimer;
+import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
-import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.RecordStore;
@@ -178,8 +178,8 @@ public final class MetadataState implements StateView {
 
   @Override
   public @Nullable String getPath(long fileId) {
-    ResolvedPath resolved = tables.namespace.findPath(fileId);
-    return resolved == null ? null : resolved.path().toString();
+    FilePath path = tables.leases.findPath(fileId);
+    return path == null ? null : path.toString();
   }
 
   @Override

@@ -67,6 +67,7 @@ public final class Prefetcher {
   private static List<String> listPaths(Command command) {
     return switch (command.getOperationCase()) {
       case CREATE -> List.of(command.getCreate().getRequest().getPath());
+      case CREATE_STAGED -> List.of(command.getCreateStaged().getRequest().getPath());
       case APPEND -> List.of(command.getAppend().getPath());
       case CREATE_DIRECTORIES -> List.of(command.getCreateDirectories().getPath());
       case RENAME -> List.of(command.getRename().getSource(), command.getRename().getDestination());

@@ -49,11 +49,12 @@ public final class Tables {
     counters = new Counters(records);
     usage = new UsageTable(records);
     namespace = new Namespace(records, usage);
-    quotas = new Quotas(namespace, usage);
+
     retention = new RetentionTable(records);
     trash = new TrashTable(records);
     leases = new LeaseTable(records, namespace, notifications);
     writerRecords = new WriterRecords(counters, namespace);
+    quotas = new Quotas(namespace, usage, leases, counters);
     nodes = new NodeTable(records, notifications);
     replicas = new ReplicaIndex(records, notifications);
     repairs = new RepairIndex(records);

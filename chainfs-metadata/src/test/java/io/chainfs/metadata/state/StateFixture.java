@@ -17,6 +17,7 @@ import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.UsageInfo;
 import io.chainfs.protocol.message.WriterHandle;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -127,6 +128,10 @@ final class StateFixture {
 
   LocateBlocksResponse locateBlocks(String path) throws ChainFsException {
     return locateBlocks(ADMIN, LocateBlocksRequest.newBuilder().setPath(path));
+  }
+
+  UsageInfo getUsage(String path) throws ChainFsException {
+    return state.getReader().getUsage(ADMIN, path);
   }
 
   List<Long> listDeletions(long storageId) {

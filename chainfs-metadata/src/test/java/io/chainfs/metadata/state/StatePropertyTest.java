@@ -64,6 +64,7 @@ class StatePropertyTest {
       if (step % 20 == 0) {
         assertThat(listTree("")).isEqualTo(model.entries);
         assertIndexesMatchBlocks();
+        assertReservationsMatchOpenBlocks();
       }
     }
     assertReplayMatches();
@@ -292,6 +293,18 @@ class StatePropertyTest {
                   random.nextLong(),
                   random.nextInt(10) == 0 ? 0 : StateFixture.INITIAL_SEQUENCE);
         });
+  }
+
+  private void assertReservationsMatchOpenBlocks() throws ChainFsException {
+    for (String path : model.entries.keySet()) {
+      long expectedBytes =
+          fixture.loadTable(Table.BLOCKS).stream()
+              .filter(
+                  block -> (fixture.state.getPath(block.getFileId()) + "/").startsWith(path + "/"))
+              .mapToLong(BlockRecord::getCapacity)
+              .sum();
+      assertThat(fixture.getUsage(path).getReservedBytes()).as(path).isEqualTo(expectedBytes);
+    }
   }
 
   private void assertIndexesMatchBlocks() {

@@ -5,6 +5,7 @@ import io.chainfs.client.internal.read.ReadResources;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.config.Settings;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.AppendRequest;
 import io.chainfs.protocol.message.CreateRequest;
@@ -16,6 +17,7 @@ import io.chainfs.transport.rpc.ClusterLocator;
 import io.chainfs.transport.rpc.PinnedNetwork;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +90,17 @@ public final class ClientHost extends SimulatedHost {
 
   public CompletableFuture<byte[]> readFile(String path) {
     return open(path).thenCompose(SequentialReader::readToEnd);
+  }
+
+  public static CompletableFuture<Long> writeAndClose(FileWriter writer, ByteBuffer content) {
+    try {
+      writer.write(content);
+    } catch (ChainFsException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return content.hasRemaining()
+        ? writer.whenWritable().thenCompose(writable -> writeAndClose(writer, content))
+        : writer.close();
   }
 
   public static AsyncClient createClient(

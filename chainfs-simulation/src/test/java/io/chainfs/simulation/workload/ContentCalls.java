@@ -9,7 +9,6 @@ import io.chainfs.bench.chaos.workload.NamespaceCalls;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.internal.async.AsyncClient;
-import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
@@ -17,7 +16,6 @@ import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SequentialReader;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +51,8 @@ record ContentCalls(ClientHost host) {
     CompletableFuture<Long> closed =
         client
             .create(path, CreateOptions.DEFAULT.withMode(call.mode()).withCreateParents(false))
-            .thenCompose(writer -> writeAndClose(writer, UTF_8.encode(call.generateContent())));
+            .thenCompose(
+                writer -> ClientHost.writeAndClose(writer, UTF_8.encode(call.generateContent())));
     return !expire
         ? closed
         : closed
@@ -147,17 +146,6 @@ record ContentCalls(ClientHost host) {
                         ? new ChainFsException(
                             ErrorCode.FILE_TRUNCATED, "deleted after it was opened")
                         : error));
-  }
-
-  private static CompletableFuture<Long> writeAndClose(FileWriter writer, ByteBuffer content) {
-    try {
-      writer.write(content);
-    } catch (ChainFsException e) {
-      return failedFuture(e);
-    }
-    return content.hasRemaining()
-        ? writer.whenWritable().thenCompose(writable -> writeAndClose(writer, content))
-        : writer.close();
   }
 
   private static boolean isNotFound(Throwable error) {

@@ -18,24 +18,44 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sequential specification of one directory tree. Immutable. The root's path is empty.
  *
- * @param trash the deleted subtrees, newest first. The first key of each is its root.
+ * @param trash the deleted subtrees, newest first
  */
-record NamespaceModel(Map<String, Inode> inodes, List<NavigableMap<String, Inode>> trash) {
+record NamespaceModel(Map<String, Inode> inodes, List<TrashEntry> trash) {
   static final NamespaceModel EMPTY =
       new NamespaceModel(Map.of("", Inode.createDirectory(0)), List.of());
 
-  /** A file or directory. */
-  record Inode(boolean directory, int mode, String content, Quota quota) {
+  /**
+   * A file or directory.
+   *
+   * @param quotaId the ID of the call that first set a quota, if there is one
+   */
+  record Inode(boolean directory, int mode, String content, Quota quota, long quotaId) {
     static Inode createDirectory(int mode) {
-      return new Inode(true, mode, "", Quota.UNLIMITED);
+      return new Inode(true, mode, "", Quota.UNLIMITED, 0);
     }
 
     Inode withContent(String newContent) {
-      return new Inode(directory, mode, newContent, quota);
+      return new Inode(directory, mode, newContent, quota, quotaId);
+    }
+
+    Inode withQuota(NamespaceCall call) {
+      return new Inode(
+          directory, mode, content, call.generateQuota(), hasQuota() ? quotaId : call.callId());
+    }
+
+    boolean hasQuota() {
+      return !quota.equals(Quota.UNLIMITED);
     }
 
     NamespaceEntry getAttributes() {
       return new NamespaceEntry(directory, mode);
+    }
+  }
+
+  /** A deleted subtree, whose first key is its root, and the quotas that it counts toward. */
+  record TrashEntry(NavigableMap<String, Inode> subtree, List<Long> quotaIds) {
+    String getRoot() {
+      return subtree.firstKey();
     }
   }
 
@@ -71,10 +91,13 @@ record NamespaceModel(Map<String, Inode> inodes, List<NavigableMap<String, Inode
               : refuseCall(ErrorCode.DIRECTORY_NOT_EMPTY);
       case DELETE_RECURSIVELY -> deleteSubtree(path, trash);
       case SET_MODE ->
-          putInode(path, new Inode(inode.directory(), call.mode(), inode.content(), inode.quota()));
+          putInode(
+              path,
+              new Inode(
+                  inode.directory(), call.mode(), inode.content(), inode.quota(), inode.quotaId()));
       case SET_QUOTA ->
           inode.directory()
-              ? putInode(path, new Inode(true, inode.mode(), "", call.generateQuota()))
+              ? putInode(path, inode.withQuota(call))
               : refuseCall(ErrorCode.NOT_A_DIRECTORY);
       case GET_STATUS -> returnEntries(Map.of(path, inode.getAttributes()));
       case GET_USAGE ->
@@ -91,7 +114,8 @@ record NamespaceModel(Map<String, Inode> inodes, List<NavigableMap<String, Inode
       case TRUNCATE -> truncateFile(path, inode, call.size());
       case CONCAT -> concatFiles(call.destination(), path);
       case MOVE_TO_TRASH ->
-          deleteSubtree(path, Stream.concat(Stream.of(getSubtree(path)), trash.stream()).toList());
+          deleteSubtree(
+              path, Stream.concat(Stream.of(createTrashEntry(path)), trash.stream()).toList());
       case RESTORE_FROM_TRASH -> restoreSubtree(path, call.mode());
       case PURGE_TRASH -> purgeTrash(path);
     };
@@ -101,7 +125,7 @@ record NamespaceModel(Map<String, Inode> inodes, List<NavigableMap<String, Inode
     ErrorCode error = findParentError(path);
     return error != null
         ? refuseCall(error)
-        : putInode(path, new Inode(false, mode, content, Quota.UNLIMITED));
+        : putInode(path, new Inode(false, mode, content, Quota.UNLIMITED, 0));
   }
 
   private Transition truncateFile(String path, Inode file, int length) {
@@ -135,10 +159,7 @@ record NamespaceModel(Map<String, Inode> inodes, List<NavigableMap<String, Inode
   }
 
   private Transition addSubtree(
-      String root,
-      Map<String, Inode> subtree,
-      int parentMode,
-      List<NavigableMap<String, Inode>> newTrash) {
+      String root, Map<String, Inode> subtree, int parentMode, List<TrashEntry> newTrash) {
     if (findParentError(root) == ErrorCode.NOT_A_DIRECTORY) {
       return refuseCall(ErrorCode.NOT_A_DIRECTORY);
     }
@@ -153,17 +174,17 @@ record NamespaceModel(Map<String, Inode> inodes, List<NavigableMap<String, Inode
   }
 
   private Transition restoreSubtree(String root, int parentMode) {
-    int index = trash.stream().map(NavigableMap::firstKey).toList().indexOf(root);
+    int index = trash.stream().map(TrashEntry::getRoot).toList().indexOf(root);
     if (index < 0 || inodes.containsKey(root)) {
       return refuseCall(index < 0 ? ErrorCode.FILE_NOT_FOUND : ErrorCode.FILE_ALREADY_EXISTS);
     }
-    List<NavigableMap<String, Inode>> newTrash = new ArrayList<>(trash);
-    return addSubtree(root, newTrash.remove(index), parentMode, newTrash);
+    List<TrashEntry> newTrash = new ArrayList<>(trash);
+    return addSubtree(root, newTrash.remove(index).subtree(), parentMode, newTrash);
   }
 
   private Transition purgeTrash(String root) {
     return updateInodes(
-        trash.stream().filter(subtree -> !isInSubtree(subtree.firstKey(), root)).toList(),
+        trash.stream().filter(entry -> !isInSubtree(entry.getRoot(), root)).toList(),
         updated -> {});
   }
 
@@ -194,7 +215,7 @@ record NamespaceModel(Map<String, Inode> inodes, List<NavigableMap<String, Inode
                             destination + path.substring(source.length()), updated.remove(path))));
   }
 
-  private Transition deleteSubtree(String root, List<NavigableMap<String, Inode>> newTrash) {
+  private Transition deleteSubtree(String root, List<TrashEntry> newTrash) {
     return updateInodes(
         newTrash, updated -> updated.keySet().removeIf(path -> isInSubtree(path, root)));
   }
@@ -212,8 +233,29 @@ record NamespaceModel(Map<String, Inode> inodes, List<NavigableMap<String, Inode
     return subtree;
   }
 
+  private TrashEntry createTrashEntry(String root) {
+    return new TrashEntry(
+        getSubtree(root),
+        inodes.keySet().stream()
+            .filter(path -> root.startsWith(path + "/") && getInode(path).hasQuota())
+            .map(path -> getInode(path).quotaId())
+            .toList());
+  }
+
   private long sumLengths(String root) {
-    return getSubtree(root).values().stream().mapToLong(inode -> inode.content().length()).sum();
+    return sumLengths(getSubtree(root));
+  }
+
+  private static long sumLengths(Map<String, Inode> subtree) {
+    return subtree.values().stream().mapToLong(inode -> inode.content().length()).sum();
+  }
+
+  private long sumChargedBytes(String root, long quotaId) {
+    return sumLengths(root)
+        + trash.stream()
+            .filter(entry -> entry.quotaIds().contains(quotaId))
+            .mapToLong(entry -> sumLengths(entry.subtree()))
+            .sum();
   }
 
   private @Nullable ErrorCode findParentError(String path) {
@@ -236,15 +278,16 @@ record NamespaceModel(Map<String, Inode> inodes, List<NavigableMap<String, Inode
   }
 
   /** Refuses an update that makes an existing directory grow beyond its quota. */
-  private Transition updateInodes(
-      List<NavigableMap<String, Inode>> newTrash, Consumer<Map<String, Inode>> update) {
+  private Transition updateInodes(List<TrashEntry> newTrash, Consumer<Map<String, Inode>> update) {
     Map<String, Inode> updated = new TreeMap<>(inodes);
     update.accept(updated);
     NamespaceModel next = new NamespaceModel(updated, newTrash);
     for (String path : inodes.keySet()) {
       Quota quota = getInode(path).quota();
+      long quotaId = getInode(path).quotaId();
       if ((quota.maxBytes() != null
-              && next.sumLengths(path) > Math.max(sumLengths(path), quota.maxBytes()))
+              && next.sumChargedBytes(path, quotaId)
+                  > Math.max(sumChargedBytes(path, quotaId), quota.maxBytes()))
           || (quota.maxEntries() != null
               && next.getSubtree(path).size()
                   > Math.max(getSubtree(path).size(), quota.maxEntries() + 1))) {

@@ -31,10 +31,13 @@ import io.chainfs.protocol.message.ConcatRequest;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.DiscardRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.PathRequest;
+import io.chainfs.protocol.message.PublishRequest;
 import io.chainfs.protocol.message.PurgeTrashRequest;
 import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.RecoverLeaseRequest;
@@ -47,6 +50,7 @@ import io.chainfs.protocol.message.SetQuotaRequest;
 import io.chainfs.protocol.message.SetRetentionRequest;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.protocol.message.TruncateRequest;
+import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.PinnedNetwork;
@@ -90,6 +94,31 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<FileWriter> create(String path, CreateOptions options) {
+    return createFile(NamespaceMethods.CREATE, path, options);
+  }
+
+  public CompletableFuture<FileWriter> createStaged(String path, CreateOptions options) {
+    return createFile(NamespaceMethods.CREATE_STAGED, path, options);
+  }
+
+  public CompletableFuture<Empty> publish(
+      WriterHandle handle, String path, boolean keepAttributes) {
+    PublishRequest.Builder request =
+        PublishRequest.newBuilder()
+            .setHandle(handle)
+            .setPath(path)
+            .setKeepAttributes(keepAttributes);
+    return mutate(NamespaceMethods.PUBLISH, call -> request.setCall(call).build());
+  }
+
+  public CompletableFuture<Empty> discard(WriterHandle handle) {
+    return mutate(
+        NamespaceMethods.DISCARD,
+        call -> DiscardRequest.newBuilder().setCall(call).setHandle(handle).build());
+  }
+
+  private CompletableFuture<FileWriter> createFile(
+      RpcMethod<CreateRequest, OpenWriterResponse> method, String path, CreateOptions options) {
     CreateRequest.Builder request =
         CreateRequest.newBuilder()
             .setPath(path)
@@ -97,7 +126,7 @@ public final class AsyncClient {
             .setCreateParents(options.createParents())
             .setBlockSize(options.blockSize())
             .setMode(options.mode());
-    return mutate(NamespaceMethods.CREATE, call -> request.setCall(call).build())
+    return mutate(method, call -> request.setCall(call).build())
         .thenCompose(writeSession::openWriter);
   }
 

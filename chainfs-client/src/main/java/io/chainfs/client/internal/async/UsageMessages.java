@@ -29,7 +29,9 @@ final class UsageMessages {
             quota.hasMaxEntries() ? quota.getMaxEntries() : null),
         info.hasRetention()
             ? new RetentionPolicy(Duration.ofMillis(rule.getMaxAgeMillis()), rule.getSkipTrash())
-            : null);
+            : null,
+        info.getReservedBytes(),
+        info.getTrashBytes());
   }
 
   static SetQuotaRequest.Builder createQuotaRequest(String path, Quota quota) {

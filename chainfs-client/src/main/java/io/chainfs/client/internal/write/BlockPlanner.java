@@ -21,7 +21,7 @@ final class BlockPlanner {
   private final WriteContext context;
   private final BlockSequence file;
   private final WriteDemand demand;
-  private final long blockSize;
+
   private final long logBlockSize;
 
   /** The file's lengths at the last two ticks, or when it was last a bulk stream. */
@@ -38,7 +38,7 @@ final class BlockPlanner {
     this.context = context;
     this.file = file;
     this.demand = demand;
-    this.blockSize = blockSize;
+
     logBlockSize = Math.min(blockSize, context.options().logBlockBytes());
     tickLength = demand.sendLength;
     previousTickLength = tickLength;
@@ -70,9 +70,13 @@ final class BlockPlanner {
           Math.max(
               LOG_LOOKAHEAD_BYTES,
               Math.min(FLUSHED_BULK_LOOKAHEAD_BYTES, demand.sendLength - firstFlushLength));
-      return demand.sendLength + Math.min(lookaheadBytes, blockSize / 2) > last.getEndOffset();
+      return demand.sendLength + Math.min(lookaheadBytes, last.getCapacity() / 2)
+          > last.getEndOffset();
     }
-    long expectedLength = demand.sendLength + getLookaheadBytes(LOG_LOOKAHEAD_BYTES);
+    // A block that a quota has reduced does not make an idle log reserve its successors.
+    long expectedLength =
+        demand.sendLength
+            + getLookaheadBytes(Math.min(LOG_LOOKAHEAD_BYTES, last.getCapacity() / 2));
     if (expectedLength > last.getEndOffset()) {
       return true;
     }

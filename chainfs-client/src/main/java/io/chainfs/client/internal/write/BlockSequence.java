@@ -42,6 +42,7 @@ final class BlockSequence {
 
   private long durableLength;
   private boolean closeRequested;
+  private boolean releasingLease;
   private boolean advancing;
   private boolean advanceRequested;
   private long lastCheckedLength = -1;
@@ -100,7 +101,7 @@ final class BlockSequence {
     }
     advancing = true;
     try {
-      while (advanceRequested && !result.isDone()) {
+      while (advanceRequested && !releasingLease && !result.isDone()) {
         advanceRequested = false;
         advanceBlocks();
       }
@@ -162,7 +163,16 @@ final class BlockSequence {
 
   void fail(ChainFsException cause) {
     openBlocks.forEach(BlockWriter::abort);
-    result.completeExceptionally(cause);
+    if (cause.getCode() != ErrorCode.QUOTA_EXCEEDED || releasingLease) {
+      result.completeExceptionally(cause);
+      return;
+    }
+    // A quota ends the writer only after all allocated blocks are sealed, so the file can be
+    // closed.
+    releasingLease = true;
+    closeRequested = true;
+    sendCommit(CommitRequest.newBuilder().setCloseFile(true).setFileLength(durableLength))
+        .whenComplete((response, error) -> result.completeExceptionally(cause));
   }
 
   private void advanceBlocks() {
@@ -217,7 +227,7 @@ final class BlockSequence {
             : count < Limits.MAX_OPEN_BLOCKS_PER_FILE
                 && openBlocks.get(count - 1).isAllocated()
                 && planner.isNextBlockDue(lastRange);
-    if (needed && !result.isDone()) {
+    if (needed && !releasingLease && !result.isDone()) {
       lastRange = lastRange.createNextRange(blockSize);
       openBlocks.add(new BlockWriter(context, this, lastRange, initialPipeline));
       initialPipeline = null;

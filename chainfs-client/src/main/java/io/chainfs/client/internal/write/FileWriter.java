@@ -6,6 +6,7 @@ import io.chainfs.client.error.Errors;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.protocol.message.WriterStatistics;
 import io.chainfs.transport.EventLoop;
 import java.nio.ByteBuffer;
@@ -205,6 +206,10 @@ public final class FileWriter {
     synchronized (buffer) {
       return length;
     }
+  }
+
+  public WriterHandle getHandle() {
+    return blocks.getHandle();
   }
 
   public EventLoop getEventLoop() {

@@ -31,6 +31,7 @@ public final class BlockTable {
   private final ReplicaIndex replicas;
   private final Quarantine quarantine;
   private final RepairIndex repairs;
+  private final LeaseTable leases;
   private final Notifications notifications;
 
   /** The IDs of the replicas of open blocks, by storage ID. */
@@ -49,10 +50,11 @@ public final class BlockTable {
     this.replicas = replicas;
     this.quarantine = quarantine;
     this.repairs = repairs;
+    this.leases = leases;
     this.notifications = notifications;
     for (OpenFile file : leases.getFiles().values()) {
       getOpenBlocks(file)
-          .forEach(block -> updateOpenReplicas(BlockRecord.getDefaultInstance(), block));
+          .forEach(block -> updateOpenBlockIndexes(BlockRecord.getDefaultInstance(), block));
     }
   }
 
@@ -129,7 +131,7 @@ public final class BlockTable {
         replicas.addReplica(replica, block.getBlockId());
       }
     }
-    updateOpenReplicas(previous, block);
+    updateOpenBlockIndexes(previous, block);
     if (getPriority(previous) != getPriority(block)) {
       if (previous.hasRepairPriority()) {
         repairs.removeBlock(previous.getRepairPriority(), previous.getBlockId());
@@ -163,7 +165,8 @@ public final class BlockTable {
     }
   }
 
-  private void updateOpenReplicas(BlockRecord previous, BlockRecord block) {
+  private void updateOpenBlockIndexes(BlockRecord previous, BlockRecord block) {
+    leases.updateReservation(previous, block);
     if (!previous.getSealed()) {
       for (ReplicaRecord replica : previous.getReplicasList()) {
         getOpenReplicaIds(replica.getStorageId()).remove(replica.getReplicaId());

@@ -53,6 +53,15 @@ public final class Reclaimer {
     return 1 + inode.getSealedBlockCount();
   }
 
+  /** Frees a staged file. Its writer needs no fencing, because it cannot publish the file. */
+  public void releaseStagedFile(OpenFile file) {
+    DirectoryEntry entry = tables.getEntry(file);
+    file.getBlockIdsList().forEach(tables.blocks::removeBlock);
+    tables.leases.removeFile(file.getFileId());
+    tables.namespace.removeEntry(entry);
+    releaseInode(entry.inode());
+  }
+
   /** Closes one step's open files at or below an unlinked inode, and records their blocks. */
   public void revokeLeases(long deletedFileId) {
     List<BlockRecord> committedBlocks = new ArrayList<>();
@@ -60,6 +69,10 @@ public final class Reclaimer {
     for (int count = 0; count < STEP_SIZE && tree.containsInode(deletedFileId); count++) {
       OpenFile file =
           requireNonNull(tables.leases.getFiles().get(tree.getFirstOpenFileId(deletedFileId)));
+      if (file.hasStaging()) {
+        releaseStagedFile(file);
+        continue;
+      }
       for (BlockRecord block : tables.blocks.getOpenBlocks(file)) {
         tables.blocks.removeBlock(block.getBlockId());
         if (block.getStamp() != 0) {

@@ -17,8 +17,7 @@ import io.chainfs.protocol.message.TrashSelection;
 
 /**
  * Moves entries to the trash and purges them. An inode in the trash has no parent, so no path
- * reaches it and no quota counts it. Its blocks are repaired, and the leader recovers the leases of
- * its open files.
+ * reaches it. Its blocks are repaired, and the leader recovers the leases of its open files.
  */
 public final class TrashCommands {
   private final Tables tables;
@@ -37,8 +36,10 @@ public final class TrashCommands {
     DirectoryEntry entry = resolved.getLastEntry();
     namespace.unlinkChild(resolved.requireParent(), entry, timeMillis);
     long trashId = tables.counters.issueStamp();
-    namespace.addEntry(
-        new DirectoryEntry(Namespace.NO_PARENT_ID, ".trash-" + trashId, entry.inode()));
+    DirectoryEntry trashed =
+        new DirectoryEntry(Namespace.NO_PARENT_ID, ".trash-" + trashId, entry.inode());
+    namespace.addEntry(trashed);
+    tables.quotas.chargeTrashEntry(resolved, trashed);
     tables.leases.getTree().updateParent(entry.getFileId());
     tables.trash.addEntry(
         TrashRecord.newBuilder()

@@ -1,13 +1,18 @@
 package io.chainfs.metadata.state.lease;
 
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static io.chainfs.protocol.message.ErrorCode.LEASE_HELD;
 import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
+import static java.util.Objects.requireNonNull;
 
+import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.Staging;
 import io.chainfs.metadata.state.Arguments;
 import io.chainfs.metadata.state.Notifications;
+import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
@@ -16,25 +21,46 @@ import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The open files, mirrored in memory. */
 public final class LeaseTable {
   static final int MAX_OPEN_FILES = 1_000_000;
 
+  private record Destination(long directoryId, String name) {
+    Destination(Staging staging) {
+      this(staging.getDirectoryId(), staging.getName());
+    }
+  }
+
   private final RecordStore records;
+  private final Namespace namespace;
   private final Notifications notifications;
   private final OpenFileTree tree;
   private final NavigableMap<Long, OpenFile> files = new TreeMap<>();
+  private final Map<Destination, Set<Long>> stagedFileIds = new HashMap<>();
 
   public LeaseTable(RecordStore records, Namespace namespace, Notifications notifications) {
     this.records = records;
+    this.namespace = namespace;
     this.notifications = notifications;
     this.tree = new OpenFileTree(namespace);
     for (OpenFile file : records.loadTable(Table.OPEN_FILES)) {
       files.put(file.getFileId(), file);
-      tree.attachInode(file.getFileId());
+      indexFile(file);
+      if (file.hasStaging()) {
+        tree.addFileBytes(
+            file.getFileId(),
+            requireNonNull(namespace.findEntry(file.getFileId())).inode().getSealedLength());
+      }
     }
   }
 
@@ -85,6 +111,55 @@ public final class LeaseTable {
     return file;
   }
 
+  public OpenFile requireStagedFile(Caller caller, WriterHandle handle) throws ChainFsException {
+    OpenFile file = requireLease(caller, handle);
+    if (!file.hasStaging()) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT, "fileId=%d is not staged".formatted(file.getFileId()));
+    }
+    return file;
+  }
+
+  /**
+   * Returns the path of an inode or the destination of a staged file, or null if it is unlinked.
+   */
+  public @Nullable FilePath findPath(long fileId) {
+    OpenFile file = files.get(fileId);
+    Staging staging = file != null && file.hasStaging() ? file.getStaging() : null;
+    ResolvedPath resolved = namespace.findPath(staging == null ? fileId : staging.getDirectoryId());
+    if (resolved == null) {
+      return null;
+    }
+    return staging == null
+        ? resolved.path()
+        : new FilePath(
+            Stream.concat(resolved.path().names().stream(), Stream.of(staging.getName())).toList());
+  }
+
+  /** Lists the staged files whose destination is {@code resolved}. */
+  public List<OpenFile> listStagedFiles(ResolvedPath resolved) {
+    int parentDepth = resolved.path().getDepth() - 1;
+    if (stagedFileIds.isEmpty() || parentDepth < 0 || parentDepth > resolved.getExistingDepth()) {
+      return List.of();
+    }
+    Destination destination =
+        new Destination(
+            resolved.entries().get(parentDepth).getFileId(), resolved.path().getLastName());
+    return stagedFileIds.getOrDefault(destination, Set.of()).stream()
+        .map(id -> requireNonNull(files.get(id)))
+        .toList();
+  }
+
+  public void checkNotStaged(ResolvedPath resolved) throws ChainFsException {
+    List<OpenFile> staged = listStagedFiles(resolved);
+    if (!staged.isEmpty()) {
+      throw new ChainFsException(
+          LEASE_HELD,
+          "another writer (user=%s) holds the lease and is creating %s"
+              .formatted(staged.get(0).getUser(), resolved.path()));
+    }
+  }
+
   public void checkClosed(ResolvedPath resolved) throws ChainFsException {
     OpenFile file = files.get(resolved.requireFile().getFileId());
     if (file != null) {
@@ -112,7 +187,7 @@ public final class LeaseTable {
 
   void addFile(OpenFile file) {
     updateFile(file);
-    tree.attachInode(file.getFileId());
+    indexFile(file);
     notifications.add(listener -> listener.onFileOpened(file));
   }
 
@@ -122,9 +197,40 @@ public final class LeaseTable {
   }
 
   public void removeFile(long fileId) {
-    files.remove(fileId);
+    OpenFile file = requireNonNull(files.remove(fileId));
+    if (file.hasStaging()) {
+      stagedFileIds.computeIfPresent(
+          new Destination(file.getStaging()),
+          (unused, ids) -> ids.remove(fileId) && ids.isEmpty() ? null : ids);
+    }
     records.delete(Table.OPEN_FILES.createKey(fileId));
-    tree.detachInode(fileId);
+    tree.removeFile(fileId);
     notifications.add(listener -> listener.onFileClosed(fileId));
+  }
+
+  /** Follows a change of a block record. An absent record is the default instance. */
+  public void updateReservation(BlockRecord previous, BlockRecord block) {
+    long fileId = Math.max(previous.getFileId(), block.getFileId());
+    OpenFile file = files.get(fileId);
+    if (file != null) {
+      tree.addFileBytes(fileId, getReservedBytes(file, block) - getReservedBytes(file, previous));
+    }
+  }
+
+  /** No directory's usage includes the sealed blocks of a staged file. */
+  private static long getReservedBytes(OpenFile file, BlockRecord block) {
+    if (!block.getSealed()) {
+      return block.getCapacity();
+    }
+    return file.hasStaging() ? block.getLength() : 0;
+  }
+
+  private void indexFile(OpenFile file) {
+    tree.addFile(file);
+    if (file.hasStaging()) {
+      stagedFileIds
+          .computeIfAbsent(new Destination(file.getStaging()), unused -> new TreeSet<>())
+          .add(file.getFileId());
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.chainfs.metadata.state.lease;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.InodeLink;
+import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.namespace.Namespace;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,27 +22,87 @@ public final class OpenFileTree {
   /** The parent of every unlinked directory. */
   private static final long DELETED_ID = -1;
 
+  /**
+   * The totals of the open files at or below an inode.
+   *
+   * @param reservedBytes what these files can add to the directories' usage without a new block
+   */
+  public record Usage(long fileCount, long reservedBytes) {
+    private static final Usage NONE = new Usage(0, 0);
+  }
+
   private final Namespace namespace;
   private final Map<Long, Long> parentIds = new HashMap<>();
   private final Map<Long, NavigableSet<Long>> childIds = new HashMap<>();
+
+  private final Map<Long, Usage> usages = new HashMap<>();
+
+  /** By file ID. Negative while a staged file is shorter than the file that it replaces. */
+  private final Map<Long, Long> fileBytes = new HashMap<>();
 
   OpenFileTree(Namespace namespace) {
     this.namespace = namespace;
   }
 
+  /** A staged file is below its destination's directory. */
+  void addFile(OpenFile file) {
+    long fileId = file.getFileId();
+    if (file.hasStaging()) {
+      attachInode(file.getStaging().getDirectoryId());
+      linkInode(fileId, file.getStaging().getDirectoryId());
+    } else {
+      attachInode(fileId);
+    }
+    fileBytes.put(fileId, -file.getStaging().getReplacedLength());
+    addUsage(fileId, 1, 0);
+  }
+
+  void removeFile(long fileId) {
+    addUsage(fileId, -1, -getUsage(fileId).reservedBytes());
+    fileBytes.remove(fileId);
+    detachInode(fileId);
+  }
+
+  void addFileBytes(long fileId, long byteCount) {
+    if (byteCount != 0) {
+      long totalBytes = fileBytes.merge(fileId, byteCount, Long::sum);
+      addUsage(fileId, 0, Math.max(0, totalBytes) - getUsage(fileId).reservedBytes());
+    }
+  }
+
+  public Usage getUsage(long fileId) {
+    return usages.getOrDefault(fileId, Usage.NONE);
+  }
+
+  /** Changes the totals of the inode and of its ancestors. */
+  private void addUsage(long fileId, long fileCount, long byteCount) {
+    for (Long id = fileId; id != null; id = parentIds.get(id)) {
+      Usage usage = getUsage(id);
+      if (usage.fileCount() + fileCount == 0) {
+        usages.remove(id);
+      } else {
+        usages.put(id, new Usage(usage.fileCount() + fileCount, usage.reservedBytes() + byteCount));
+      }
+    }
+  }
+
+  private void linkInode(long fileId, long parentId) {
+    parentIds.put(fileId, parentId);
+    childIds.computeIfAbsent(parentId, unused -> new TreeSet<>()).add(fileId);
+  }
+
   /** Adds the inode and its missing ancestors. */
-  void attachInode(long fileId) {
+  private void attachInode(long fileId) {
     for (long id = fileId; id > Namespace.ROOT_ID && !parentIds.containsKey(id); ) {
       InodeLink link = namespace.findLink(id);
       long parentId = link == null ? DELETED_ID : link.getParentId();
-      parentIds.put(id, parentId);
-      childIds.computeIfAbsent(parentId, unused -> new TreeSet<>()).add(id);
+      linkInode(id, parentId);
       id = parentId;
     }
   }
 
   /** Removes the inode from its parent, and the ancestors that lead to no other open file. */
-  void detachInode(long fileId) {
+  private void detachInode(long fileId) {
     long id = fileId;
     for (Long parentId = parentIds.remove(id); parentId != null; parentId = parentIds.remove(id)) {
       Set<Long> siblingIds = requireNonNull(childIds.get(parentId));
@@ -61,8 +122,11 @@ public final class OpenFileTree {
     if (!containsInode(fileId)) {
       return false;
     }
+    Usage moved = getUsage(fileId);
+    addUsage(requireNonNull(parentIds.get(fileId)), -moved.fileCount(), -moved.reservedBytes());
     detachInode(fileId);
     attachInode(fileId);
+    addUsage(requireNonNull(parentIds.get(fileId)), moved.fileCount(), moved.reservedBytes());
     return true;
   }
 

@@ -14,6 +14,7 @@ import io.chainfs.metadata.message.RecoveredBlock;
 import io.chainfs.metadata.message.StartRecoveryCommand;
 import io.chainfs.metadata.state.Tables;
 import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.deletion.Reclaimer;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.protocol.ChainFsException;
@@ -25,14 +26,23 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveryCommands {
   private final Tables tables;
   private final WriterCommands writers;
+  private final Reclaimer reclaimer;
 
-  public RecoveryCommands(Tables tables, WriterCommands writers) {
+  public RecoveryCommands(Tables tables, WriterCommands writers, Reclaimer reclaimer) {
+    this.reclaimer = reclaimer;
     this.tables = tables;
     this.writers = writers;
   }
 
   public CommandResult startRecovery(Caller caller, StartRecoveryCommand command, long timeMillis)
       throws ChainFsException {
+    if (command.hasPath()) {
+      // A staged file's destination need not exist.
+      ResolvedPath resolved = tables.namespace.resolvePath(caller, command.getPath());
+      if (!resolved.exists() && releaseStagedFiles(caller, command, resolved)) {
+        return CommandResult.getDefaultInstance();
+      }
+    }
     OpenFile file = fenceResumes(caller, command);
     if (file != null
         && (file.getRecoveryStamp() == 0
@@ -93,6 +103,17 @@ public final class RecoveryCommands {
         timeMillis);
   }
 
+  /** Frees the caller's staged files for a path, and returns whether any existed. */
+  private boolean releaseStagedFiles(
+      Caller caller, StartRecoveryCommand command, ResolvedPath resolved) {
+    List<OpenFile> files =
+        tables.leases.listStagedFiles(resolved).stream()
+            .filter(file -> !command.hasClaim() && Permissions.mayUseLease(caller, file))
+            .toList();
+    files.forEach(reclaimer::releaseStagedFile);
+    return !files.isEmpty();
+  }
+
   /**
    * Validates the command and returns its file, unless that is closed. Only a resume's own recovery
    * leaves the file resumable.
@@ -116,11 +137,18 @@ public final class RecoveryCommands {
     if (!command.getClaim().hasResumeOffset()) {
       tables.writerRecords.revokeResumption(resolved.getLastEntry());
     }
+    releaseStagedFiles(caller, command, resolved);
     return file;
   }
 
-  /** Returns null if the file has no committed open block and is therefore closed at once. */
+  /**
+   * Returns null if the file is staged or has no committed open block, so its lease ends at once.
+   */
   private @Nullable OpenFile startAttempt(OpenFile file, long timeMillis) {
+    if (file.hasStaging()) {
+      reclaimer.releaseStagedFile(file);
+      return null;
+    }
     List<BlockRecord> committedBlocks =
         tables.blocks.getOpenBlocks(file).stream()
             .takeWhile(block -> block.getStamp() != 0)

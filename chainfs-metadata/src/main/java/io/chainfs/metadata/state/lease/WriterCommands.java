@@ -14,6 +14,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.Staging;
 import io.chainfs.metadata.state.Arguments;
 import io.chainfs.metadata.state.Tables;
 import io.chainfs.metadata.state.block.BlockTable;
@@ -34,6 +35,7 @@ import io.chainfs.protocol.message.WriterHandle;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The commands of a lease holder. Each validates completely before its first write. */
 public final class WriterCommands {
@@ -52,14 +54,19 @@ public final class WriterCommands {
    * is exhausted.
    */
   public OpenWriterResponse grantLease(
-      Command command, FilePath path, Inode inode, List<Long> storageIds, long requestedCapacity) {
-    OpenFile file =
+      Command command,
+      FilePath path,
+      Inode inode,
+      @Nullable Staging staging,
+      List<Long> storageIds,
+      long requestedCapacity) {
+    OpenFile.Builder builder =
         OpenFile.newBuilder()
             .setFileId(inode.getFileId())
             .setLeaseEpoch(tables.counters.issueStamp())
             .setClientId(command.getCall().getClientId())
-            .setUser(command.getCaller().getUser())
-            .build();
+            .setUser(command.getCaller().getUser());
+    OpenFile file = (staging == null ? builder : builder.setStaging(staging)).build();
     tables.leases.addFile(file);
     OpenWriterResponse.Builder response =
         OpenWriterResponse.newBuilder()
@@ -170,7 +177,12 @@ public final class WriterCommands {
     DirectoryEntry entry = tables.getEntry(file);
     tables.namespace.updateInode(
         entry, entry.inode().toBuilder().setModificationTimeMillis(timeMillis).build());
-    tables.leases.removeFile(file.getFileId());
+    if (file.hasStaging()) {
+      // The lease continues until the file is published.
+      tables.leases.updateFile(file.toBuilder().clearBlockIds().build());
+    } else {
+      tables.leases.removeFile(file.getFileId());
+    }
   }
 
   /** Returns the block as the commit leaves it, without storing it. */

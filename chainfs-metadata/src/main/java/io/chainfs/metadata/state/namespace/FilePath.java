@@ -47,7 +47,7 @@ public record FilePath(List<String> names) {
     return names.stream().mapToInt(FilePath::getComponentBytes).sum();
   }
 
-  String getLastName() {
+  public String getLastName() {
     return names.get(names.size() - 1);
   }
 

@@ -21,7 +21,7 @@ public final class Namespace {
   public static final long ROOT_ID = 1;
   static final int DEFAULT_DIRECTORY_MODE = 0755;
 
-  /** The parent ID of the root and of the inodes in the trash. */
+  /** The parent ID of the root, of the inodes in the trash and of staged files. */
   public static final long NO_PARENT_ID = 0;
 
   private static final Key ROOT_KEY = DirectoryEntry.createKey(NO_PARENT_ID, "");
@@ -182,6 +182,9 @@ public final class Namespace {
 
   /** Removes an entry without updating its parent. */
   public void removeEntry(DirectoryEntry entry) {
+    if (entry.parentId() == NO_PARENT_ID) {
+      usage.releaseTrashBytes(entry);
+    }
     records.delete(entry.getKey());
     records.delete(Table.INODE_LINKS.createKey(entry.getFileId()));
   }

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state.namespace;
 
+import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static java.util.Objects.requireNonNull;
 
@@ -7,7 +8,10 @@ import io.chainfs.metadata.message.AppendCommand;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.CreateCommand;
 import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.Staging;
 import io.chainfs.metadata.message.TrashRecord;
 import io.chainfs.metadata.state.Arguments;
 import io.chainfs.metadata.state.Tables;
@@ -19,7 +23,9 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.DiscardRequest;
 import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.PublishRequest;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.RestoreTrashRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
@@ -49,47 +55,87 @@ public final class NamespaceCommands {
   }
 
   public OpenWriterResponse createFile(Command command, long timeMillis) throws ChainFsException {
-    Caller caller = command.getCaller();
-    CreateRequest request = command.getCreate().getRequest();
-    int mode = request.hasMode() ? checkMode(request.getMode()) : DEFAULT_FILE_MODE;
-    Arguments.checkRange(
-        "blockSize", request.getBlockSize(), Limits.MIN_BLOCK_BYTES, Limits.MAX_BLOCK_BYTES);
-    ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
-    if (!request.getOverwrite()) {
-      resolved.checkAbsent();
-    } else if (resolved.exists()) {
-      tables.leases.requireClosedFile(caller, resolved, Permissions.WRITE);
-      resolved.checkUnlink(caller);
-    }
-    DirectoryEntry ancestor =
-        request.getCreateParents() ? resolved.requireAncestor() : resolved.requireParent();
-    Permissions.checkAccess(caller, ancestor.inode(), Permissions.WRITE, resolved.path());
-    tables.leases.checkCapacity();
-    tables.writerRecords.checkClaim(resolved, request.getClaim());
-    tables.quotas.checkGrowth(resolved, List.of(), 0, countMissingEntries(resolved));
-
+    CreateCommand create = command.getCreate();
+    ResolvedPath resolved = checkCreation(command.getCaller(), create.getRequest());
     if (resolved.exists()) {
-      deleteEntry(ancestor, resolved.getLastEntry(), timeMillis);
+      deleteEntry(resolved.requireParent(), resolved.getLastEntry(), timeMillis);
     }
-    int parentMode =
-        command.getCreate().getInheritParentMode()
-            ? Permissions.deriveParentMode(ancestor.inode().getMode(), mode)
-            : Namespace.DEFAULT_DIRECTORY_MODE;
-    DirectoryEntry parent = createAncestors(caller, resolved, ancestor, parentMode, timeMillis);
-    Inode file =
-        tables
-            .writerRecords
-            .recordCreation(createInode(caller, parent, mode, timeMillis), request)
-            .setBlockSize(request.getBlockSize())
-            .build();
-    tables.counters.addInodeCount(file, 1);
+    DirectoryEntry parent = createParents(command.getCaller(), resolved, create, timeMillis);
+    Inode file = createFileInode(command.getCaller(), parent, create.getRequest(), timeMillis);
     namespace.linkChild(parent, resolved.path().getLastName(), file, timeMillis);
     return writers.grantLease(
         command,
         resolved.path(),
         file,
-        command.getCreate().getStorageIdsList(),
-        request.getFirstBlockCapacity());
+        null,
+        create.getStorageIdsList(),
+        create.getRequest().getFirstBlockCapacity());
+  }
+
+  /** Creates a file without a parent. It is freed if its lease ends before {@link #publishFile}. */
+  public OpenWriterResponse createStagedFile(Command command, long timeMillis)
+      throws ChainFsException {
+    CreateCommand create = command.getCreateStaged();
+    ResolvedPath resolved = checkCreation(command.getCaller(), create.getRequest());
+    DirectoryEntry parent = createParents(command.getCaller(), resolved, create, timeMillis);
+    Inode file = createFileInode(command.getCaller(), parent, create.getRequest(), timeMillis);
+    namespace.addEntry(
+        new DirectoryEntry(Namespace.NO_PARENT_ID, ".staged-" + file.getFileId(), file));
+    Staging staging =
+        Staging.newBuilder()
+            .setDirectoryId(parent.getFileId())
+            .setName(resolved.path().getLastName())
+            .setOverwrite(create.getRequest().getOverwrite())
+            .setReplacedLength(getReplacedLength(resolved))
+            .build();
+    return writers.grantLease(
+        command,
+        resolved.path(),
+        file,
+        staging,
+        create.getStorageIdsList(),
+        create.getRequest().getFirstBlockCapacity());
+  }
+
+  /** Repeats the checks of the creation, because the destination may have changed since. */
+  public void publishFile(Caller caller, PublishRequest request, long timeMillis)
+      throws ChainFsException {
+    OpenFile file = tables.leases.requireStagedFile(caller, request.getHandle());
+    Arguments.checkRange("openBlockCount", file.getBlockIdsCount(), 0, 0);
+    Staging staging = file.getStaging();
+    ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
+    if (!tables.leases.listStagedFiles(resolved).contains(file)) {
+      throw new ChainFsException(
+          FILE_NOT_FOUND, "the parent directory was moved during the upload: " + resolved.path());
+    }
+    checkReplacement(caller, resolved, staging.getOverwrite());
+    DirectoryEntry parent = resolved.requireParent();
+    Permissions.checkAccess(caller, parent.inode(), Permissions.WRITE, resolved.path());
+    DirectoryEntry staged = tables.getEntry(file);
+    long addedBytes =
+        staged.inode().getSealedLength()
+            - getReplacedLength(resolved)
+            - tables.leases.getTree().getUsage(file.getFileId()).reservedBytes();
+    tables.quotas.checkGrowth(resolved, List.of(), addedBytes, countMissingEntries(resolved));
+
+    Inode.Builder inode = staged.inode().toBuilder().setModificationTimeMillis(timeMillis);
+    if (resolved.exists()) {
+      Inode replaced = resolved.getLastEntry().inode();
+      if (request.getKeepAttributes()) {
+        inode
+            .setMode(replaced.getMode())
+            .setOwner(replaced.getOwner())
+            .setGroup(replaced.getGroup());
+      }
+      deleteEntry(parent, resolved.getLastEntry(), timeMillis);
+    }
+    tables.leases.removeFile(file.getFileId());
+    namespace.removeEntry(staged);
+    namespace.linkChild(parent, staging.getName(), inode.build(), timeMillis);
+  }
+
+  public void discardFile(Caller caller, DiscardRequest request) throws ChainFsException {
+    reclaimer.releaseStagedFile(tables.leases.requireStagedFile(caller, request.getHandle()));
   }
 
   public OpenWriterResponse appendFile(Command command) throws ChainFsException {
@@ -104,6 +150,7 @@ public final class NamespaceCommands {
         command,
         resolved.path(),
         resolved.getLastEntry().inode(),
+        null,
         append.getStorageIdsList(),
         append.getFirstBlockCapacity());
   }
@@ -252,6 +299,66 @@ public final class NamespaceCommands {
       resolved.checkUnlink(caller);
     }
     namespace.updateInode(entry, inode.build());
+  }
+
+  private ResolvedPath checkCreation(Caller caller, CreateRequest request) throws ChainFsException {
+    checkMode(getFileMode(request));
+    Arguments.checkRange(
+        "blockSize", request.getBlockSize(), Limits.MIN_BLOCK_BYTES, Limits.MAX_BLOCK_BYTES);
+    ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
+    checkReplacement(caller, resolved, request.getOverwrite());
+    DirectoryEntry ancestor =
+        request.getCreateParents() ? resolved.requireAncestor() : resolved.requireParent();
+    Permissions.checkAccess(caller, ancestor.inode(), Permissions.WRITE, resolved.path());
+    if (!request.getOverwrite()) {
+      tables.leases.checkNotStaged(resolved);
+    }
+    tables.leases.checkCapacity();
+    tables.writerRecords.checkClaim(resolved, request.getClaim());
+    tables.quotas.checkGrowth(resolved, List.of(), 0, countMissingEntries(resolved));
+    return resolved;
+  }
+
+  private void checkReplacement(Caller caller, ResolvedPath resolved, boolean overwrite)
+      throws ChainFsException {
+    if (!overwrite) {
+      resolved.checkAbsent();
+    } else if (resolved.exists()) {
+      tables.leases.requireClosedFile(caller, resolved, Permissions.WRITE);
+      resolved.checkUnlink(caller);
+    }
+  }
+
+  private DirectoryEntry createParents(
+      Caller caller, ResolvedPath resolved, CreateCommand create, long timeMillis)
+      throws ChainFsException {
+    DirectoryEntry ancestor = resolved.requireAncestor();
+    int mode =
+        create.getInheritParentMode()
+            ? Permissions.deriveParentMode(
+                ancestor.inode().getMode(), getFileMode(create.getRequest()))
+            : Namespace.DEFAULT_DIRECTORY_MODE;
+    return createAncestors(caller, resolved, ancestor, mode, timeMillis);
+  }
+
+  private Inode createFileInode(
+      Caller caller, DirectoryEntry parent, CreateRequest request, long timeMillis) {
+    Inode file =
+        tables
+            .writerRecords
+            .recordCreation(createInode(caller, parent, getFileMode(request), timeMillis), request)
+            .setBlockSize(request.getBlockSize())
+            .build();
+    tables.counters.addInodeCount(file, 1);
+    return file;
+  }
+
+  private static int getFileMode(CreateRequest request) {
+    return request.hasMode() ? request.getMode() : DEFAULT_FILE_MODE;
+  }
+
+  private static long getReplacedLength(ResolvedPath resolved) {
+    return resolved.exists() ? resolved.getLastEntry().inode().getSealedLength() : 0;
   }
 
   private static int countMissingEntries(ResolvedPath resolved) {

@@ -143,6 +143,8 @@ public final class NamespaceReader {
             .setSealedLength(usage.getSealedLength())
             .setFileCount(usage.getFileCount())
             .setDirectoryCount(usage.getDirectoryCount())
+            .setReservedBytes(tables.leases.getTree().getUsage(inode.getFileId()).reservedBytes())
+            .setTrashBytes(usage.getTrashBytes())
             .setQuota(usage.getQuota());
     Optional.ofNullable(tables.retention.findRule(inode.getFileId())).ifPresent(info::setRetention);
     return info.build();

@@ -17,7 +17,7 @@ import java.util.List;
  * @param entries the root and the entries of the longest existing prefix of the path
  */
 public record ResolvedPath(FilePath path, List<DirectoryEntry> entries) {
-  boolean exists() {
+  public boolean exists() {
     return getExistingDepth() == path.getDepth();
   }
 

@@ -107,6 +107,41 @@ public final class UsageTable {
     }
   }
 
+  /** Makes an entry of the trash count toward the byte quotas of {@code directoryIds}. */
+  void chargeTrashBytes(DirectoryEntry entry, List<Long> directoryIds) {
+    Key key = Table.INODE_LINKS.createKey(entry.getFileId());
+    records.put(
+        Table.INODE_LINKS,
+        key,
+        records.getExisting(Table.INODE_LINKS, key).toBuilder()
+            .addAllQuotaDirectoryIds(directoryIds)
+            .build());
+    addTrashBytes(entry.getFileId(), getUsage(entry.inode()).getSealedLength());
+  }
+
+  void releaseTrashBytes(DirectoryEntry entry) {
+    addTrashBytes(entry.getFileId(), -getUsage(entry.inode()).getSealedLength());
+  }
+
+  /** Lists the directories whose quotas count an inode without a parent. */
+  List<Long> listChargedDirectoryIds(long fileId) {
+    return records
+        .getExisting(Table.INODE_LINKS, Table.INODE_LINKS.createKey(fileId))
+        .getQuotaDirectoryIdsList();
+  }
+
+  private void addTrashBytes(long fileId, long byteCount) {
+    for (long directoryId : listChargedDirectoryIds(fileId)) {
+      // The record is absent if the directory has been freed.
+      UsageRecord usage = records.get(Table.USAGE, Table.USAGE.createKey(directoryId));
+      if (usage != null) {
+        storeUsage(
+            directoryId,
+            usage.toBuilder().setTrashBytes(usage.getTrashBytes() + byteCount).build());
+      }
+    }
+  }
+
   void storeUsage(long directoryId, UsageRecord usage) {
     records.put(Table.USAGE, Table.USAGE.createKey(directoryId), usage);
   }
@@ -119,7 +154,9 @@ public final class UsageTable {
     int depth = change.getMaxDepth();
     int pathBytes = change.getMaxPathBytes();
     String name = entry.name();
-    for (long id = entry.parentId(); id != Namespace.NO_PARENT_ID && isCounted(id, name); ) {
+    long childId = entry.getFileId();
+    long id = entry.parentId();
+    while (id != Namespace.NO_PARENT_ID && isCounted(id, name)) {
       InodeLink link =
           id == Namespace.ROOT_ID
               ? InodeLink.getDefaultInstance()
@@ -139,8 +176,12 @@ public final class UsageTable {
               .setMaxDepth(Math.max(usage.getMaxDepth(), depth))
               .setMaxPathBytes(Math.max(usage.getMaxPathBytes(), pathBytes))
               .build());
+      childId = id;
       id = link.getParentId();
       name = link.getName();
+    }
+    if (id == Namespace.NO_PARENT_ID && childId != Namespace.ROOT_ID) {
+      addTrashBytes(childId, sign * change.getSealedLength());
     }
   }
 

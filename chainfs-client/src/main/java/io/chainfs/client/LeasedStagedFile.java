@@ -1,0 +1,65 @@
+package io.chainfs.client;
+
+import io.chainfs.client.error.LeaseLostException;
+import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.client.internal.write.FileWriter;
+import io.chainfs.protocol.message.WriterHandle;
+import io.chainfs.transport.EventLoop;
+import java.io.IOException;
+
+/** A staged file that has no name, and exists only as long as its lease. */
+final class LeasedStagedFile implements StagedFile {
+  private final EventLoop loop;
+  private final AsyncClient client;
+  private final String path;
+  private final WriterHandle handle;
+  private final ChainFsOutputStream output;
+  private volatile boolean finished;
+
+  private LeasedStagedFile(EventLoop loop, AsyncClient client, String path, FileWriter writer) {
+    this.loop = loop;
+    this.client = client;
+    this.path = path;
+    handle = writer.getHandle();
+    output = new ChainFsOutputStream(writer);
+  }
+
+  static StagedFile create(EventLoop loop, AsyncClient client, String path, CreateOptions options)
+      throws IOException {
+    FileWriter writer =
+        LoopCalls.call(
+            loop,
+            () -> client.createStaged(path, options),
+            unclaimed -> {
+              unclaimed.abort();
+              loop.execute(() -> client.discard(unclaimed.getHandle()));
+            });
+    return new LeasedStagedFile(loop, client, path, writer);
+  }
+
+  @Override
+  public ChainFsOutputStream getOutput() {
+    return output;
+  }
+
+  @Override
+  public void publish(boolean keepAttributes) throws IOException {
+    output.close();
+    LoopCalls.call(loop, () -> client.publish(handle, path, keepAttributes));
+    finished = true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (finished) {
+      return;
+    }
+    output.abort();
+    try {
+      LoopCalls.call(loop, () -> client.discard(handle));
+    } catch (LeaseLostException e) {
+      // The file was freed with its lease, or published by a call whose response was lost.
+    }
+    finished = true;
+  }
+}

@@ -1,0 +1,29 @@
+package io.chainfs.client;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/**
+ * A file that no reader sees until it is published. If its writer dies, it is freed when its lease
+ * expires. Thread-safe.
+ */
+public interface StagedFile extends Closeable {
+  /** Returns the stream of the content. Closing it publishes nothing. */
+  ChainFsOutputStream getOutput();
+
+  /** Publishes the file with the mode, owner and group of the file that it replaces, if any. */
+  default void publish() throws IOException {
+    publish(true);
+  }
+
+  /**
+   * Closes the stream and gives the file its path, atomically.
+   *
+   * @param keepAttributes if false, a replacement has the mode, owner and group of a new file
+   */
+  void publish(boolean keepAttributes) throws IOException;
+
+  /** Discards the file unless it is published. */
+  @Override
+  void close() throws IOException;
+}

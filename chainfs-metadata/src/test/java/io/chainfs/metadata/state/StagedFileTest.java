@@ -1,0 +1,114 @@
+package io.chainfs.metadata.state;
+
+import static io.chainfs.protocol.message.ErrorCode.FILE_ALREADY_EXISTS;
+import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static io.chainfs.protocol.message.ErrorCode.LEASE_HELD;
+import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
+import static io.chainfs.protocol.message.ErrorCode.QUOTA_EXCEEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.StartRecoveryCommand;
+import io.chainfs.metadata.state.store.Table;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.DiscardRequest;
+import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.PublishRequest;
+import io.chainfs.protocol.message.WriterHandle;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StagedFileTest {
+  private static final String PATH = "/directory/file";
+
+  private final StateFixture fixture = new StateFixture();
+
+  @Test
+  void lastPublishedReplacementWins() throws ChainFsException {
+    fixture.createClosedFile(PATH, 1);
+    OpenWriterResponse first = stageFile(true, 10);
+    OpenWriterResponse second = stageFile(true, 20);
+    fixture.reloadState();
+    assertThat(fixture.getUsage("/directory").getReservedBytes()).isEqualTo(9 + 19);
+    assertThat(fixture.locateBlocks(PATH).getFile().getSealedLength()).isOne();
+
+    fixture.applyCommand(publishFile(second));
+    fixture.applyCommand(publishFile(first));
+
+    assertThat(fixture.locateBlocks(PATH).getFile().getSealedLength()).isEqualTo(10);
+    assertThat(fixture.getUsage("/directory").getReservedBytes()).isZero();
+    assertThat(fixture.loadTable(Table.BLOCKS)).hasSize(1);
+  }
+
+  @Test
+  void stagedFileExcludesOtherCreatorsAcrossARestart() {
+    OpenWriterResponse writer = stageFile(false, 10);
+    fixture.reloadState();
+
+    fixture.assertRefused(Commands.createFile(PATH), LEASE_HELD);
+    fixture.assertRefused(createStagedFile(false), LEASE_HELD);
+    fixture.applyCommand(Commands.createDirectories(PATH));
+    fixture.assertRefused(publishFile(writer), FILE_ALREADY_EXISTS);
+  }
+
+  @Test
+  void publicationRepeatsTheChecks() {
+    fixture.createClosedFile(PATH, 10);
+    fixture.applyCommand(Commands.setQuota("/directory", 10, 10));
+    OpenWriterResponse writer = stageFile(true, 10);
+
+    OpenWriterResponse appender = fixture.applyCommand(Commands.appendFile(PATH)).getWriter();
+    fixture.assertRefused(publishFile(writer), LEASE_HELD);
+    fixture.assertRefused(publishFile(appender), INVALID_ARGUMENT);
+    fixture.applyCommand(Commands.closeFile(appender.getHandle(), 10));
+    fixture.applyCommand(Commands.renamePath(PATH, "/directory/kept", false));
+    fixture.assertRefused(publishFile(writer), QUOTA_EXCEEDED);
+    fixture.applyCommand(Commands.renamePath("/directory", "/moved", false));
+    fixture.applyCommand(Commands.createDirectories("/directory"));
+    fixture.assertRefused(publishFile(writer), FILE_NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"discard", "expiry", "recovery", "delete"})
+  void endOfTheLeaseFreesTheFile(String cause) {
+    OpenWriterResponse writer = fixture.applyCommand(createStagedFile(false)).getWriter();
+    WriterHandle handle = writer.getHandle();
+    fixture.applyCommand(Commands.sealBlock(handle, 0, writer.getPipeline(), Commands.BLOCK_SIZE));
+    fixture.applyCommand(Commands.commitPipeline(handle, 1, fixture.addBlock(handle, 1), 1));
+
+    fixture.applyCommand(
+        switch (cause) {
+          case "discard" ->
+              Command.newBuilder().setDiscard(DiscardRequest.newBuilder().setHandle(handle));
+          case "expiry" ->
+              Command.newBuilder()
+                  .setStartRecovery(StartRecoveryCommand.newBuilder().setHandle(handle));
+          case "recovery" -> Commands.startRecovery(PATH, 0);
+          default -> Commands.deletePath("/directory", false);
+        });
+
+    fixture.assertRefused(publishFile(writer), LEASE_LOST);
+    assertThat(fixture.loadTable(Table.DIRECTORY_ENTRIES)).allMatch(Inode::getDirectory);
+    assertThat(fixture.loadTable(Table.BLOCKS)).isEmpty();
+    assertThat(fixture.state.getSummary().getFileCount()).isZero();
+    fixture.createFile(PATH);
+  }
+
+  private OpenWriterResponse stageFile(boolean overwrite, long length) {
+    OpenWriterResponse writer = fixture.applyCommand(createStagedFile(overwrite)).getWriter();
+    fixture.applyCommand(Commands.sealAndClose(writer, length));
+    return writer;
+  }
+
+  private static Command.Builder createStagedFile(boolean overwrite) {
+    return Command.newBuilder().setCreateStaged(Commands.createFile(PATH, overwrite).getCreate());
+  }
+
+  private static Command.Builder publishFile(OpenWriterResponse writer) {
+    return Command.newBuilder()
+        .setPublish(PublishRequest.newBuilder().setHandle(writer.getHandle()).setPath(PATH));
+  }
+}
