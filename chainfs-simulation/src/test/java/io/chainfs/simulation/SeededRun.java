@@ -15,6 +15,7 @@ import io.chainfs.simulation.invariant.MonotonicLength;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
 import io.chainfs.simulation.invariant.NoUnexpectedErrors;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
+import io.chainfs.simulation.invariant.NoUnprovenDamage;
 import io.chainfs.simulation.invariant.PipelineTracker;
 import io.chainfs.simulation.invariant.Prefix;
 import io.chainfs.simulation.invariant.SingleWriter;
@@ -146,6 +147,7 @@ public final class SeededRun {
         new ThreeCopies(cluster, pipelines),
         new NoStaleReplicas(cluster, pipelines),
         new LinearizableNamespace(),
+        new NoUnprovenDamage(cluster),
         new NoUnexpectedErrors(),
         new NoUnexplainedExits(cluster),
         new RecoveryPathCounter(coverage));

@@ -18,6 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +98,35 @@ class ReturningDiskIT {
     assertThatThrownBy(() -> file.verifyContent(reader)).isInstanceOf(IOException.class);
 
     mountDisks(disk);
+    assertFileContinues();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"journal", "data"})
+  void flushWaitsForTheDiskAndWritesNothingIntoItsMountPoint(String disk) throws Exception {
+    TestFile newFile = new TestFile(client);
+    ChainFsOutputStream newOutput = newFile.createAndFlush(0);
+    List<Path> mountPoints = unmountDisks(disk);
+    FutureTask<Void> write =
+        new FutureTask<>(
+            () -> {
+              newFile.writeBytes(newOutput, BULK_LENGTH);
+              newOutput.close();
+              return null;
+            });
+    new Thread(write).start();
+
+    assertThatThrownBy(() -> write.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    assertThat(mountPoints).allSatisfy(mountPoint -> assertThat(mountPoint).isEmptyDirectory());
+    for (LocalNode node : nodes) {
+      assertThat(node.isRunning()).as("%s is running", node).isTrue();
+    }
+
+    mountDisks(disk);
+    write.get();
+    killNodes();
+    cluster.start();
+    assertThat(newFile.verifyContent()).isEqualTo(BULK_LENGTH);
     assertFileContinues();
   }
 

@@ -9,6 +9,7 @@ import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.simulation.invariant.MonotonicLength;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
+import io.chainfs.simulation.invariant.NoUnprovenDamage;
 import io.chainfs.simulation.invariant.SingleWriter;
 import io.chainfs.simulation.invariant.ThreeCopies;
 import io.chainfs.simulation.invariant.Violation;
@@ -58,6 +59,11 @@ class PlantedBugTest {
   @Test
   void flushBeforePipelineCommitBreaksThreeCopies() {
     assertDetected(FlushBeforePipelineCommit::new, ThreeCopies.class);
+  }
+
+  @Test
+  void unavailableReplicaTakenForDamagedIsReported() {
+    assertDetected(UnavailableReplicaTakenForDamaged::new, NoUnprovenDamage.class);
   }
 
   @Test

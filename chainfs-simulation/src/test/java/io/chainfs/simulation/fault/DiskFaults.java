@@ -9,8 +9,10 @@ import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.DiskFault;
 import io.chainfs.simulation.history.History;
 import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.disk.TemporaryFault;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +82,7 @@ final class DiskFaults {
                     injection,
                     publishFault(injection, chooseDamagedHost(injection), DiskFault.FAILED_DISK),
                     SimulatedDisk::setFailed)),
+        new Fault("temporary disk errors", 3, this::injectTemporaryErrors),
         new Fault("wiped disk", 2, this::wipeDisks),
         new Fault("destroyed host", 1, this::destroyHost),
         new Fault("disk rollback", 4, this::scheduleRollback),
@@ -121,6 +124,24 @@ final class DiskFaults {
           host.getDataDisks().size() > 1 ? host.getJournalDisk() : sampler.choose(host.getDisks());
       disk.failNextSync(name -> includesJournal || !isLogSegment(name));
     }
+  }
+
+  /** No synced byte changes, so this is not within the budget, and may affect all hosts at once. */
+  private void injectTemporaryErrors(Injection injection) {
+    TemporaryFault fault = sampler.choose(List.of(TemporaryFault.values()));
+    List<StorageHost> hosts =
+        sampler.chooseBoolean(0.5) ? cluster.getStorageHosts() : List.of(chooseHost(injection));
+    List<SimulatedDisk> disks = new ArrayList<>();
+    for (StorageHost host : hosts) {
+      publishFault(
+          injection,
+          host,
+          fault == TemporaryFault.UNMOUNTED ? DiskFault.UNMOUNTED : DiskFault.FAILED_DISK);
+      disks.add(sampler.choose(host.getDisks()));
+      disks.add(sampler.choose(host.getDisks()));
+    }
+    disks.forEach(disk -> fault.setActive(disk, true));
+    injection.addRevert(() -> disks.forEach(disk -> fault.setActive(disk, false)));
   }
 
   private void wipeDisks(Injection injection) {

@@ -4,6 +4,8 @@ package io.chainfs.simulation.history;
 public enum DiskFault {
   NO_SPACE,
   FAILED_DISK,
+  /** Prevents a start, but stops no running node. */
+  UNMOUNTED,
   /** Fails one later sync. */
   FAILED_SYNC,
   /** Missing, outdated or corrupt files, which the node finds at its next start. */

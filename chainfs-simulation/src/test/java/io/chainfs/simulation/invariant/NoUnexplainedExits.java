@@ -53,6 +53,8 @@ public final class NoUnexplainedExits implements HistoryListener {
                       && faults.contains(new HostFault(name, DiskFault.NO_SPACE));
               case DISK_FAILED ->
                   faults.contains(new HostFault(name, DiskFault.FAILED_DISK))
+                      || (!host.hasOpenedStore()
+                          && faults.contains(new HostFault(name, DiskFault.UNMOUNTED)))
                       || faults.remove(new HostFault(name, DiskFault.FAILED_SYNC));
               case STORAGE_ID_IN_USE ->
                   faults.contains(new HostFault(name, DiskFault.COPIED_STORE));

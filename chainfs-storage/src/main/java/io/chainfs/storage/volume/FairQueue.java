@@ -237,8 +237,7 @@ public final class FairQueue {
     public void complete(@Nullable IOException error) {
       chargeRequest(this, Math.max(endNanos - startNanos, factory.getMinDurationNanos()));
       // The task's successor is queued first, so that it competes for the thread.
-      IOException failure = volume.getFailure();
-      Objects.requireNonNull(task).complete(error == null || failure == null ? error : failure);
+      Objects.requireNonNull(task).complete(error == null ? null : volume.translateError(error));
       dispatchRequests(loop);
     }
   }

@@ -3,8 +3,10 @@ package io.chainfs.storage.volume;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.Directory;
+import io.chainfs.storage.disk.DirectoryUnavailableException;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.ResourceExhaustedException;
+import io.chainfs.storage.disk.RetryableIoException;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -70,12 +72,16 @@ public final class Volume {
     return latencyMeter;
   }
 
-  /**
-   * See {@link FairQueue#submit}. While the volume is failed, its path may lead to other files, so
-   * its failure replaces the error of a task.
-   */
+  /** See {@link FairQueue#submit}. */
   public void submit(EventLoop loop, WorkClass workClass, FairQueue.TaskFactory factory) {
     device.queue.submit(loop, this, workClass, factory);
+  }
+
+  /** While the volume is failed, its path may lead to other files, so an error proves nothing. */
+  IOException translateError(IOException error) {
+    return isFailed() && !(error instanceof RetryableIoException)
+        ? new DirectoryUnavailableException(disk.getName(), error)
+        : error;
   }
 
   /** Takes the volume out of service until it is restored. A replacement is another instance. */

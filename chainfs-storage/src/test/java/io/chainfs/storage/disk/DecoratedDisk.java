@@ -1,11 +1,13 @@
 package io.chainfs.storage.disk;
 
 import io.chainfs.storage.log.LogLayout;
+import io.chainfs.storage.volume.ReplicaFileName;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 
@@ -35,6 +37,23 @@ public record DecoratedDisk(Disk disk, FileOpener opener) implements Disk {
   /** Compaction frees segments although the rewritten bytes are not synced. */
   public static Disk skipRewriteSyncs(Disk disk) {
     return skipSyncs(disk, (name, mode) -> mode == Directory.Mode.APPEND_UNCACHED);
+  }
+
+  /** An unavailable replica is taken for a damaged one. */
+  public static Disk reportReadErrorsAsCorruption(Disk disk) {
+    return new DecoratedDisk(
+        disk,
+        (directory, name, mode) -> {
+          try {
+            return directory.open(name, mode);
+          } catch (IOException error) {
+            boolean misreported =
+                mode == Directory.Mode.READ
+                    && !(error instanceof NoSuchFileException)
+                    && ReplicaFileName.parse(name) != null;
+            throw misreported ? new CorruptDataException(name, error) : error;
+          }
+        });
   }
 
   private static Disk skipSyncs(Disk disk, BiPredicate<String, Directory.Mode> filter) {

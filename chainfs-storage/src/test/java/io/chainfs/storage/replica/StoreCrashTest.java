@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainfs.storage.disk.DecoratedDisk;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.disk.TemporaryFault;
 import io.chainfs.storage.volume.VolumeMarker;
 import java.time.Duration;
 import java.util.List;
@@ -81,6 +82,65 @@ class StoreCrashTest {
           fixture.openStore();
           model.verifyRecovery(false);
         });
+  }
+
+  @Test
+  void temporaryErrorsLoseAndDamageNothing() {
+    runSeeds(StoreCrashTest::injectTemporaryErrorsAndVerify);
+  }
+
+  @Test
+  void unavailableReplicaTakenForDamagedIsFound() {
+    assertThatThrownBy(
+            () ->
+                runSeeds(
+                    DecoratedDisk::reportReadErrorsAsCorruption,
+                    StoreCrashTest::injectTemporaryErrorsAndVerify))
+        .cause()
+        .hasMessageContaining("damaged replicas");
+  }
+
+  private static void injectTemporaryErrorsAndVerify(StoreFixture fixture, StoreModel model) {
+    RandomGenerator random = fixture.simulation.getRandom();
+    List<TemporaryFault> faults = List.of(TemporaryFault.values());
+    TemporaryFault fault = faults.get(random.nextInt(faults.size()));
+    List<SimulatedDisk> disks = List.of(chooseDisk(fixture), chooseDisk(fixture));
+    model.runOperations(random.nextInt(100));
+    for (int count = 1 + random.nextInt(3); count > 0; count--) {
+      disks.forEach(disk -> fault.setActive(disk, true));
+      model.runOperations(random.nextInt(60));
+      fixture.simulation.runFor(Duration.ofMillis(random.nextInt(3) * 1500L));
+      disks.forEach(disk -> fault.setActive(disk, false));
+      model.runOperations(random.nextInt(30));
+      fixture.simulation.runFor(Duration.ofMillis(random.nextInt(3) * 1500L));
+    }
+    assertThat(listUnavailableReplicas(fixture))
+        .as("damaged replicas")
+        .noneMatch(Replica::isDamaged);
+    if (fault == TemporaryFault.UNMOUNTED) {
+      assertThat(fixture.storeFailure).isNull();
+    }
+    if (random.nextBoolean()) {
+      fixture.simulation.runUntil(
+          () ->
+              fixture.storeFailure != null
+                  || (listUnavailableReplicas(fixture).stream().allMatch(model::isDeleted)
+                      && fixture.collectLoad().getFailedDiskCount() == 0));
+      model.awaitOperations();
+    }
+    // Starts meet the errors too.
+    disks.forEach(disk -> fault.setActive(disk, random.nextBoolean()));
+    crashRepeatedly(fixture);
+    disks.forEach(disk -> fault.setActive(disk, false));
+    fixture.openStore();
+    assertThat(fixture.store.isJournalLost()).isFalse();
+    model.verifyRecovery(false);
+  }
+
+  private static List<Replica> listUnavailableReplicas(StoreFixture fixture) {
+    return fixture.stores.stream()
+        .flatMap(store -> store.listUnavailableReplicas().stream())
+        .toList();
   }
 
   @Test

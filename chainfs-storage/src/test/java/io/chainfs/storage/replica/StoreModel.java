@@ -61,6 +61,11 @@ final class StoreModel {
     }
   }
 
+  /** A crash can undo a deletion that has already removed the file. */
+  boolean isDeleted(Replica replica) {
+    return replicas.get(replica.getReplicaId()).deleted;
+  }
+
   void awaitOperations() {
     fixture.simulation.runUntil(() -> operations.stream().allMatch(CompletableFuture::isDone));
   }
