@@ -58,6 +58,12 @@ A Damage record does not say why. Each start verifies the marked replicas, and a
 qualifies only if it has bytes beyond its file: otherwise a00744f may have dropped acknowledged bytes, and the rest would verify.
 Those bytes are gone, as are those of a journal that a00744f has already registered as lost.
 
+## Replicas that repair has replaced meanwhile
+
+If the nodes start on their bare mount points one after another, repair moves every block there. Mounting the disks then hides all
+valid replicas, and the intact ones were only quarantined. At level 3, a sealed block whose valid replicas are gone or on replaced nodes
+adopts a complete quarantined one. That ID has left the block before, so a very late deletion could still hit it; without it there is no copy at all.
+
 ## Not done
 
 Two journals of one node are not merged. What was written to the bare mount point is on the hidden directory, and returns with it.

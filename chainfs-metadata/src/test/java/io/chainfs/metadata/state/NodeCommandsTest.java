@@ -20,11 +20,13 @@ import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.ReplicaSeal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeCommandsTest {
   private static final long SEQUENCE = StateFixture.INITIAL_SEQUENCE;
 
-  private final StateFixture fixture = new StateFixture();
+  private StateFixture fixture = new StateFixture();
 
   @Test
   void registrationClassifiesEachOpenReplica() {
@@ -82,6 +84,32 @@ class NodeCommandsTest {
     assertThat(registerHead(4, SEQUENCE + 4, report).getInvalidReplicaIdsList()).hasSize(1);
     assertThat(registerHead(5, SEQUENCE + 5, report).getInvalidReplicaIdsList()).isEmpty();
     assertThat(fixture.locateBlocks("/file").getBlocks(0).getReplicasList()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void fromLevel3AnUnavailableReplicaDoesNotReturnWithAnOlderJournal(int level) {
+    fixture = new StateFixture(level);
+    Pipeline pipeline = fixture.createCommittedFile("/file", 10).getPipeline();
+    fixture.applyCommand(Commands.invalidateReplica(pipeline.getMembers(0)));
+    recordSequence(1, SEQUENCE + 5);
+
+    assertThat(registerHead(2, SEQUENCE, reportHead(pipeline, 10)).getInvalidReplicaIdsList())
+        .hasSize(level - 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void fromLevel3AReturningMemberDisplacesItsNodesPendingReplica(int level) {
+    fixture = new StateFixture(level);
+    OpenWriterResponse writer = fixture.createCommittedFile("/file", 10);
+    fixture.applyCommand(Commands.invalidateReplica(writer.getPipeline().getMembers(0)));
+    fixture.applyCommand(Commands.allocatePipeline(writer.getHandle(), 0, 10, List.of(2L, 3L, 1L)));
+
+    assertThat(
+            registerHead(2, SEQUENCE, reportHead(writer.getPipeline(), 10))
+                .getInvalidReplicaIdsList())
+        .hasSize(3 - level);
   }
 
   @Test

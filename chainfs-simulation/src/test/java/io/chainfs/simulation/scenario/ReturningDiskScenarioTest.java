@@ -6,6 +6,7 @@ import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,28 @@ class ReturningDiskScenarioTest extends Scenario {
 
     mountDisks(disks, intactDisks);
     simulation.await(recovery);
+    assertThat(file.verifyReplicas()).isEqualTo(FLUSHED_LENGTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closedFileReturnsAfterRepairHasMovedItToTheBareMountPoints(boolean allDisks) {
+    file.closeAndVerify();
+    simulation.runFor(OUTAGE_DURATION);
+    List<SimulatedDisk> disks = new ArrayList<>();
+    List<SimulatedDisk.Snapshot> intactDisks = new ArrayList<>();
+    for (StorageHost host : hosts) {
+      host.crash();
+      List<SimulatedDisk> unmounted = allDisks ? host.getDisks() : host.getDataDisks();
+      disks.addAll(unmounted);
+      intactDisks.addAll(declareReplaced(unmounted));
+      host.start();
+      simulation.runFor(REPAIR_DURATION);
+      file.verifyReplicas();
+    }
+
+    mountDisks(disks, intactDisks);
+    simulation.runFor(REPAIR_DURATION);
     assertThat(file.verifyReplicas()).isEqualTo(FLUSHED_LENGTH);
   }
 

@@ -17,6 +17,7 @@ import io.chainfs.protocol.message.ReplicaReport;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -72,6 +73,10 @@ final class QuarantineScanner {
         () -> runtime.schedule(PAGE_DELAY, this::scanPage));
   }
 
+  private boolean isNodeReplaced(long storageId) {
+    return Objects.requireNonNull(view.getNode(storageId)).getReplaced();
+  }
+
   private CompletableFuture<Void> releaseReplicas(long storageId, List<QuarantineRecord> page) {
     StateSummary summary = view.getSummary();
     ReleaseQuarantineCommand.Builder command =
@@ -81,7 +86,7 @@ final class QuarantineScanner {
       ReplicaReport replica = record.getReplica();
       BlockRecord block = view.getBlock(replica.getBlockId());
       if (block != null
-          && Quarantine.isAdoptable(block, storageId, replica, summary.getRestoreFloor())) {
+          && Quarantine.isAdoptable(block, storageId, replica, summary, this::isNodeReplaced)) {
         command.addAdoptedReplicaIds(replica.getReplicaId());
       } else if (summary.getElapsedMillis() - record.getStartMillis() >= retentionMillis
           && (block == null || !Blocks.getValidReplicas(block).isEmpty())) {

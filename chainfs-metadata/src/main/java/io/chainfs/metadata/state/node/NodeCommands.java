@@ -165,7 +165,7 @@ public final class NodeCommands {
     ReplicaRecord.Builder replica = Blocks.getReplica(block, replicaId).toBuilder();
     if (replica.getIntactSequences().getEnd() > node.getMinimumSequence()) {
       replica.getIntactSequencesBuilder().setEnd(node.getMinimumSequence());
-      if (replicaCommands.supportsUnavailableReplicas()) {
+      if (ReplicaCommands.supportsUnavailableReplicas(tables.counters.getSummary())) {
         // The replica may have acked bytes after the number that was on record when it failed.
         replica.getIntactSequencesBuilder().setStart(node.getDurableSequence());
       }

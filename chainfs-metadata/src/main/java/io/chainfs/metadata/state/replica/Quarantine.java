@@ -2,6 +2,7 @@ package io.chainfs.metadata.state.replica;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.QuarantineRecord;
+import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.metadata.state.store.Counters;
@@ -11,6 +12,7 @@ import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ReplicaReport;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Each node's stored replicas that no block references and no committed deletion names. */
@@ -26,16 +28,26 @@ public final class Quarantine {
   }
 
   /**
-   * Returns whether {@code block} lacks replicas and a history that a restore discarded left a
-   * complete copy of it on the node.
+   * Returns whether {@code block} lacks replicas and the node has a complete copy of it. That is
+   * one which a restore left behind, or one on a returned disk whose successors have all gone.
    */
   public static boolean isAdoptable(
-      BlockRecord block, long storageId, ReplicaReport replica, long restoreFloor) {
-    return replica.getReplicaId() <= restoreFloor
+      BlockRecord block,
+      long storageId,
+      ReplicaReport replica,
+      StateSummary summary,
+      LongPredicate isNodeReplaced) {
+    boolean lastCopy =
+        ReplicaCommands.supportsUnavailableReplicas(summary)
+            && Blocks.getValidReplicas(block).stream()
+                .allMatch(valid -> isNodeReplaced.test(valid.getStorageId()));
+    boolean restored =
+        replica.getReplicaId() <= summary.getRestoreFloor()
+            && Blocks.getValidReplicas(block).size() < Limits.REPLICA_COUNT;
+    return (lastCopy || restored)
         && block.getSealed()
         && replica.getSealed()
         && Blocks.isIntact(block, replica)
-        && Blocks.getValidReplicas(block).size() < Limits.REPLICA_COUNT
         && Blocks.findUsableReplica(block.getReplicasList(), storageId) == null;
   }
 

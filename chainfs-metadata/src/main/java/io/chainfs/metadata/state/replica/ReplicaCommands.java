@@ -14,6 +14,7 @@ import io.chainfs.metadata.message.RecordInventoryCommand;
 import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.SequenceRange;
+import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.message.UpdateBlocksCommand;
 import io.chainfs.metadata.state.Arguments;
 import io.chainfs.metadata.state.StateView;
@@ -57,7 +58,7 @@ public final class ReplicaCommands {
     if (other != null
         && other.getState() != REPLICA_VALID
         && !block.getSealed()
-        && supportsUnavailableReplicas()) {
+        && supportsUnavailableReplicas(tables.counters.getSummary())) {
       invalidateReplica(other.getStorageId(), other.getReplicaId());
       revalidateReplica(requireNonNull(tables.blocks.findBlock(block.getBlockId())), replica);
     } else if (other == null && supportsRevalidation()) {
@@ -128,14 +129,15 @@ public final class ReplicaCommands {
   }
 
   /** From level 3 on, nodes also report replicas that are only unavailable for a while. */
-  public boolean supportsUnavailableReplicas() {
-    return tables.counters.getSummary().getFormatVersion() > 2;
+  public static boolean supportsUnavailableReplicas(StateSummary summary) {
+    return summary.getFormatVersion() > 2;
   }
 
   private void adoptReplica(long storageId, ReplicaReport replica) {
     BlockRecord block = tables.blocks.findBlock(replica.getBlockId());
     if (block != null
-        && Quarantine.isAdoptable(block, storageId, replica, tables.counters.getRestoreFloor())) {
+        && Quarantine.isAdoptable(
+            block, storageId, replica, tables.counters.getSummary(), tables.nodes::isReplaced)) {
       tables.quarantine.removeReplica(storageId, replica.getReplicaId());
       tables.blocks.updateBlock(
           block.toBuilder()
