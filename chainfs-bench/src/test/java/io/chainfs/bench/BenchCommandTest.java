@@ -28,6 +28,7 @@ class BenchCommandTest {
       "stream --size=1MiB --warmup-size=0B --positioned-threads=2 --positioned-duration=100ms";
   private static final String METADATA =
       "metadata --threads=1 --file-size=9B --warmup=0s --duration=100ms --recover-files=3";
+  private static final String ROLL = "metadata --operations=roll --roll-logs=3 --roll-bursts=2";
 
   @TempDir Path directory;
 
@@ -116,6 +117,7 @@ class BenchCommandTest {
       strings = {
         STREAM,
         METADATA,
+        ROLL,
         WAL + "--duration=200ms --stream-writers=1 --stream-readers=1 --stream-size=1MiB"
       })
   void succeedsOnCorrectBackend(String command) {
@@ -135,7 +137,8 @@ class BenchCommandTest {
     "CORRUPT_LAST_BYTE, content mismatch, " + STREAM,
     "CORRUPT_POSITIONED_READ, content mismatch, " + STREAM,
     "LOSE_LAST_BYTE, flushedLength, " + METADATA + " --operations=create",
-    "LOSE_LAST_BYTE, flushedLength, " + METADATA + " --operations=recover"
+    "LOSE_LAST_BYTE, flushedLength, " + METADATA + " --operations=recover",
+    "LOSE_LAST_BYTE, flushedLength, " + ROLL
   })
   void reportsViolationWithStatusOne(Defect defect, String expectedMessage, String command) {
     Result result = runBench(defect, command);

@@ -152,6 +152,11 @@ public final class MemoryBackendProvider implements BackendProvider {
     }
 
     @Override
+    public void rename(String source, String destination) {
+      files.put(destination, files.remove(source));
+    }
+
+    @Override
     public void delete(String path) {
       files.remove(path);
     }

@@ -56,6 +56,10 @@ public interface BackendClient extends Closeable {
     throw createUnsupportedError("append");
   }
 
+  default void rename(String source, String destination) throws IOException {
+    throw createUnsupportedError("rename");
+  }
+
   /** Revokes the writer's lease and blocks until the file is closed. */
   default void recoverLease(String path) throws IOException {
     throw createUnsupportedError("lease recovery");

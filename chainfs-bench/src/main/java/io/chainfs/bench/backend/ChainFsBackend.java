@@ -94,6 +94,11 @@ final class ChainFsBackend implements Backend {
     }
 
     @Override
+    public void rename(String source, String destination) throws IOException {
+      client.rename(source, destination);
+    }
+
+    @Override
     public void recoverLease(String path) throws IOException {
       client.recoverLease(path);
     }

@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
 /** {@code bench metadata}. */
 @Command(
     name = "metadata",
-    description = "Measure operations on small files, and lease recovery.",
+    description = "Measure operations on small files, lease recovery, and bursts of rolling logs.",
     footerHeading = "%nExamples:%n",
     footer = {
       "  chainfs bench metadata --operations recover --recover-files 1,200,2000",
@@ -45,7 +45,8 @@ public final class MetadataCommand extends WorkloadCommand {
     CREATE,
     STAT,
     READ,
-    RECOVER;
+    RECOVER,
+    ROLL;
 
     @Override
     public String toString() {
@@ -58,7 +59,7 @@ public final class MetadataCommand extends WorkloadCommand {
       paramLabel = "OPERATION",
       split = ",",
       defaultValue = "create,stat,read,recover",
-      description = "The measurements. stat and read use the files of create.")
+      description = "The measurements; there is also roll. stat and read use the files of create.")
   private List<Operation> operations;
 
   @Option(
@@ -106,6 +107,20 @@ public final class MetadataCommand extends WorkloadCommand {
   private List<Integer> recoverFileCounts;
 
   @Option(
+      names = "--roll-logs",
+      paramLabel = "COUNT",
+      defaultValue = "2000",
+      description = "Logs that are closed, renamed and created at once.")
+  private int logCount;
+
+  @Option(
+      names = "--roll-bursts",
+      paramLabel = "COUNT",
+      defaultValue = "10",
+      description = "How often they are. Each burst is reported.")
+  private int burstCount;
+
+  @Option(
       names = "--fault",
       paramLabel = "FAULT",
       converter = Fault.Converter.class,
@@ -124,6 +139,8 @@ public final class MetadataCommand extends WorkloadCommand {
   protected void validateOptions() {
     checkRange("--threads", threadCount, 1, 10_000);
     checkRange("--file-size", fileSize, 0, 1L << 30);
+    checkRange("--roll-logs", logCount, 1, 10_000);
+    checkRange("--roll-bursts", burstCount, 1, 1000);
     checkPositive("--duration", duration);
     recoverFileCounts.forEach(count -> checkRange("--recover-files", count, 1, 10_000));
     Fault.checkTimes(faults, duration);
@@ -155,6 +172,14 @@ public final class MetadataCommand extends WorkloadCommand {
       if (operations.contains(Operation.RECOVER)) {
         progress.println("Measuring lease recovery");
         report.put("lease_recovery", measureLeaseRecovery(target, pool, client));
+      }
+      if (operations.contains(Operation.ROLL)) {
+        progress.println("Measuring bursts of rolling logs");
+        List<BackendClient> writers = connectClients(pool, logCount);
+        report.putReports(
+            "roll",
+            new RollWorkload(client, writers, target.runDirectory(), fileSize, errors)
+                .measureBursts(burstCount));
       }
       target.deleteRunDirectory(client, errors);
     }

@@ -95,6 +95,13 @@ record HadoopClient(FileSystem fileSystem, boolean useHsync) implements BackendC
   }
 
   @Override
+  public void rename(String source, String destination) throws IOException {
+    if (!fileSystem.rename(new Path(source), new Path(destination))) {
+      throw new IOException("cannot rename " + source + " to " + destination);
+    }
+  }
+
+  @Override
   public void recoverLease(String path) throws IOException {
     LeaseRecoverable recoverable = (LeaseRecoverable) fileSystem;
     Path file = new Path(path);
