@@ -10,10 +10,12 @@ import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.DirectoryUsage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.Quota;
+import io.chainfs.client.error.LeaseLostException;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.client.error.QuotaExceededException;
 import java.io.ByteArrayOutputStream;
@@ -98,24 +100,28 @@ class NamespaceCommandsIT {
   }
 
   @Test
-  void removedDirectoryReturnsWithTheBytesOfItsLiveWriter() throws IOException {
-    try (OutputStream log = client.create("/removed/log")) {
-      log.write(1);
-      log.flush();
-      runner.expectSuccess("rm", "-r", "/removed");
-      assertThatThrownBy(() -> client.getStatus("/removed"))
-          .isInstanceOf(PathNotFoundException.class);
-      log.write(2);
-      log.flush();
+  void removedDirectoryReturnsWithTheFlushedBytesOfItsFencedWriter() throws IOException {
+    ChainFsOutputStream log = client.create("/removed/log");
+    log.write(1);
+    log.flush();
+    runner.expectSuccess("rm", "-r", "/removed");
+    assertThatThrownBy(() -> client.getStatus("/removed"))
+        .isInstanceOf(PathNotFoundException.class);
+    assertThatThrownBy(
+            () -> {
+              log.write(2);
+              log.flush();
+            })
+        .isInstanceOf(LeaseLostException.class);
+    log.abort();
 
-      assertThat(runner.expectSuccess("trash", "list", "/removed"))
-          .hasLineCount(1)
-          .contains("deleted");
-      assertThat(runner.expectError(1, "trash", "restore", "/removed/log"))
-          .contains("ancestor /removed");
-      runner.expectSuccess("trash", "restore", "/removed");
-      assertThat(readFile("/removed/log")).containsExactly(1, 2);
-    }
+    assertThat(runner.expectSuccess("trash", "list", "/removed"))
+        .hasLineCount(1)
+        .contains("deleted");
+    assertThat(runner.expectError(1, "trash", "restore", "/removed/log"))
+        .contains("ancestor /removed");
+    runner.expectSuccess("trash", "restore", "/removed");
+    assertThat(readFile("/removed/log")).containsExactly(1);
 
     runner.expectSuccess("rm", "/removed/log");
     runner.expectSuccess("rm", "--skip-trash", "/removed");
@@ -216,6 +222,21 @@ class NamespaceCommandsIT {
         .isEqualTo("/found/b.txt\n");
     assertThat(runner.expectJson("find", "/found", "--older-than", "1d").findValuesAsText("path"))
         .containsExactly("/found/a.wal");
+  }
+
+  @Test
+  void totalIncludesFlushedBytesWithoutAListing() throws IOException {
+    writeFile("/total/a/closed", 10);
+    try (OutputStream log = client.append("/total/a/closed");
+        OutputStream otherLog = client.create("/total-other")) {
+      for (OutputStream output : List.of(log, otherLog)) {
+        output.write(new byte[5]);
+        output.flush();
+      }
+
+      assertThat(client.findFlushedUsage("/total")).map(DirectoryUsage::length).contains(15L);
+      assertThat(runner.expectSuccess("du", "-s", "/total")).startsWith("15 ");
+    }
   }
 
   @Test

@@ -3,8 +3,12 @@ package io.chainfs.client;
 import com.google.protobuf.MessageLite;
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CheckFileResponse;
 import io.chainfs.protocol.message.ClusterSummary;
@@ -17,15 +21,24 @@ import io.chainfs.protocol.message.ListOpenFilesResponse;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.OpenFileInfo;
+import io.chainfs.protocol.message.QuarantinedReplica;
+import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.TrafficClass;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Operators' calls, which return protocol messages. Thread-safe, and valid while its client is. */
 public final class ChainFsAdmin {
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+
   private final EventLoop loop;
   private final AsyncClient client;
 
@@ -103,6 +116,24 @@ public final class ChainFsAdmin {
     return total.build();
   }
 
+  /** Copies the verified bytes of a replica from a listing of the quarantine. */
+  public void readQuarantinedReplica(QuarantinedReplica replica, OutputStream output)
+      throws IOException {
+    int byteCount = Limits.MAX_READ_BYTES;
+    for (long offset = 0; byteCount == Limits.MAX_READ_BYTES; offset += byteCount) {
+      ReadReplicaRequest request =
+          ReadReplicaRequest.newBuilder()
+              .setBlockId(replica.getBlockId())
+              .setReplicaId(replica.getReplicaId())
+              .setOffset(offset)
+              .setLength(Limits.MAX_READ_BYTES)
+              .build();
+      byte[] bytes = LoopCalls.call(loop, () -> exportRange(replica.getAddress(), request));
+      output.write(bytes);
+      byteCount = bytes.length;
+    }
+  }
+
   /** Asks one metadata member, which answers with or without a quorum. */
   public MemberStatus getMemberStatus(String address, Duration timeout) throws IOException {
     return callServer(address, GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), timeout);
@@ -137,5 +168,29 @@ public final class ChainFsAdmin {
         loop,
         () ->
             client.getRpcClient().call(address, method, request, LoopCalls.clampTimeout(timeout)));
+  }
+
+  private CompletableFuture<byte[]> exportRange(String address, ReadReplicaRequest request) {
+    return client
+        .getRpcClient()
+        .callWithAttachment(
+            address, TrafficClass.BULK, StorageMethods.EXPORT_REPLICA, request, READ_TIMEOUT)
+        .thenCompose(
+            reply -> {
+              ByteBuf data = reply.attachment();
+              try {
+                if (data.isReadable()) {
+                  Checksums.verifyRead(
+                      request.toBuilder().setLength(data.readableBytes()).build(),
+                      reply.message(),
+                      data);
+                }
+                return CompletableFuture.completedFuture(ByteBufUtil.getBytes(data));
+              } catch (ChainFsException e) {
+                return CompletableFuture.failedFuture(e);
+              } finally {
+                data.release();
+              }
+            });
   }
 }

@@ -296,11 +296,25 @@ public final class ChainFsClient implements Closeable {
   }
 
   /**
-   * With {@link LengthMode#FLUSHED}, lists the tree so that the flushed bytes of open files count,
-   * and fails if the length of one is unknown.
+   * With {@link LengthMode#FLUSHED}, includes the flushed bytes of open files, and fails if the
+   * length of one is unknown.
    */
   public DirectoryUsage getUsage(String path, LengthMode lengthMode) throws IOException {
-    return lengthMode == LengthMode.SEALED ? getUsage(path) : new UsageWalk(this).readUsage(path);
+    if (lengthMode == LengthMode.SEALED) {
+      return getUsage(path);
+    }
+    Optional<DirectoryUsage> usage = findFlushedUsage(path);
+    return usage.isPresent() ? usage.get() : new UsageWalk(this).readUsage(path);
+  }
+
+  /**
+   * Returns the totals with the flushed bytes of open files, at a cost that depends only on the
+   * number of those files. The result is empty if a listing is needed instead: a length is not
+   * available at once, there are over 16,384 open files, or the server is of release 0.2.0.
+   */
+  public Optional<DirectoryUsage> findFlushedUsage(String path) throws IOException {
+    PathArguments.checkEncoding(path);
+    return LoopCalls.call(loop, () -> client.findFlushedUsage(path));
   }
 
   /** Replaces both limits of a directory. Needs the role {@code ADMIN}. */

@@ -11,6 +11,7 @@ import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.DiscardRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.ListTrashResponse;
@@ -91,8 +92,8 @@ public final class NamespaceMethods {
       new RpcMethod<>(120, "Truncate", Role.USER, TruncateRequest.parser(), Empty.parser());
   public static final RpcMethod<ConcatRequest, Empty> CONCAT =
       new RpcMethod<>(121, "Concat", Role.USER, ConcatRequest.parser(), Empty.parser());
-  public static final RpcMethod<PathRequest, UsageInfo> GET_USAGE =
-      new RpcMethod<>(122, "GetUsage", Role.USER, PathRequest.parser(), UsageInfo.parser());
+  public static final RpcMethod<GetUsageRequest, UsageInfo> GET_USAGE =
+      new RpcMethod<>(122, "GetUsage", Role.USER, GetUsageRequest.parser(), UsageInfo.parser());
   public static final RpcMethod<SetQuotaRequest, Empty> SET_QUOTA =
       new RpcMethod<>(123, "SetQuota", Role.ADMIN, SetQuotaRequest.parser(), Empty.parser());
   public static final RpcMethod<SetRetentionRequest, Empty> SET_RETENTION =

@@ -60,5 +60,14 @@ public final class StorageMethods {
           ReadReplicaRequest.parser(),
           ChecksumReplicaResponse.parser());
 
+  /** Reads any stored replica, up to its durable length. Ignores the stamp and the token. */
+  public static final RpcMethod<ReadReplicaRequest, ReadReplicaResponse> EXPORT_REPLICA =
+      new RpcMethod<>(
+          545,
+          "ExportReplica",
+          Role.ADMIN,
+          ReadReplicaRequest.parser(),
+          ReadReplicaResponse.parser());
+
   private StorageMethods() {}
 }

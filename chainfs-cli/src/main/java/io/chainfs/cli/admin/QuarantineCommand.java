@@ -1,5 +1,6 @@
 package io.chainfs.cli.admin;
 
+import io.chainfs.cli.admin.QuarantineExport.ExportedBlock;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.OutputOptions;
@@ -10,9 +11,13 @@ import io.chainfs.protocol.message.PurgeQuarantineRequest;
 import io.chainfs.protocol.message.PurgeQuarantineResponse;
 import io.chainfs.protocol.message.QuarantinedReplica;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,8 +25,12 @@ import picocli.CommandLine.Option;
 /** The {@code admin quarantine} command. */
 @Command(
     name = "quarantine",
-    description = "List or free the replicas that the metadata does not know.",
-    footer = {"  chainfs admin quarantine", "  chainfs admin quarantine --purge"})
+    description = "List, export or free the replicas that the metadata does not know.",
+    footer = {
+      "  chainfs admin quarantine",
+      "  chainfs admin quarantine --export saved-blocks",
+      "  chainfs admin quarantine --purge"
+    })
 final class QuarantineCommand extends ClientCommand {
   @Option(
       names = "--purge",
@@ -35,6 +44,12 @@ final class QuarantineCommand extends ClientCommand {
           "With --purge: the number of replicas. Required above 1%% of the cluster's replicas or bytes.")
   long confirmedReplicaCount;
 
+  @Option(
+      names = "--export",
+      paramLabel = "DIRECTORY",
+      description = "Save the longest replica of each block as a local file.")
+  @Nullable Path exportDirectory;
+
   @Mixin OutputOptions output;
 
   private long replicaCount;
@@ -42,8 +57,16 @@ final class QuarantineCommand extends ClientCommand {
 
   @Override
   protected void runCommand() throws IOException {
-    if (purge) {
+    Path directory = exportDirectory;
+    if (purge && directory != null) {
+      throw createUsageError("--export and --purge are mutually exclusive");
+    } else if (purge) {
       purgeReplicas();
+    } else if (directory != null) {
+      output.<ExportedBlock>printEntries(
+          "blocks",
+          block -> "%s, %s".formatted(block.file(), Units.formatSize(block.length())),
+          printer -> exportBlocks(directory, printer));
     } else {
       output.printEntries("replicas", QuarantineCommand::formatLine, this::listReplicas);
     }
@@ -69,6 +92,26 @@ final class QuarantineCommand extends ClientCommand {
     output.printTextLine(
         "%d quarantined replicas, %s".formatted(replicaCount, Units.formatSize(byteCount)));
     return Map.of("replica_count", replicaCount, "bytes", byteCount);
+  }
+
+  private Map<String, Object> exportBlocks(Path directory, IoConsumer<ExportedBlock> printer)
+      throws IOException {
+    Map<Long, List<QuarantinedReplica>> replicasByBlockId = new TreeMap<>();
+    Map<String, Object> totals =
+        listReplicas(
+            replica ->
+                replicasByBlockId
+                    .computeIfAbsent(replica.getBlockId(), unused -> new ArrayList<>())
+                    .add(replica));
+    QuarantineExport export =
+        new QuarantineExport(getClient().getAdmin(), directory, this::reportError);
+    for (List<QuarantinedReplica> replicas : replicasByBlockId.values()) {
+      ExportedBlock block = export.exportBlock(replicas);
+      if (block != null) {
+        printer.accept(block);
+      }
+    }
+    return totals;
   }
 
   private void purgeReplicas() throws IOException {

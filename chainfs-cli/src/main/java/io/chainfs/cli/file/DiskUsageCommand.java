@@ -4,13 +4,14 @@ import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.OutputOptions;
+import io.chainfs.client.DirectoryUsage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PermissionDeniedException;
 import java.io.IOException;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +24,16 @@ import picocli.CommandLine.Parameters;
     footer = "  chainfs du -sh /logs /data")
 public final class DiskUsageCommand extends ClientCommand {
   record Usage(String path, long length, boolean lengthIsLowerBound, long fileCount) {}
+
+  private static final class Total {
+    long length;
+    long fileCount;
+
+    void add(long addedLength, long addedFileCount) {
+      length += addedLength;
+      fileCount += addedFileCount;
+    }
+  }
 
   @Parameters(arity = "0..*", paramLabel = "PATH", defaultValue = "/", description = "Default: /.")
   List<String> paths;
@@ -44,53 +55,66 @@ public final class DiskUsageCommand extends ClientCommand {
         "entries",
         this::formatUsage,
         printer -> {
-          LongSummaryStatistics total = new LongSummaryStatistics();
+          Total total = new Total();
           forEachPath(
               paths,
               path ->
-                  total.combine(
-                      sumLengths(
-                          path, path.client().getStatus(path.path()), summarize ? 0 : 1, printer)));
+                  addLengths(
+                      total,
+                      path,
+                      path.client().getStatus(path.path()),
+                      summarize ? 0 : 1,
+                      printer));
           return Map.of(
               "length",
-              total.getSum(),
+              total.length,
               "file_count",
-              total.getCount(),
+              total.fileCount,
               "length_is_lower_bound",
               incompleteCount > 0);
         });
   }
 
   /** Also prints the sums of {@code path} and of {@code printedDepth} levels below it. */
-  private LongSummaryStatistics sumLengths(
-      RemotePath path, FileStatus status, int printedDepth, IoConsumer<Usage> printer)
+  private void addLengths(
+      Total parentTotal,
+      RemotePath path,
+      FileStatus status,
+      int printedDepth,
+      IoConsumer<Usage> printer)
       throws IOException {
-    LongSummaryStatistics lengths = new LongSummaryStatistics();
+    Total total = new Total();
     long previousIncompleteCount = incompleteCount;
     if (status.directory()) {
       try {
-        path.visitEntries(
-            LengthMode.FLUSHED,
-            entry ->
-                lengths.combine(
-                    sumLengths(path.resolve(entry.getName()), entry, printedDepth - 1, printer)));
+        Optional<DirectoryUsage> usage =
+            printedDepth > 0 ? Optional.empty() : path.client().findFlushedUsage(path.path());
+        if (usage.isPresent()) {
+          total.add(usage.get().length(), usage.get().fileCount());
+        } else {
+          path.visitEntries(
+              LengthMode.FLUSHED,
+              entry ->
+                  addLengths(
+                      total, path.resolve(entry.getName()), entry, printedDepth - 1, printer));
+        }
       } catch (PermissionDeniedException e) {
         reportError(e);
         incompleteCount++;
       }
     } else {
-      lengths.accept(status.length());
+      total.add(status.length(), 1);
       incompleteCount += status.lengthIsLowerBound() ? 1 : 0;
     }
     if (printedDepth >= 0) {
       printer.accept(
           new Usage(
               path.path(),
-              lengths.getSum(),
+              total.length,
               incompleteCount > previousIncompleteCount,
-              lengths.getCount()));
+              total.fileCount));
     }
-    return lengths;
+    parentTotal.add(total.length, total.fileCount);
   }
 
   private String formatUsage(Usage usage) {

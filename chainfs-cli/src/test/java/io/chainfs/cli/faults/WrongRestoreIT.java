@@ -3,12 +3,14 @@ package io.chainfs.cli.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.CommandRunner.Result;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.client.ChainFsOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,8 +33,8 @@ class WrongRestoreIT {
   private final byte[] content = new byte[2_500_000];
 
   @Test
-  void restoreOfTheCurrentDirectoryUndoesRestoreOfAnOldBackup(@TempDir Path backupDirectory)
-      throws IOException {
+  void restoreOfTheCurrentDirectoryUndoesRestoreOfAnOldBackup(
+      @TempDir Path backupDirectory, @TempDir Path exportDirectory) throws IOException {
     new Random(1).nextBytes(content);
     try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri())) {
       writeFile(client, "/deleted").close();
@@ -71,6 +73,13 @@ class WrongRestoreIT {
                 runner.expectJson("admin", "quarantine").get("bytes").asLong()
                     == 12L * content.length);
     assertThat(runner.expectError(1, "admin", "quarantine", "--purge")).contains("--confirm");
+    ByteArrayOutputStream exported = new ByteArrayOutputStream();
+    for (JsonNode block :
+        runner.expectJson("admin", "quarantine", "--export", exportDirectory).get("blocks")) {
+      Files.copy(Path.of(block.get("file").asText()), exported);
+    }
+    // The three blocks of /open are the newest, and the last of them is not sealed.
+    assertThat(exported.toByteArray()).hasSize(4 * content.length).endsWith(content);
 
     restoreMetadata(currentDirectory, "wrong");
     try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri())) {

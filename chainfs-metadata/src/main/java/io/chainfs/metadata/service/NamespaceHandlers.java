@@ -194,7 +194,7 @@ final class NamespaceHandlers {
     registerHandler(
         NamespaceMethods.GET_USAGE,
         (peer, request) ->
-            queryBatcher.submitQuery(() -> runQuery(reader::getUsage, peer, request.getPath())));
+            queryBatcher.submitQuery(() -> runQuery(reader::getUsage, peer, request)));
     registerHandler(
         NamespaceMethods.LIST_TRASH,
         (peer, request) ->

@@ -13,6 +13,7 @@ import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.OpenWriterResponse;
@@ -131,7 +132,7 @@ final class StateFixture {
   }
 
   UsageInfo getUsage(String path) throws ChainFsException {
-    return state.getReader().getUsage(ADMIN, path);
+    return state.getReader().getUsage(ADMIN, GetUsageRequest.newBuilder().setPath(path).build());
   }
 
   List<Long> listDeletions(long storageId) {

@@ -22,6 +22,7 @@ import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.LocateBlocksRequest;
@@ -141,7 +142,12 @@ class StatePropertyTest {
           model.entries.getOrDefault(path, new NamespaceModel.Entry(true, false, 0));
       subtree.add(entry);
       long directoryCount = subtree.stream().filter(NamespaceModel.Entry::directory).count();
-      assertThat(fixture.state.getReader().getUsage(StateFixture.ADMIN, path + "/"))
+      assertThat(
+              fixture
+                  .state
+                  .getReader()
+                  .getUsage(
+                      StateFixture.ADMIN, GetUsageRequest.newBuilder().setPath(path + "/").build()))
           .as(path)
           .extracting(
               UsageInfo::getSealedLength, UsageInfo::getFileCount, UsageInfo::getDirectoryCount)

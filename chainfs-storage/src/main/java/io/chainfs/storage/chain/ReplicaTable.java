@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the store's replicas and their volatile state in step, and collects damage reports. */
 public final class ReplicaTable {
@@ -50,8 +51,18 @@ public final class ReplicaTable {
   }
 
   public Replica getExisting(long replicaId) throws ChainFsException {
-    Replica replica = store.getReplica(replicaId);
-    if (replica == null || withheldReplicaIds.contains(replicaId)) {
+    return requirePresent(
+        withheldReplicaIds.contains(replicaId) ? null : store.getReplica(replicaId), replicaId);
+  }
+
+  /** Unlike {@link #getExisting}, returns a withheld replica too. */
+  public Replica getStored(long replicaId) throws ChainFsException {
+    return requirePresent(store.getReplica(replicaId), replicaId);
+  }
+
+  private static Replica requirePresent(@Nullable Replica replica, long replicaId)
+      throws ChainFsException {
+    if (replica == null) {
       throw new ChainFsException(
           ErrorCode.REPLICA_UNKNOWN, "replicaId=" + replicaId + " is absent");
     }

@@ -18,6 +18,7 @@ import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.RpcReply;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -49,9 +50,20 @@ public final class ReadService {
         .thenApply(chunks -> RangeChecksum.createReply(request, chunks));
   }
 
-  public CompletableFuture<RpcReply<ReadReplicaResponse>> readReplica(
-      PeerIdentity peer, ReadReplicaRequest request) throws ChainFsException {
-    access.checkRead(peer, request.getBlockId(), request.getToken());
+  /** Also serves the open replicas that are withheld from readers. */
+  public CompletableFuture<RpcReply<ReadReplicaResponse>> exportReplica(ReadReplicaRequest request)
+      throws ChainFsException {
+    access.checkServing();
+    checkRange(request);
+    Replica replica = replicas.getStored(request.getReplicaId());
+    long length = Math.min(request.getLength(), replica.getDurableLength() - request.getOffset());
+    return length > 0
+        ? replica.read(request.getOffset(), (int) length).thenApply(ReadService::createReply)
+        : CompletableFuture.completedFuture(
+            new RpcReply<>(ReadReplicaResponse.getDefaultInstance(), Unpooled.EMPTY_BUFFER));
+  }
+
+  private static void checkRange(ReadReplicaRequest request) throws ChainFsException {
     long offset = request.getOffset();
     int length = request.getLength();
     if (offset < 0 || length <= 0 || length > Limits.MAX_READ_BYTES) {
@@ -60,8 +72,16 @@ public final class ReadService {
           "offset=%d must not be negative, and length=%d must be in [1, %d]"
               .formatted(offset, length, Limits.MAX_READ_BYTES));
     }
+  }
+
+  public CompletableFuture<RpcReply<ReadReplicaResponse>> readReplica(
+      PeerIdentity peer, ReadReplicaRequest request) throws ChainFsException {
+    access.checkRead(peer, request.getBlockId(), request.getToken());
+    checkRange(request);
     Duration delay =
-        request.getCopy() && peer.role() == Role.NODE ? Duration.ZERO : pacer.reserveDelay(length);
+        request.getCopy() && peer.role() == Role.NODE
+            ? Duration.ZERO
+            : pacer.reserveDelay(request.getLength());
     if (delay.isZero()) {
       return startRead(request);
     }

@@ -47,6 +47,11 @@ public final class RequestRouter {
         (peer, request) ->
             callShard(
                 request.getBlockId(), shard -> shard.getReads().computeChecksum(peer, request)));
+    server.registerWithAttachment(
+        StorageMethods.EXPORT_REPLICA,
+        ReadReplicaRequest::getLength,
+        (peer, request) ->
+            callShard(request.getBlockId(), shard -> shard.getReads().exportReplica(request)));
     server.register(
         StorageMethods.GET_REPLICA_LENGTH,
         (peer, request) ->

@@ -33,10 +33,10 @@ import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.DiscardRequest;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.OpenWriterResponse;
-import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.PublishRequest;
 import io.chainfs.protocol.message.PurgeTrashRequest;
 import io.chainfs.protocol.message.PurgeTrashResponse;
@@ -57,6 +57,7 @@ import io.chainfs.transport.rpc.PinnedNetwork;
 import io.chainfs.transport.rpc.RpcClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -220,8 +221,12 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<DirectoryUsage> getUsage(String path) {
-    return call(NamespaceMethods.GET_USAGE, PathRequest.newBuilder().setPath(path).build())
+    return call(NamespaceMethods.GET_USAGE, GetUsageRequest.newBuilder().setPath(path).build())
         .thenApply(UsageMessages::convertUsage);
+  }
+
+  public CompletableFuture<Optional<DirectoryUsage>> findFlushedUsage(String path) {
+    return statusReader.findFlushedUsage(path);
   }
 
   public CompletableFuture<Empty> setQuota(String path, Quota quota) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.client.DirectoryPage;
+import io.chainfs.client.DirectoryUsage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.internal.read.ReadSession;
@@ -11,15 +12,18 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.PathRequest;
+import io.chainfs.protocol.message.UsageInfo;
 import io.chainfs.transport.rpc.MetadataChannel;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -78,6 +82,34 @@ final class StatusReader {
             .setLimit(limit)
             .build();
     return readPage(request, lengthMode, new HashMap<>());
+  }
+
+  CompletableFuture<Optional<DirectoryUsage>> findFlushedUsage(String path) {
+    GetUsageRequest request =
+        GetUsageRequest.newBuilder().setPath(path).setListOpenFiles(true).build();
+    Map<FileVersion, Long> lengths = new HashMap<>();
+    return metadata
+        .call(NamespaceMethods.GET_USAGE, request, timeout)
+        .thenCompose(
+            usage ->
+                resolveBatches(
+                        usage.getOpenFiles().getFilesList(), this::queryListedLength, lengths)
+                    .thenApply(resolved -> addFlushedBytes(usage, lengths)));
+  }
+
+  /** A file that was deleted or truncated meanwhile keeps its listed length. */
+  private static Optional<DirectoryUsage> addFlushedBytes(
+      UsageInfo usage, Map<FileVersion, Long> lengths) {
+    if (!usage.hasOpenFiles() || lengths.containsValue(UNKNOWN_LENGTH)) {
+      return Optional.empty();
+    }
+    long length = usage.getSealedLength();
+    for (FileInfo file : usage.getOpenFiles().getFilesList()) {
+      length +=
+          Math.max(0, lengths.getOrDefault(new FileVersion(file), 0L) - file.getSealedLength());
+    }
+    return Optional.of(
+        UsageMessages.convertUsage(usage.toBuilder().setSealedLength(length).build()));
   }
 
   /**

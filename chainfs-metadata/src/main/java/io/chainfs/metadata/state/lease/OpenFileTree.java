@@ -170,6 +170,15 @@ public final class OpenFileTree {
     return fileIds;
   }
 
+  /** Lists the open files at or below an inode. */
+  public List<Long> listOpenFileIds(long fileId) {
+    List<Long> fileIds = new ArrayList<>();
+    if (containsInode(fileId) || childIds.containsKey(fileId)) {
+      collectOpenFileIds(fileId, fileIds);
+    }
+    return fileIds;
+  }
+
   private void collectOpenFileIds(long id, List<Long> fileIds) {
     NavigableSet<Long> ids = childIds.get(id);
     if (ids == null) {

@@ -21,12 +21,14 @@ import io.chainfs.metadata.state.deletion.TrashTable;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.ListTrashResponse;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.OpenFileList;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.TrashInfo;
@@ -53,6 +55,8 @@ public final class NamespaceReader {
     LocateBlocksResponse createResponse(
         LongPredicate isDegraded, LongFunction<ByteString> tokenFactory);
   }
+
+  private static final int MAX_LISTED_OPEN_FILES = 16_384;
 
   private final Tables tables;
 
@@ -129,9 +133,9 @@ public final class NamespaceReader {
     };
   }
 
-  public UsageInfo getUsage(Caller caller, String path) throws ChainFsException {
+  public UsageInfo getUsage(Caller caller, GetUsageRequest request) throws ChainFsException {
     tables.usage.checkComplete();
-    ResolvedPath resolved = tables.namespace.resolvePath(caller, path);
+    ResolvedPath resolved = tables.namespace.resolvePath(caller, request.getPath());
     Inode inode = resolved.requireEntry().inode();
     if (inode.getDirectory()) {
       Permissions.checkAccess(
@@ -147,7 +151,30 @@ public final class NamespaceReader {
             .setTrashBytes(usage.getTrashBytes())
             .setQuota(usage.getQuota());
     Optional.ofNullable(tables.retention.findRule(inode.getFileId())).ifPresent(info::setRetention);
+    if (request.getListOpenFiles()) {
+      List<Long> fileIds = tables.leases.getTree().listOpenFileIds(inode.getFileId());
+      if (fileIds.size() <= MAX_LISTED_OPEN_FILES) {
+        info.setOpenFiles(describeOpenFiles(fileIds));
+      }
+    }
     return info.build();
+  }
+
+  /** Omits names and attributes, which the caller may not be allowed to see. */
+  private OpenFileList.Builder describeOpenFiles(List<Long> fileIds) {
+    OpenFileList.Builder list = OpenFileList.newBuilder();
+    for (long fileId : fileIds) {
+      DirectoryEntry entry = tables.namespace.findEntry(fileId);
+      if (entry != null && entry.parentId() != Namespace.NO_PARENT_ID) {
+        list.addFiles(
+            FileInfo.newBuilder()
+                .setFileId(fileId)
+                .setOpen(true)
+                .setSealedLength(entry.inode().getSealedLength())
+                .setTruncationCount(entry.inode().getTruncationCount()));
+      }
+    }
+    return list;
   }
 
   public ListTrashResponse listTrash(Caller caller, TrashSelection selection)
