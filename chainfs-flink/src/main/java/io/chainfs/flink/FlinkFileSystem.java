@@ -1,8 +1,10 @@
 package io.chainfs.flink;
 
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.error.LeaseHeldException;
 import io.chainfs.client.error.PathExistsException;
 import io.chainfs.client.error.PathNotFoundException;
 import java.io.FileNotFoundException;
@@ -102,7 +104,22 @@ final class FlinkFileSystem extends FileSystem {
   @Override
   public FSDataOutputStream create(Path path, WriteMode mode) throws IOException {
     CreateOptions options = CreateOptions.DEFAULT.withOverwrite(mode == WriteMode.OVERWRITE);
-    return new FlinkOutputStream(translateErrors(() -> client.create(toClientPath(path), options)));
+    return new FlinkOutputStream(translateErrors(() -> createFile(toClientPath(path), options)));
+  }
+
+  /**
+   * A restarted task overwrites the output of its predecessor, whose lease it must first revoke.
+   */
+  private ChainFsOutputStream createFile(String path, CreateOptions options) throws IOException {
+    try {
+      return client.create(path, options);
+    } catch (LeaseHeldException e) {
+      if (!options.overwrite()) {
+        throw e;
+      }
+      client.recoverLease(path);
+      return client.create(path, options);
+    }
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.UUID;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.CoreOptions;
 import org.apache.flink.core.fs.AbstractRecoverableWriterTest;
+import org.apache.flink.core.fs.FSDataOutputStream;
 import org.apache.flink.core.fs.FileStatus;
 import org.apache.flink.core.fs.FileSystem;
 import org.apache.flink.core.fs.FileSystemBehaviorTestSuite;
@@ -71,6 +72,27 @@ class FlinkFileSystemIT {
     public Path getBasePath() {
       return directory;
     }
+  }
+
+  @Test
+  void overwriteFencesThePreviousWriter() throws IOException {
+    FileSystem fileSystem = directory.getFileSystem();
+    FSDataOutputStream previous = fileSystem.create(targetPath, FileSystem.WriteMode.NO_OVERWRITE);
+    previous.write(new byte[10]);
+    previous.sync();
+
+    try (FSDataOutputStream output =
+        fileSystem.create(targetPath, FileSystem.WriteMode.OVERWRITE)) {
+      output.write(new byte[3]);
+    }
+
+    assertThatThrownBy(
+            () -> {
+              previous.write(1);
+              previous.sync();
+            })
+        .isInstanceOf(IOException.class);
+    assertThat(fileSystem.getFileStatus(targetPath).getLen()).isEqualTo(3);
   }
 
   @Test

@@ -33,6 +33,10 @@ final class Leadership {
     context.register(GroupMethods.UPGRADE, (peer, request) -> upgrades.handleUpgrade(request));
     new ReachabilityMonitor(dependencies.log(), context).scheduleRound();
     reclaimDriver.continueReclaim();
+    if (state.getSummary().getTokenKey().isEmpty()) {
+      // Clients need the cluster's UUID, which derives from the first entry.
+      context.commitFeatureLevel(dependencies.features().getLevel(state.getSummary()));
+    }
   }
 
   Leader getLeader() {

@@ -2,6 +2,7 @@ package io.chainfs.metadata.leader;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.protocol.AdminMethods;
@@ -15,6 +16,7 @@ import io.chainfs.protocol.message.ListNodesRequest;
 import io.chainfs.protocol.message.ListNodesResponse;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.ListOpenFilesResponse;
+import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenFileInfo;
 import io.chainfs.protocol.message.OpenWriterResponse;
@@ -24,6 +26,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +88,26 @@ class AdminTest {
 
     cluster.runForSeconds(30);
     cluster.assertReplicated("/file", LeaderFixture.BLOCK_SIZE);
+  }
+
+  @Test
+  void maintenanceOfTheLastHolderOfABlockIsRefused() {
+    LeaderFixture large = new LeaderFixture(8);
+    List<FakeStorageNode> holders = large.getMembers(large.writeClosedFile("/file"));
+
+    List<CompletableFuture<NodeInfo>> calls =
+        holders.stream().map(node -> setMaintenance(large, node, 120_000)).toList();
+    large.runForSeconds(1);
+
+    assertThat(calls.subList(0, 2)).allSatisfy(call -> assertThat(call).isCompleted());
+    assertThatThrownBy(calls.get(2)::join)
+        .hasMessageContaining("last available replica")
+        .hasMessageContaining("/file");
+    FakeStorageNode other =
+        large.nodes.stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
+    large.simulation.await(setMaintenance(large, other, 120_000));
+    large.simulation.await(setMaintenance(large, holders.get(0), 0));
+    large.simulation.await(setMaintenance(large, holders.get(2), 120_000));
   }
 
   @Test
@@ -310,5 +333,16 @@ class AdminTest {
             shared.callExpectingError(
                 AdminMethods.DECOMMISSION_NODE, request.setNode("shared").build()))
         .hasMessageContaining("has 2 storage nodes");
+  }
+
+  private static CompletableFuture<NodeInfo> setMaintenance(
+      LeaderFixture fixture, FakeStorageNode node, long durationMillis) {
+    return fixture.channel.call(
+        AdminMethods.SET_MAINTENANCE,
+        SetMaintenanceRequest.newBuilder()
+            .setNode(node.host)
+            .setDurationMillis(durationMillis)
+            .build(),
+        LeaderFixture.CALL_TIMEOUT);
   }
 }

@@ -35,6 +35,9 @@ import io.chainfs.protocol.message.UpgradeRequest;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.netty.Addresses;
 import io.chainfs.transport.netty.TlsContext;
+import io.chainfs.transport.rpc.ClusterLocator;
+import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.PinnedNetwork;
 import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;
 import io.netty.pkitesting.CertificateBuilder;
@@ -79,6 +82,28 @@ class MetadataServerTest {
   void closeAll() {
     stopServers();
     fixture.close();
+  }
+
+  @Test
+  void newGroupAnswersClientsBeforeAnyStorageNodeRegisters() throws IOException {
+    fixture = new ServerFixture(directory, 1);
+    MetadataServer.format(fixture.getSettings(0));
+    servers.add(MetadataServer.start(fixture.getSettings(0)));
+
+    Network network = fixture.createNetwork(Settings.empty());
+    PinnedNetwork pinned = new PinnedNetwork(network, ClusterLocator.of(fixture.getAddresses()));
+    MetadataChannel channel = new MetadataChannel(pinned, new RpcClient(pinned));
+    PathRequest root = PathRequest.newBuilder().setPath("/").build();
+
+    assertThat(
+            Tasks.await(
+                    Tasks.startCall(
+                        network.getEventLoop(),
+                        () ->
+                            channel.call(
+                                NamespaceMethods.GET_STATUS, root, Duration.ofSeconds(30))))
+                .getDirectory())
+        .isTrue();
   }
 
   @Test

@@ -72,9 +72,10 @@ class StagedFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"discard", "expiry", "recovery", "delete"})
+  @ValueSource(strings = {"discard", "expiry", "recovery", "rename", "delete"})
   void endOfTheLeaseFreesTheFile(String cause) {
     OpenWriterResponse writer = fixture.applyCommand(createStagedFile(false)).getWriter();
+    fixture.applyCommand(Commands.createDirectories("/other"));
     WriterHandle handle = writer.getHandle();
     fixture.applyCommand(Commands.sealBlock(handle, 0, writer.getPipeline(), Commands.BLOCK_SIZE));
     fixture.applyCommand(Commands.commitPipeline(handle, 1, fixture.addBlock(handle, 1), 1));
@@ -87,8 +88,10 @@ class StagedFileTest {
               Command.newBuilder()
                   .setStartRecovery(StartRecoveryCommand.newBuilder().setHandle(handle));
           case "recovery" -> Commands.startRecovery(PATH, 0);
+          case "rename" -> Commands.renamePath("/other", "/directory", true);
           default -> Commands.deletePath("/directory", false);
         });
+    fixture.applyCommand(Commands.reclaimInodes());
 
     fixture.assertRefused(publishFile(writer), LEASE_LOST);
     assertThat(fixture.loadTable(Table.DIRECTORY_ENTRIES)).allMatch(Inode::getDirectory);

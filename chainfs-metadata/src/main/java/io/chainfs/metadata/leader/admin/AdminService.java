@@ -7,6 +7,7 @@ import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.message.SetDecommissioningCommand;
@@ -54,6 +55,8 @@ public final class AdminService {
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final ClusterReporter reporter;
+
+  private CompletableFuture<?> lastMaintenanceChange = CompletableFuture.completedFuture(null);
 
   public AdminService(LeaderRuntime runtime, NodeRegistry registry, ClusterReporter reporter) {
     this.runtime = runtime;
@@ -150,9 +153,20 @@ public final class AdminService {
           runtime.getContext().getEventLoop().currentTimeMillis() + durationMillis);
     }
     logger.info("Setting a maintenance of durationMillis={} on node {}", durationMillis, node);
-    return runtime
-        .propose(Command.newBuilder().setSetMaintenance(command), RequestClass.MEMBERSHIP)
-        .thenApply(result -> registry.describeNode(node));
+    // Changes are serial, so that each check sees the nodes that earlier ones have approved.
+    CompletableFuture<CommandResult> change =
+        lastMaintenanceChange
+            .thenCompose(
+                previous ->
+                    durationMillis > 0
+                        ? new MaintenanceCheck(runtime, registry, node).run()
+                        : CompletableFuture.completedFuture(null))
+            .thenCompose(
+                checked ->
+                    runtime.propose(
+                        Command.newBuilder().setSetMaintenance(command), RequestClass.MEMBERSHIP));
+    lastMaintenanceChange = change.handle((result, error) -> null);
+    return change.thenApply(result -> registry.describeNode(node));
   }
 
   /** An address or host does not name a node that another one has replaced. */

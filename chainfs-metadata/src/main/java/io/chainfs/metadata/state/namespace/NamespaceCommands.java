@@ -219,6 +219,8 @@ public final class NamespaceCommands {
 
     if (destination.exists()) {
       deleteEntry(destinationParent, destination.getLastEntry(), timeMillis);
+      // An empty directory can be the destination of staged files.
+      tables.leases.getTree().updateParent(destination.getLastEntry().getFileId());
     }
     namespace.unlinkChild(sourceParent, entry, timeMillis);
     namespace.linkChild(
