@@ -8,6 +8,8 @@ import io.chainfs.protocol.message.FenceReplicaRequest;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
+import io.chainfs.protocol.message.ListStallsRequest;
+import io.chainfs.protocol.message.ListStallsResponse;
 import io.chainfs.protocol.message.PrecopyReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaResponse;
@@ -59,6 +61,9 @@ public final class StorageMethods {
           Role.USER,
           ReadReplicaRequest.parser(),
           ChecksumReplicaResponse.parser());
+  public static final RpcMethod<ListStallsRequest, ListStallsResponse> LIST_STALLS =
+      new RpcMethod<>(
+          530, "ListStalls", Role.ADMIN, ListStallsRequest.parser(), ListStallsResponse.parser());
 
   /** Reads any stored replica, up to its durable length. Ignores the stamp and the token. */
   public static final RpcMethod<ReadReplicaRequest, ReadReplicaResponse> EXPORT_REPLICA =

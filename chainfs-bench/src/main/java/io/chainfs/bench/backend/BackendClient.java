@@ -1,8 +1,10 @@
 package io.chainfs.bench.backend;
 
+import io.chainfs.client.ChainFsClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One client of a {@link Backend}. Thread-safe. The default methods are optional operations. */
@@ -63,6 +65,11 @@ public interface BackendClient extends Closeable {
   /** Revokes the writer's lease and blocks until the file is closed. */
   default void recoverLease(String path) throws IOException {
     throw createUnsupportedError("lease recovery");
+  }
+
+  /** Returns the underlying client, through which a run asks the cluster why it was slow. */
+  default Optional<ChainFsClient> findChainFsClient() {
+    return Optional.empty();
   }
 
   private static IOException createUnsupportedError(String operation) {

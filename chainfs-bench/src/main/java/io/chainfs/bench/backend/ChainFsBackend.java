@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -45,6 +46,8 @@ final class ChainFsBackend implements Backend {
   private void addRecovery(PipelineRecovery recovery) {
     recoveries.add(
         new RecoveryEvent(
+            recovery.blockId(),
+            System.nanoTime(),
             recovery.blamedAddress(),
             recovery.cause(),
             recovery.planned(),
@@ -58,6 +61,11 @@ final class ChainFsBackend implements Backend {
   }
 
   private record Client(ChainFsClient client) implements BackendClient {
+    @Override
+    public Optional<ChainFsClient> findChainFsClient() {
+      return Optional.of(client);
+    }
+
     @Override
     public Output create(String path, long blockSize) throws IOException {
       return new StreamOutput(client.create(path, CreateOptions.DEFAULT.withBlockSize(blockSize)));

@@ -2,6 +2,8 @@ package io.chainfs.bench.wal;
 
 import io.chainfs.bench.backend.Backend;
 import io.chainfs.bench.backend.BackendClient;
+import io.chainfs.bench.explain.FlushExplainer;
+import io.chainfs.bench.explain.PauseMeter;
 import io.chainfs.bench.support.ClientPool;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.Tasks;
@@ -14,12 +16,15 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadFactory;
-import java.util.function.Consumer;
 
 /** Runs the writers whose index is {@code processIndex} modulo the process count in this JVM. */
 final class LocalWriterGroup implements WriterGroup {
   private static final int SETUP_THREAD_COUNT = 64;
   private static final int WRITERS_PER_PACING_THREAD = 500;
+
+  private interface LoadTask {
+    void run(Window window) throws InterruptedException;
+  }
 
   private record Member(int index, BackendClient client, LogWriter writer) {}
 
@@ -29,6 +34,9 @@ final class LocalWriterGroup implements WriterGroup {
   private final ClientPool clients;
   private final BackendClient sharedClient;
   private final LogFiles files;
+  private final FlushExplainer explainer;
+  private final PauseMeter pauses = new PauseMeter();
+  private final List<Thread> meterThreads = new ArrayList<>();
   private final WalResult result;
   private final ErrorLog errors = new ErrorLog();
   private final Queue<Member> members = new ConcurrentLinkedQueue<>();
@@ -45,7 +53,12 @@ final class LocalWriterGroup implements WriterGroup {
     this.backend = backend;
     clients = new ClientPool(backend);
     sharedClient = clients.connect();
-    files = new LogFiles(options, directory, sharedClient, errors);
+    explainer =
+        new FlushExplainer(
+            options.slowFlushThreshold == null
+                ? null
+                : sharedClient.findChainFsClient().orElse(null));
+    files = new LogFiles(options, directory, sharedClient, explainer, errors);
     result = new WalResult(options.duration);
     roller = startSignal.thenApply(this::startRoller);
   }
@@ -70,6 +83,9 @@ final class LocalWriterGroup implements WriterGroup {
     for (Follower follower : followers) {
       followerThreads.add(startLoadThread(factory, window -> follower.run(window, errors)));
     }
+    factory = Tasks.createDaemonFactory("meter");
+    meterThreads.add(startLoadThread(factory, pauses::measurePauses));
+    meterThreads.add(startLoadThread(factory, explainer::collectStalls));
   }
 
   @Override
@@ -98,6 +114,12 @@ final class LocalWriterGroup implements WriterGroup {
     Tasks.joinThreads(followerThreads, System.nanoTime() + drainNanos, errors);
     writers.forEach(writer -> writer.addStatisticsTo(result));
     followers.forEach(follower -> follower.addStatisticsTo(result));
+    for (Thread thread : meterThreads) {
+      thread.join();
+    }
+    result.maxDriverPauseNanos = pauses.getMaxNanos();
+    result.totalDriverPauseNanos = pauses.getTotalNanos();
+    result.explanation.addAll(explainer.explainFlushes(pauses, result.recoveries));
     result.verifiedBytes = files.getVerifiedBytes();
     result.errors.addAll(errors);
     return result;
@@ -114,7 +136,15 @@ final class LocalWriterGroup implements WriterGroup {
     BackendClient client = selectClient();
     RecordSchedule schedule = new RecordSchedule(options, writerIndex);
     LogFile file = files.createFile(client, writerIndex, 0);
-    LogWriter writer = new LogWriter(schedule, file, new WriterStatistics(result.timeline), errors);
+    LogWriter writer =
+        new LogWriter(
+            schedule,
+            file,
+            new WriterStatistics(result.timeline),
+            errors,
+            options.slowFlushThreshold == null
+                ? Long.MAX_VALUE
+                : options.slowFlushThreshold.toNanos());
     members.add(new Member(writerIndex, client, writer));
     for (int index = 0; index < options.getFollowerCount(writerIndex); index++) {
       followers.add(new Follower(selectClient(), schedule, file));
@@ -159,9 +189,9 @@ final class LocalWriterGroup implements WriterGroup {
   }
 
   /** Starts a thread that waits for the start signal, so that thread creation is not measured. */
-  private Thread startLoadThread(ThreadFactory factory, Consumer<Window> task) {
+  private Thread startLoadThread(ThreadFactory factory, LoadTask task) {
     return Tasks.startThread(
-        factory, () -> errors.runTask("load", () -> task.accept(startSignal.join())));
+        factory, () -> errors.runTask("load", () -> task.run(startSignal.join())));
   }
 
   private LogRoller startRoller(Window window) {

@@ -2,6 +2,7 @@ package io.chainfs.bench.wal;
 
 import io.chainfs.bench.Content;
 import io.chainfs.bench.backend.BackendClient;
+import io.chainfs.bench.explain.SlowFlushes;
 import io.chainfs.bench.support.ContentFiles;
 import java.io.IOException;
 import java.util.Optional;
@@ -24,6 +25,7 @@ final class LogFile {
   // Updated by the writer. Other threads read them after successor has completed.
   long writtenLength;
   long flushedLength;
+  final SlowFlushes slowFlushes = new SlowFlushes();
 
   /** Creates the file. Flushing the header sets up the pipeline before the first record is due. */
   LogFile(BackendClient client, String path, long blockSize, long headerLength, int followerCount)

@@ -1,6 +1,7 @@
 package io.chainfs.bench.wal;
 
 import io.chainfs.bench.backend.BackendClient;
+import io.chainfs.bench.explain.FlushExplainer;
 import io.chainfs.bench.support.ContentFiles;
 import io.chainfs.bench.support.ErrorLog;
 import java.io.IOException;
@@ -14,10 +15,17 @@ final class LogFiles {
   private final WalOptions options;
   private final String directory;
   private final BackendClient verifierClient;
+  private final FlushExplainer explainer;
   private final ErrorLog errors;
   private final LongAdder verifiedBytes = new LongAdder();
 
-  LogFiles(WalOptions options, String directory, BackendClient verifierClient, ErrorLog errors) {
+  LogFiles(
+      WalOptions options,
+      String directory,
+      BackendClient verifierClient,
+      FlushExplainer explainer,
+      ErrorLog errors) {
+    this.explainer = explainer;
     this.options = options;
     this.directory = directory;
     this.verifierClient = verifierClient;
@@ -58,6 +66,7 @@ final class LogFiles {
     verifiedBytes.add(
         ContentFiles.verifyFile(
             verifierClient, file.path, file.flushedLength, file.writtenLength, length -> true));
+    explainer.addFile(file.path, file.slowFlushes);
     if (!file.activeFollowers.await(options.drainTimeout.toNanos(), TimeUnit.NANOSECONDS)) {
       throw new IOException(
           "a follower has not reached EOF of " + file.path + " at the drain timeout");

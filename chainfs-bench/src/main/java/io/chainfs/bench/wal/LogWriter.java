@@ -1,6 +1,7 @@
 package io.chainfs.bench.wal;
 
 import io.chainfs.bench.backend.BackendClient;
+import io.chainfs.bench.explain.SlowFlushes;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;
@@ -25,6 +26,7 @@ final class LogWriter {
   private final RecordSchedule schedule;
   private final WriterStatistics statistics;
   private final ErrorLog errors;
+  private final long slowFlushNanos;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private Window window = new Window(0, 0, 0);
   private LogFile file;
@@ -33,8 +35,15 @@ final class LogWriter {
   private long flushedRecordCount;
   private long writtenRecordCount;
   private long batchStart;
+  private long previousBatchEnd = Long.MIN_VALUE;
 
-  LogWriter(RecordSchedule schedule, LogFile file, WriterStatistics statistics, ErrorLog errors) {
+  LogWriter(
+      RecordSchedule schedule,
+      LogFile file,
+      WriterStatistics statistics,
+      ErrorLog errors,
+      long slowFlushNanos) {
+    this.slowFlushNanos = slowFlushNanos;
     this.schedule = schedule;
     this.file = file;
     this.statistics = statistics;
@@ -85,6 +94,7 @@ final class LogWriter {
       return;
     }
     statistics.addFlushCall(window, batchStart, now);
+    recordIfSlow(now);
     statistics.addThroughput(
         window,
         now,
@@ -152,6 +162,21 @@ final class LogWriter {
       length += schedule.getSize(writtenRecordCount++);
     }
     return length;
+  }
+
+  private void recordIfSlow(long now) {
+    long readyTime = Math.max(previousBatchEnd, getDueTime(flushedRecordCount));
+    previousBatchEnd = now;
+    if (now - readyTime > slowFlushNanos && window.contains(readyTime)) {
+      file.slowFlushes.addFlush(
+          new SlowFlushes.Flush(
+              readyTime,
+              batchStart,
+              now,
+              file.flushedLength,
+              file.writtenLength,
+              file.flushedLength == file.headerLength));
+    }
   }
 
   private void switchFile() {

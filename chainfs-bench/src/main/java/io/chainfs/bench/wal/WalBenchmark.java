@@ -165,6 +165,14 @@ public final class WalBenchmark {
             .putPercentiles("flush_call_ms", result.flushLatency)
             .put("longest_stall_ms", result.flushLatency.getMaxValue() / 1e3);
     usage.addFiguresTo(report, result, window);
+    report.put(
+        "driver_pauses",
+        new Report()
+            .put("max_ms", result.maxDriverPauseNanos / 1e6)
+            .put("percent", result.totalDriverPauseNanos / 1e7 / seconds / options.processCount));
+    if (options.slowFlushThreshold != null) {
+      report.put("slow_flushes", result.explanation.createReport());
+    }
     if (options.followerCount > 0) {
       report.putPercentiles("follower_latency_ms", result.followerLatency);
     }

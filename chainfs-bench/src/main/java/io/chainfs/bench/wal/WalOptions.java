@@ -264,6 +264,12 @@ final class WalOptions implements Serializable {
       description = "Write the latencies in microseconds as an HdrHistogram log.")
   transient @Nullable Path histogramFile;
 
+  @Option(
+      names = "--explain-above",
+      paramLabel = "DURATION",
+      description = "Attribute the time in flushes that take longer than this to their causes.")
+  @Nullable Duration slowFlushThreshold;
+
   void validate() {
     checkRange("--writers", writerCount, 1, 100_000);
     checkRange("--processes", processCount, 1, Math.min(writerCount, 2000));

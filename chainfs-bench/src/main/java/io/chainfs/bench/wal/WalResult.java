@@ -1,6 +1,7 @@
 package io.chainfs.bench.wal;
 
 import io.chainfs.bench.backend.RecoveryEvent;
+import io.chainfs.bench.explain.Explanation;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.Histograms;
 import java.io.Serializable;
@@ -19,6 +20,9 @@ final class WalResult implements Serializable {
   final List<RecoveryEvent> recoveries = new ArrayList<>();
   final ErrorLog errors = new ErrorLog();
   final Timeline timeline;
+  final Explanation explanation = new Explanation();
+  long maxDriverPauseNanos;
+  long totalDriverPauseNanos;
   long worstWriterP99Micros;
   long flushCount;
   long recordCount;
@@ -38,6 +42,9 @@ final class WalResult implements Serializable {
     errors.addAll(other.errors);
     timeline.addAll(other.timeline);
     worstWriterP99Micros = Math.max(worstWriterP99Micros, other.worstWriterP99Micros);
+    explanation.addAll(other.explanation);
+    maxDriverPauseNanos = Math.max(maxDriverPauseNanos, other.maxDriverPauseNanos);
+    totalDriverPauseNanos += other.totalDriverPauseNanos;
     flushCount += other.flushCount;
     recordCount += other.recordCount;
     byteCount += other.byteCount;

@@ -63,6 +63,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private long downstreamSendLimit;
   private int downstreamFlags;
   private long downstreamTimings;
+  private long creditExhaustedNanos;
 
   ChainStream(Context context, OpenStream request, ActiveReplica active, UpstreamLink upstream) {
     this.context = context;
@@ -147,6 +148,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     }
     if (appender.getReceivedLength() >= sendLimit) {
       flushTimer.recordExhaustedCredit();
+      creditExhaustedNanos = context.loop().nanoTime();
     }
     if (window.recordUse(getUnackedBytes())) {
       requestAck();
@@ -232,6 +234,15 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     sendLimit =
         Math.min(windowStart + (creditWithheld ? 0 : window.grantBytes()), downstreamSendLimit);
     highestSendLimit = Math.max(highestSendLimit, sendLimit);
+    if (creditExhaustedNanos != 0 && sendLimit > appender.getReceivedLength()) {
+      if (memberIndex == 0 && !bulk) {
+        context
+            .statistics()
+            .recordCreditWait(
+                pipeline.getBlockId(), creditExhaustedNanos, context.loop().nanoTime());
+      }
+      creditExhaustedNanos = 0;
+    }
     int flags =
         downstreamFlags | leavingMemberMask | (appender.isCopying() ? AckFrames.COPYING : 0);
 

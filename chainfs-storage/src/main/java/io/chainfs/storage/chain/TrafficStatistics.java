@@ -1,6 +1,8 @@
 package io.chainfs.storage.chain;
 
 import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.protocol.message.Stall;
+import io.chainfs.storage.stall.StallHistory;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import org.HdrHistogram.Histogram;
@@ -8,6 +10,7 @@ import org.HdrHistogram.Histogram;
 /** Counts a shard's packets and flush latencies, for heartbeats and metrics. */
 public final class TrafficStatistics {
   private final Histogram flushLatencyMicros = new Histogram(2);
+  private final StallHistory stalls;
   private final Counter packets;
   private final Counter flushes;
   private final Counter receivedBytes;
@@ -17,7 +20,8 @@ public final class TrafficStatistics {
   private long totalPacketCount;
   private long byteCount;
 
-  public TrafficStatistics(MeterRegistry meters) {
+  public TrafficStatistics(MeterRegistry meters, StallHistory stalls) {
+    this.stalls = stalls;
     flushes = meters.counter("chainfs.storage.flushes");
     packets = meters.counter("chainfs.storage.packets");
     receivedBytes = meters.counter("chainfs.storage.received.bytes");
@@ -36,6 +40,10 @@ public final class TrafficStatistics {
 
   void recordCorruptPacket() {
     corruptPackets.increment();
+  }
+
+  void recordCreditWait(long blockId, long startNanos, long endNanos) {
+    stalls.recordStall(Stall.Cause.CREDIT, blockId, startNanos, endNanos);
   }
 
   void recordFlushLatency(long nanos) {

@@ -2,11 +2,13 @@ package io.chainfs.storage.log;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.protocol.message.Stall;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.DiskFile;
 import io.chainfs.storage.disk.ResourceExhaustedException;
 import io.chainfs.storage.disk.RetryableIoException;
+import io.chainfs.storage.stall.StallHistory;
 import io.chainfs.storage.volume.Volume;
 import io.chainfs.transport.EventLoop;
 import io.micrometer.core.instrument.Counter;
@@ -75,6 +77,7 @@ public final class SegmentedLog {
   private boolean sequenceRunning;
   private boolean waiting;
   private long waitStartNanos;
+  private final StallHistory stalls = new StallHistory();
   private int intervalSyncCount;
   private long intervalSyncNanos;
 
@@ -265,6 +268,10 @@ public final class SegmentedLog {
         closedSequence);
   }
 
+  public StallHistory getStallHistory() {
+    return stalls;
+  }
+
   /** Sets the sync fields and starts a new measurement interval. */
   public void collectLoad(NodeLoad.Builder load) {
     long meanNanos = intervalSyncCount == 0 ? 0 : intervalSyncNanos / intervalSyncCount;
@@ -369,6 +376,7 @@ public final class SegmentedLog {
     Batch batch = closedBatches.remove();
     waiting = false;
     durableSequence = batch.getSequence();
+    stalls.recordStall(Stall.Cause.DISK, 0, waitStartNanos, endNanos);
     intervalSyncCount++;
     intervalSyncNanos += endNanos - waitStartNanos;
     syncTimer.record(endNanos - waitStartNanos, TimeUnit.NANOSECONDS);

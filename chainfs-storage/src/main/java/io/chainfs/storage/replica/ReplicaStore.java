@@ -2,6 +2,7 @@ package io.chainfs.storage.replica;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.storage.stall.StallHistory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,9 @@ public interface ReplicaStore {
 
   /** Sets the space, replica, disk and sync fields, and starts a new measurement interval. */
   void collectLoad(NodeLoad.Builder load);
+
+  /** Contains the slow journal writes. The shard adds its other stalls. */
+  StallHistory getStallHistory();
 
   /** Finishes running I/O and releases files and buffers. */
   CompletableFuture<Void> close();

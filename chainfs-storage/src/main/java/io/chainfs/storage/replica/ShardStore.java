@@ -12,6 +12,7 @@ import io.chainfs.storage.log.LogReplay;
 import io.chainfs.storage.log.RecordHandler;
 import io.chainfs.storage.log.SegmentedLog;
 import io.chainfs.storage.replica.StoredReplica.Health;
+import io.chainfs.storage.stall.StallHistory;
 import io.chainfs.storage.volume.JournalMonitor;
 import io.chainfs.storage.volume.ReplicaFileName;
 import io.chainfs.storage.volume.Volume;
@@ -458,6 +459,11 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   @Override
   public boolean isLogSaturated() {
     return signal.isSaturated(logBudget);
+  }
+
+  @Override
+  public StallHistory getStallHistory() {
+    return log.getStallHistory();
   }
 
   @Override

@@ -39,7 +39,7 @@ final class LoadMonitor {
     this.streams = streams;
     this.links = links;
     this.statistics = statistics;
-    loopDelay = new LoopDelayMeter(loop);
+    loopDelay = new LoopDelayMeter(loop, store.getStallHistory());
     intervalStartNanos = loop.nanoTime();
   }
 

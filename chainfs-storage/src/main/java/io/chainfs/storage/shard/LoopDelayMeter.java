@@ -1,5 +1,7 @@
 package io.chainfs.storage.shard;
 
+import io.chainfs.protocol.message.Stall;
+import io.chainfs.storage.stall.StallHistory;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +12,14 @@ final class LoopDelayMeter {
   private static final Duration MIN_INTERVAL = Duration.ofMillis(4);
 
   private final EventLoop loop;
+  private final StallHistory stalls;
   private EventLoop.@Nullable Timer timer;
   private Duration interval = MIN_INTERVAL;
   private long dueNanos;
   private double squaredDelayNanos;
 
-  LoopDelayMeter(EventLoop loop) {
+  LoopDelayMeter(EventLoop loop, StallHistory stalls) {
+    this.stalls = stalls;
     this.loop = loop;
   }
 
@@ -52,6 +56,7 @@ final class LoopDelayMeter {
     long nowNanos = loop.nanoTime();
     if (timer != null && nowNanos - dueNanos > 0) {
       squaredDelayNanos += Math.pow((double) (nowNanos - dueNanos), 2);
+      stalls.recordStall(Stall.Cause.PAUSE, 0, dueNanos, nowNanos);
       dueNanos = nowNanos;
     }
   }

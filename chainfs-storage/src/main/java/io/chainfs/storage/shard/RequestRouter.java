@@ -8,6 +8,8 @@ import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.FenceReplicaRequest;
 import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
+import io.chainfs.protocol.message.ListStallsRequest;
+import io.chainfs.protocol.message.ListStallsResponse;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.ReplicaReport;
@@ -75,6 +77,7 @@ public final class RequestRouter {
     server.register(
         StorageMethods.GET_WITNESSED_HISTORY,
         (peer, request) -> completedFuture(access.getWitnessedHistory()));
+    server.register(StorageMethods.LIST_STALLS, (peer, request) -> listStalls(request));
     server.register(StorageMethods.PING, (peer, request) -> completedFuture(request));
     server.register(
         StorageMethods.CHECK_READY,
@@ -125,6 +128,17 @@ public final class RequestRouter {
                   .setHasMore(reports.size() > limit)
                   .build();
             });
+  }
+
+  private CompletableFuture<ListStallsResponse> listStalls(ListStallsRequest request) {
+    long nowNanos = localShard.getNetwork().getEventLoop().nanoTime();
+    return shards
+        .queryAll(
+            shard ->
+                shard.getStore().getStallHistory().listStalls(nowNanos - request.getMaxAgeNanos()))
+        .thenApply(
+            stalls ->
+                ListStallsResponse.newBuilder().setNowNanos(nowNanos).addAllShards(stalls).build());
   }
 
   private static CompletableFuture<Empty> toEmpty(CompletableFuture<Void> operation) {

@@ -69,7 +69,7 @@ public final class Shard {
     var copier =
         new ReplicaCopier(
             loop, rpc, environment.transferBufferBytes(), environment.repairPacer(), meters);
-    var statistics = new TrafficStatistics(meters);
+    var statistics = new TrafficStatistics(meters, store.getStallHistory());
     streams =
         new StreamService(
             loop,
