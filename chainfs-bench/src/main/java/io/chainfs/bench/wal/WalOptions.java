@@ -266,6 +266,7 @@ final class WalOptions implements Serializable {
 
   @Option(
       names = "--explain-above",
+      converter = DurationConverter.class,
       paramLabel = "DURATION",
       description = "Attribute the time in flushes that take longer than this to their causes.")
   @Nullable Duration slowFlushThreshold;
