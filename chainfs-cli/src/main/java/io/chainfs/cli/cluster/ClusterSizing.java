@@ -131,6 +131,8 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     } else {
       // The collector, gRPC and Ratis derive their thread counts from the processor count.
       jvmOptions.add("-XX:ActiveProcessorCount=" + Math.min(host.coreCount(), 8));
+      jvmOptions.addAll(CollectorOptions.CONCURRENT);
+      jvmOptions.addAll(List.of("-Xms" + Math.min(heapBytes / MIB, 256) + "m", HUGE_PAGES_OPTION));
     }
     if (!isOversubscribed(processCount, host.coreCount())) {
       jvmOptions.addAll(EARLY_COMPILATION_JVM_OPTIONS);
@@ -195,6 +197,10 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     Settings effective = Settings.of(settings).withOverrides(spec.settings());
     long directBytes = effective.get(BUFFER_SIZE) + effective.get(StoreSettings.CACHE_SIZE);
     List<String> jvmOptions = createStorageJvmOptions(heapBytes, directBytes, oversubscribed);
+    jvmOptions.addAll(
+        oversubscribed || host.coreCount() <= 2
+            ? createSerialOptions(heapBytes)
+            : createConcurrentOptions(heapBytes));
     if (isLargeCluster(spec.storageNodeCount() + spec.metadataNodeCount(), host.coreCount())) {
       jvmOptions.addAll(LARGE_CLUSTER_JVM_OPTIONS);
     }
@@ -216,25 +222,37 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
 
   private static List<String> createStorageJvmOptions(
       long heapBytes, long directBytes, boolean oversubscribed) {
-    long youngBytes = Math.min(heapBytes / 4, 64 * MIB);
-    List<String> options = new ArrayList<>();
-    // This collector needs no threads, and its pauses stay short because the live heap is small.
-    options.add("-XX:+UseSerialGC");
-    options.add("-Xmx" + heapBytes / MIB + "m");
-    options.add("-Xms" + 2 * youngBytes / MIB + "m");
-    options.add("-Xmn" + youngBytes / MIB + "m");
+    List<String> options = new ArrayList<>(List.of("-Xmx" + heapBytes / MIB + "m"));
     // The default is the heap size. This limit leaves room for socket and read buffers.
     options.add("-XX:MaxDirectMemorySize=" + (4 * directBytes / MIB + 512) + "m");
     if (oversubscribed) {
       // Otherwise every process spends CPU time and memory on optimizing the same code.
       options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1"));
     } else {
-      // Otherwise the first collections take page faults during their pauses.
+      // Otherwise flushes wait for page faults until the first collection.
       options.add("-XX:+AlwaysPreTouch");
       // The kernel frees a killed process's pages before it resets the connections.
       options.add(HUGE_PAGES_OPTION);
       options.addAll(EARLY_COMPILATION_JVM_OPTIONS);
     }
+    return options;
+  }
+
+  /** This collector needs no threads and the least memory. */
+  private static List<String> createSerialOptions(long heapBytes) {
+    long youngMebibytes = Math.min(heapBytes / MIB / 4, 64);
+    return List.of(
+        "-XX:+UseSerialGC", "-Xms" + 2 * youngMebibytes + "m", "-Xmn" + youngMebibytes + "m");
+  }
+
+  /** A pause waits for each of its threads to get a core, and has little work for them. */
+  private static List<String> createConcurrentOptions(long heapBytes) {
+    List<String> options = new ArrayList<>(CollectorOptions.CONCURRENT);
+    options.addAll(
+        List.of(
+            "-Xms" + Math.min(heapBytes / MIB, 256) + "m",
+            "-XX:ParallelGCThreads=1",
+            "-XX:ConcGCThreads=1"));
     return options;
   }
 

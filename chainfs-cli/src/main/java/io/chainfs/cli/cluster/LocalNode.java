@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -220,14 +221,15 @@ public final class LocalNode {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON_JVM_OPTIONS);
-    command.addAll(jvmOptions);
+    String userOptions = Objects.toString(System.getenv("CHAINFS_" + role + "_OPTS"), "");
+    List<String> defaults = new ArrayList<>(jvmOptions);
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.startsWith("-XX:SharedArchiveFile="))
-        .forEach(command::add);
-    String userOptions = System.getenv("CHAINFS_" + role + "_OPTS");
-    if (userOptions != null && !userOptions.isBlank()) {
-      command.addAll(List.of(userOptions.strip().split("\\s+", -1)));
-    }
+        .forEach(defaults::add);
+    command.addAll(
+        CollectorOptions.mergeOptions(
+            defaults,
+            userOptions.isBlank() ? List.of() : List.of(userOptions.strip().split("\\s+", -1))));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.add(role.getCommandName());
     command.add("--config=" + configurationFile);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import io.chainfs.config.Settings;
 import io.chainfs.storage.replica.StoreSettings;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,23 @@ class ClusterSizingTest {
 
     assertThat(storage.memoryBytes()).isLessThanOrEqualTo(100 << 20);
     assertThat(storage.threadCount()).isLessThanOrEqualTo(24);
+  }
+
+  @Test
+  void onlyNodesWithEnoughCoresCollectConcurrently() throws IOException {
+    assertThat(ClusterSizing.compute(createSpec(12), LARGE_HOST).storage().jvmOptions())
+        .contains("-XX:+UseShenandoahGC");
+    assertThat(ClusterSizing.compute(createSpec(1000), LARGE_HOST).storage().jvmOptions())
+        .contains("-XX:+UseSerialGC")
+        .doesNotContain("-XX:+UseShenandoahGC");
+  }
+
+  @Test
+  void collectorOfTheUserReplacesTheDefault() {
+    assertThat(
+            CollectorOptions.mergeOptions(
+                List.of("-XX:+UseShenandoahGC", "-Xmx1g"), List.of("-XX:+UseG1GC")))
+        .containsExactly("-Xmx1g", "-XX:+UseG1GC");
   }
 
   @Test

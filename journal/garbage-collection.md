@@ -1,0 +1,46 @@
+# Garbage collection
+
+## Problem
+
+Safepoint logs showed young collections of 35 to 60 ms on local storage nodes (serial collector), and of 86 to 172 ms on separate
+machines (G1), where they caused half of the time in slow flushes and every false rebuild. A trial of ZGC there paused for at most 6 ms.
+
+## ZGC delays the detection of a kill
+
+ZGC was the expected choice. But Linux frees a killed process's memory before it closes its sockets, and ZGC's heap is shared
+memory, which gets no huge pages under the usual `shmem_enabled=never`. Milliseconds from SIGKILL to the reset at the peer, for a JVM
+with one socket and a pre-touched heap; three runs each on a loaded host, so a diagnostic:
+
+| Heap | JDK | G1 | Shenandoah | ZGC |
+|---|---|---|---|---|
+| 512 MiB | 17 | 14, 14, 11 | 14, 13, 11 | 265, 251, 334 |
+| 4 GiB | 17 | 51, 45, 58 | 35, 39, 37 | 1,393, 1,357, 1,172 |
+| 512 MiB | 25 | 13, 20, 21 | 14, 14, 10 | 125, 113, 105 |
+| 4 GiB | 25 | 49, 42, 47 | 41, 36, 47 | 714, 677, 736 |
+
+With ZGC, a kill would look like a freeze. It also cannot share the class archive of the other commands. So servers use Shenandoah.
+The table also shows that the touched heap should be small. Shenandoah would fill all of `-Xmx` before it collects, so a cycle is
+forced every 30 s. `SoftMaxHeapSize` does the same job, but is refused if it exceeds a user's `-Xmx`, and collects without interruption
+if the live heap exceeds it.
+
+Oversubscribed local clusters and hosts with two cores keep the serial collector, which has no threads and needs the least memory.
+Their options did not change.
+
+## Measurements
+
+One run each on a separate 32-core machine: 12 nodes, 2,000 blocking writers, 12 s of warm-up and 22 s with rolls. Safepoints are
+those of all 12 nodes. Steal time rose from run to run, and throughput and CPU time follow it, so only the safepoints compare.
+
+| Nodes; driver | Steal, cores | Safepoints; over 10 ms | Longest, ms | Driver's longest safepoint, ms | Flushes/s | p99, ms |
+|---|---|---|---|---|---|---|
+| Serial; G1 | 1.0 | 459; 29 | 54, a collection | 150, `Cleanup` | 166k | 109 |
+| Shenandoah; G1 | 2.8 | 483; 19 | 55, `CleanClassLoaderDataMetaspaces` | 111, `Cleanup` | 135k | 224 |
+| Shenandoah for both | 2.2 | 512; 5 | 58, `Cleanup` | 79, `ICBufferFull` | 136k | 183 |
+| The same with `PerMethodTrapLimit=0` | 6.0 | 534; 3 | 18, `Cleanup` | 185, `Cleanup` | 106k | 108 |
+| Shenandoah for both, JDK 25 | 8.8 | 60; 0 | 8 | 76, initial mark | 83k | 177 |
+
+The wrong guess was that the collector is the whole problem. On a saturated host any safepoint waits until every running Java thread gets
+a core, and JDK 17 has one per second that only cleans inline caches. `GuaranteedSafepointInterval=60000` and `-ClassUnloading` remove
+the two kinds that were longest. A value of 0 was avoided, because older JDK 17 updates derive monitor deflation from it.
+
+A storage node's live heap was 16 to 43 MiB under these writers, so no object graph had to go.
