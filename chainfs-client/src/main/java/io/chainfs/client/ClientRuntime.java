@@ -12,6 +12,7 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.netty.NettyTransport;
+import io.chainfs.transport.relay.RelayNetwork;
 import io.chainfs.transport.rpc.PinnedNetwork;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -48,7 +49,7 @@ final class ClientRuntime {
       Setting.ofInt(
               "client.bulk.threads",
               computeDefaultThreadCount(2),
-              "Threads that receive and verify bulk reads.")
+              "Threads that send, receive and verify the bytes of bulk streams.")
           .withRange("1", "256");
   private static final long MAX_READ_AHEAD_BUDGET_BYTES = 512 << 20;
   private static final ThreadLocal<Boolean> onEventLoop = ThreadLocal.withInitial(() -> false);
@@ -56,6 +57,7 @@ final class ClientRuntime {
   private static @Nullable ClientRuntime instance;
 
   private final NettyTransport transport;
+  private final NettyTransport bulkTransport;
   private final WriteResources writeResources;
   private final ReadResources readResources;
   private final Executor workerExecutor;
@@ -73,7 +75,7 @@ final class ClientRuntime {
             ClientRuntime::handleUncaughtError);
     // The maximum heap size is also the default limit of direct memory.
     long budgetBytes = Math.min(MAX_READ_AHEAD_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8);
-    NettyTransport bulkTransport =
+    bulkTransport =
         NettyTransport.create(
             "chainfs-client-bulk", bulkThreadCount, settings, ClientRuntime::handleUncaughtError);
     readResources =
@@ -119,7 +121,7 @@ final class ClientRuntime {
   Network createNetwork(Settings settings) {
     Network network = transport.createNetwork(settings);
     network.getEventLoop().execute(() -> onEventLoop.set(true));
-    return network;
+    return new RelayNetwork(network, bulkTransport.createNetwork(settings));
   }
 
   AsyncClient createClient(PinnedNetwork network, Settings settings) {

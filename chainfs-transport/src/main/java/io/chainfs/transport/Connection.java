@@ -1,7 +1,9 @@
 package io.chainfs.transport;
 
+import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.VersionRange;
 import io.netty.buffer.ByteBuf;
+import java.util.function.IntFunction;
 
 /**
  * An ordered, reliable sequence of frames, confined to one event loop. Frames queued during one
@@ -24,6 +26,16 @@ public interface Connection {
    * so the range must not be modified afterward. The caller keeps its references and indexes.
    */
   void sendFrame(ByteBuf header, ByteBuf payload, int payloadIndex, int payloadBytes);
+
+  /**
+   * Like {@link #sendFrame}, with the header that {@code headerFactory} creates from the range's
+   * CRC32C, possibly later and on another thread.
+   */
+  default void sendChecksummedFrame(
+      IntFunction<ByteBuf> headerFactory, ByteBuf payload, int payloadIndex, int payloadBytes) {
+    int checksum = Checksums.compute(payload, payloadIndex, payloadBytes);
+    sendFrame(headerFactory.apply(checksum), payload, payloadIndex, payloadBytes);
+  }
 
   /** Returns the number of queued bytes that the socket has not yet accepted. */
   long getQueuedBytes();

@@ -14,6 +14,11 @@ public interface ConnectionHandler {
    */
   void onFrame(ByteBuf frame) throws IOException;
 
+  /** Replaces {@link #onFrame} for a packet whose checksum another thread has verified. */
+  default void onIntactPacket(ByteBuf frame) throws IOException {
+    onFrame(frame);
+  }
+
   /** Called exactly once, whichever side closed the connection. No frame follows. */
   void onClosed(ChainFsException cause);
 }

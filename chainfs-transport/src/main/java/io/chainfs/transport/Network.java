@@ -3,7 +3,9 @@ package io.chainfs.transport;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Framed connections for one event loop. All methods and callbacks run on that loop. */
 public interface Network {
@@ -14,7 +16,11 @@ public interface Network {
   }
 
   /** The owner of the accepted connections of one shard. */
-  record Acceptor(Network network, Function<Connection, ConnectionHandler> handlerFactory) {}
+  record Acceptor(Network network, Function<Connection, ConnectionHandler> handlerFactory) {
+    public Acceptor selectForClass(TrafficClass trafficClass) {
+      return network.createAcceptor(trafficClass, handlerFactory);
+    }
+  }
 
   EventLoop getEventLoop();
 
@@ -29,6 +35,17 @@ public interface Network {
 
   /** Gives each connection, once its peer is known, to the acceptor of the shard that it names. */
   Listener listen(String address, List<Acceptor> acceptors) throws IOException;
+
+  /** Returns the owner of the socket of an accepted connection whose handler runs on this loop. */
+  default Acceptor createAcceptor(
+      TrafficClass trafficClass, Function<Connection, ConnectionHandler> handlerFactory) {
+    return new Acceptor(this, handlerFactory);
+  }
+
+  /** Runs work on many bytes where it delays no flush. The result arrives on this loop. */
+  default <T> CompletableFuture<T> runBulkTask(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, Runnable::run);
+  }
 
   /** Serves all connections on this network's loop. */
   default Listener listen(String address, Function<Connection, ConnectionHandler> handlerFactory)

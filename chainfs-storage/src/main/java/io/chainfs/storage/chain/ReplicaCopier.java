@@ -3,6 +3,7 @@ package io.chainfs.storage.chain;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcClient;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -30,14 +31,14 @@ public final class ReplicaCopier {
   private final CopyQueue repairQueue;
 
   public ReplicaCopier(
-      EventLoop loop,
+      Network network,
       RpcClient rpc,
       long bufferBytes,
       RepairPacer repairPacer,
       MeterRegistry meters) {
-    this.loop = loop;
+    loop = network.getEventLoop();
     this.repairPacer = repairPacer;
-    sources = new CopySources(loop, rpc);
+    sources = new CopySources(network, rpc);
     recoveryQueue =
         new CopyQueue(
             bufferBytes, meters.counter("chainfs.storage.copied.bytes", "purpose", "recovery"));

@@ -71,12 +71,17 @@ public final class StreamService {
       @Override
       public void onFrame(ByteBuf frame) throws IOException {
         switch (frame.getByte(frame.readerIndex())) {
-          case FrameType.PACKET -> routePacket(upstream, frame);
+          case FrameType.PACKET -> routePacket(upstream, frame, /* verified= */ false);
           case FrameType.PING -> upstream.sendPong();
           case FrameType.OPEN_STREAM ->
               openStream(upstream, ControlFrames.parseMessage(frame, OpenStream.parser()));
           default -> rpcHandler.onFrame(frame);
         }
+      }
+
+      @Override
+      public void onIntactPacket(ByteBuf frame) throws IOException {
+        routePacket(upstream, frame, /* verified= */ true);
       }
 
       @Override
@@ -112,13 +117,14 @@ public final class StreamService {
     replacements.removeStream(stream);
   }
 
-  private void routePacket(UpstreamLink upstream, ByteBuf frame) throws ChainFsException {
+  private void routePacket(UpstreamLink upstream, ByteBuf frame, boolean verified)
+      throws ChainFsException {
     ChainFrames.checkHeaderLength(frame);
     ChainStream stream = streamsByStamp.get(ChainFrames.getStamp(frame));
     if (stream != null && !stream.getUpstream().equals(upstream)) {
       stream = null;
     }
-    if (!ChainFrames.isIntact(frame)) {
+    if (!verified && !ChainFrames.isIntact(frame)) {
       context.statistics().recordCorruptPacket();
       ChainFsException error =
           new ChainFsException(

@@ -17,7 +17,6 @@ public final class TrafficStatistics {
   private final Counter corruptPackets;
 
   private long packetCount;
-  private long totalPacketCount;
   private long byteCount;
 
   public TrafficStatistics(MeterRegistry meters, StallHistory stalls) {
@@ -30,12 +29,7 @@ public final class TrafficStatistics {
 
   void recordPacket(int payloadBytes) {
     packetCount++;
-    totalPacketCount++;
     byteCount += payloadBytes;
-  }
-
-  public long getTotalPacketCount() {
-    return totalPacketCount;
   }
 
   void recordCorruptPacket() {

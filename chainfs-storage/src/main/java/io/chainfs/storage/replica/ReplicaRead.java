@@ -16,6 +16,7 @@ import io.chainfs.storage.volume.ReplicaFileName;
 import io.chainfs.storage.volume.WorkClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -49,9 +50,9 @@ final class ReplicaRead implements Disk.Task {
   private final @Nullable LogRange logged;
   private final int[] pendingChecksums;
   private final RetainedRange buffered;
-  private final ByteBuf data;
-  private final ByteBuffer dataView;
+  private final ByteBufAllocator allocator;
   private final CompletableFuture<Chunks> result;
+  private ByteBuf data = Unpooled.EMPTY_BUFFER;
   private int[] checksums = ReplicaFile.NO_CHECKSUMS;
 
   ReplicaRead(StoredReplica replica, Request request, ByteBufAllocator allocator, long storageId) {
@@ -87,8 +88,7 @@ final class ReplicaRead implements Disk.Task {
       pendingChecksums = content.pendingChecksums;
       buffered = content.buffer.retainRange(Math.max(start, fileEnd), end);
     }
-    data = allocator.buffer(end - start, end - start);
-    dataView = data.nioBuffer(0, end - start).slice();
+    this.allocator = allocator;
   }
 
   boolean needsFile() {
@@ -101,17 +101,18 @@ final class ReplicaRead implements Disk.Task {
 
   @Override
   public void run(Directory directory) throws IOException {
+    ByteBuffer dataView = allocateData();
     if (logged != null) {
       logged.readBytes(dataView.slice(logged.getStart() - start, logged.getLength()));
     }
     if (!needsFile()) {
-      finishData();
+      finishData(dataView);
       return;
     }
     try (DiskFile diskFile = openFile(directory)) {
       ReplicaFile file = new ReplicaFile(diskFile, storageId, name);
       file.readData(start, dataView.slice(0, fileEnd - start));
-      finishData();
+      finishData(dataView);
       file.verifyChecksums(start, fileEnd, checksums, fileLength, pendingChecksums);
       if (finalized && resultEnd == name.length()) {
         file.verifyFooter();
@@ -131,8 +132,19 @@ final class ReplicaRead implements Disk.Task {
     }
   }
 
+  /** Replaces {@link #run} if the read needs neither the file nor the log. */
+  void readFromMemory() {
+    finishData(allocateData());
+  }
+
+  /** Not in the constructor, because new memory for a large read would stall the event loop. */
+  private ByteBuffer allocateData() {
+    data = allocator.buffer(end - start, end - start);
+    return data.nioBuffer(0, end - start).slice();
+  }
+
   /** Adds the buffered bytes and computes all checksums. */
-  void finishData() {
+  private void finishData(ByteBuffer dataView) {
     int index = buffered.getStart() - start;
     for (ByteBuffer view : buffered.getViews()) {
       dataView.put(index, view, view.position(), view.remaining());

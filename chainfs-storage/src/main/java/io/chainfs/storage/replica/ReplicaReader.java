@@ -1,7 +1,6 @@
 package io.chainfs.storage.replica;
 
 import io.chainfs.storage.disk.Disk;
-import io.chainfs.storage.volume.FairQueue;
 import io.chainfs.storage.volume.Volume;
 import io.chainfs.storage.volume.WorkClass;
 import io.chainfs.transport.EventLoop;
@@ -15,19 +14,6 @@ final class ReplicaReader {
   private static final int MAX_INLINE_BYTES = 64 << 10;
 
   private static final int MIN_BULK_BYTES = 256 << 10;
-
-  /** Counts as a read at 1 GB/s even from the page cache, because sending it delays flushes too. */
-  private record BulkRead(ReplicaRead read, int byteCount) implements FairQueue.TaskFactory {
-    @Override
-    public Disk.Task createTask() {
-      return read;
-    }
-
-    @Override
-    public long getMinDurationNanos() {
-      return byteCount;
-    }
-  }
 
   private final EventLoop loop;
   private final ByteBufAllocator allocator;
@@ -50,10 +36,7 @@ final class ReplicaReader {
     if (replica.getWriter() == null
         && request.workClass() == WorkClass.READ
         && request.length() >= MIN_BULK_BYTES) {
-      replica
-          .getPartition()
-          .getVolume()
-          .submit(loop, WorkClass.BULK_READ, new BulkRead(read, request.length()));
+      replica.getPartition().getVolume().submit(loop, WorkClass.BULK_READ, () -> read);
     } else if (read.needsFile()) {
       replica.getPartition().getVolume().submit(loop, request.workClass(), () -> read);
     } else if (read.needsLog()) {
@@ -61,7 +44,7 @@ final class ReplicaReader {
     } else if (request.length() > MAX_INLINE_BYTES) {
       logVolume.getDisk().submit(loop, Disk.Queue.READ, read);
     } else {
-      read.finishData();
+      read.readFromMemory();
       loop.execute(() -> read.complete(null));
     }
   }

@@ -56,7 +56,7 @@ public final class StorageServer implements AutoCloseable {
       throws IOException {
     this.transport = transport;
     this.termination = termination;
-    Network network = transport.createNetwork(settings);
+    Network network = transport.createNetworkWithBulkLoop(settings);
     loop = network.getEventLoop();
     CompletableFuture<StorageNode> startedNode = new CompletableFuture<>();
     http =
@@ -71,7 +71,7 @@ public final class StorageServer implements AutoCloseable {
     IntFunction<EventLoop> loops =
         index -> {
           while (networks.size() <= index) {
-            networks.add(transport.createNetwork(settings));
+            networks.add(transport.createNetworkWithBulkLoop(settings));
           }
           return networks.get(index).getEventLoop();
         };

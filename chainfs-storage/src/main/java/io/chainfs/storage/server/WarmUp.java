@@ -97,7 +97,7 @@ final class WarmUp implements Shard.Listener {
                 1,
                 settings,
                 error -> logger.warn("Uncaught error in the warm-up", error))) {
-      WarmUp warmUp = new WarmUp(transport.createNetwork(settings), stepTimeout);
+      WarmUp warmUp = new WarmUp(transport.createNetworkWithBulkLoop(settings), stepTimeout);
       try {
         for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
           warmUp.startShard(

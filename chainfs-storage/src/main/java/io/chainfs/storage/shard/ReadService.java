@@ -2,7 +2,6 @@ package io.chainfs.storage.shard;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
-import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ChecksumReplicaResponse;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
@@ -29,15 +28,8 @@ public final class ReadService {
   private final AccessControl access;
   private final ReplicaTable replicas;
   private final Counter readBytes;
-  private final BulkReadPacer pacer;
 
-  ReadService(
-      EventLoop loop,
-      AccessControl access,
-      ReplicaTable replicas,
-      BulkReadPacer pacer,
-      MeterRegistry meters) {
-    this.pacer = pacer;
+  ReadService(EventLoop loop, AccessControl access, ReplicaTable replicas, MeterRegistry meters) {
     this.loop = loop;
     this.access = access;
     this.replicas = replicas;
@@ -78,27 +70,6 @@ public final class ReadService {
       PeerIdentity peer, ReadReplicaRequest request) throws ChainFsException {
     access.checkRead(peer, request.getBlockId(), request.getToken());
     checkRange(request);
-    Duration delay =
-        request.getCopy() && peer.role() == Role.NODE
-            ? Duration.ZERO
-            : pacer.reserveDelay(request.getLength());
-    if (delay.isZero()) {
-      return startRead(request);
-    }
-    return loop.sleep(delay)
-        .thenCompose(
-            elapsed -> {
-              try {
-                access.checkServing();
-                return startRead(request);
-              } catch (ChainFsException e) {
-                return CompletableFuture.failedFuture(e);
-              }
-            });
-  }
-
-  private CompletableFuture<RpcReply<ReadReplicaResponse>> startRead(ReadReplicaRequest request)
-      throws ChainFsException {
     long offset = request.getOffset();
     int length = request.getLength();
     Replica replica = getReplicaOfBlock(request.getReplicaId(), request.getBlockId());

@@ -68,7 +68,7 @@ public final class Shard {
     flowControl = new FlowControl(environment.transferBufferBytes());
     var copier =
         new ReplicaCopier(
-            loop, rpc, environment.transferBufferBytes(), environment.repairPacer(), meters);
+            network, rpc, environment.transferBufferBytes(), environment.repairPacer(), meters);
     var statistics = new TrafficStatistics(meters, store.getStallHistory());
     streams =
         new StreamService(
@@ -81,13 +81,7 @@ public final class Shard {
             statistics,
             shardIndex,
             environment.shardCount());
-    reads =
-        new ReadService(
-            loop,
-            access,
-            replicas,
-            new BulkReadPacer(loop, statistics::getTotalPacketCount),
-            meters);
+    reads = new ReadService(loop, access, replicas, meters);
     commands = new CommandService(access, store, replicas, copier);
     monitor = new LoadMonitor(loop, store, streams, links, statistics);
   }

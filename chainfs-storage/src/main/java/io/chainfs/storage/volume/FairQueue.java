@@ -28,11 +28,6 @@ public final class FairQueue {
   public interface TaskFactory {
     /** Runs on the submitter's loop. Returns null if the work has become unnecessary. */
     Disk.@Nullable Task createTask();
-
-    /** Returns the least duration that is charged for the task. */
-    default long getMinDurationNanos() {
-      return 0;
-    }
   }
 
   private static final int LOG_WEIGHT = 100;
@@ -235,7 +230,7 @@ public final class FairQueue {
 
     @Override
     public void complete(@Nullable IOException error) {
-      chargeRequest(this, Math.max(endNanos - startNanos, factory.getMinDurationNanos()));
+      chargeRequest(this, endNanos - startNanos);
       // The task's successor is queued first, so that it competes for the thread.
       Objects.requireNonNull(task).complete(error == null ? null : volume.translateError(error));
       dispatchRequests(loop);

@@ -58,7 +58,7 @@ class ReplicaCopierTest {
     simulation.await(store.completeRegistration("cluster", store.getDurableSequence() + 1));
     var copier =
         new ReplicaCopier(
-            target.getEventLoop(),
+            target,
             new RpcClient(target),
             32 << 20,
             new RepairPacer(target.getEventLoop(), () -> 1 << 20),

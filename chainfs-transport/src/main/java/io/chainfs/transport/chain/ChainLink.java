@@ -83,15 +83,21 @@ public final class ChainLink implements ConnectionHandler {
   /** Sends a range of {@code payload}, under the rules of {@link Connection#sendFrame}. */
   public void sendPacket(
       long stamp, int flags, long offset, ByteBuf payload, int payloadIndex, int payloadBytes) {
-    int checksum = Checksums.compute(payload, payloadIndex, payloadBytes);
     if (payloadBytes <= Connection.MAX_COPIED_PAYLOAD_BYTES) {
+      int checksum = Checksums.compute(payload, payloadIndex, payloadBytes);
       ByteBuf frame = connection.appendFrame(ChainFrames.HEADER_BYTES + payloadBytes);
       ChainFrames.writePacketHeader(frame, flags, stamp, offset, checksum);
       frame.writeBytes(payload, payloadIndex, payloadBytes);
     } else {
-      ByteBuf header = Unpooled.wrappedBuffer(new byte[ChainFrames.HEADER_BYTES]).clear();
-      ChainFrames.writePacketHeader(header, flags, stamp, offset, checksum);
-      connection.sendFrame(header, payload, payloadIndex, payloadBytes);
+      connection.sendChecksummedFrame(
+          checksum -> {
+            ByteBuf header = Unpooled.wrappedBuffer(new byte[ChainFrames.HEADER_BYTES]).clear();
+            ChainFrames.writePacketHeader(header, flags, stamp, offset, checksum);
+            return header;
+          },
+          payload,
+          payloadIndex,
+          payloadBytes);
     }
     liveness.startWatching();
   }

@@ -141,7 +141,8 @@ final class NettyNetwork implements Network {
       timer.cancel();
       connection.getSocket().setTrafficClass(hello.trafficClass());
       // A peer may know the shard count of an earlier node at this address.
-      Acceptor acceptor = acceptors.get(hello.shardIndex() % acceptors.size());
+      Acceptor acceptor =
+          acceptors.get(hello.shardIndex() % acceptors.size()).selectForClass(hello.trafficClass());
       NettyEventLoop ownerLoop = (NettyEventLoop) acceptor.network().getEventLoop();
       if (ownerLoop == eventLoop) {
         connection.setHandler(acceptor.handlerFactory().apply(connection));

@@ -3,6 +3,7 @@ package io.chainfs.transport.netty;
 import io.chainfs.config.Settings;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.relay.RelayNetwork;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
 import io.netty.util.ResourceLeakDetector;
@@ -11,10 +12,12 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -46,6 +49,8 @@ public final class NettyTransport implements AutoCloseable {
   private final int loopCount;
   private final Supplier<NettyEventLoop> loopFactory;
   private final Map<Integer, NettyEventLoop> loops = new ConcurrentHashMap<>();
+  private final Supplier<NettyEventLoop> bulkLoopFactory;
+  private final List<NettyEventLoop> bulkLoops = new CopyOnWriteArrayList<>();
 
   /** Serves HTTP and trims the buffer cache. */
   private final NettyEventLoop backgroundLoop;
@@ -73,6 +78,7 @@ public final class NettyTransport implements AutoCloseable {
             this::scheduleBufferTrim);
     this.loopCount = loopCount;
     loopFactory = createLoopFactory(threadName, uncaughtErrorHandler);
+    bulkLoopFactory = createLoopFactory(threadName + "-bulk", uncaughtErrorHandler);
     backgroundLoop = createLoopFactory(threadName + "-background", uncaughtErrorHandler).get();
     resolverExecutor =
         new ThreadPoolExecutor(
@@ -120,6 +126,13 @@ public final class NettyTransport implements AutoCloseable {
         settings);
   }
 
+  /** Like {@link #createNetwork}, with a new loop for the sockets of its bulk connections. */
+  public Network createNetworkWithBulkLoop(Settings settings) {
+    NettyEventLoop bulkLoop = bulkLoopFactory.get();
+    bulkLoops.add(bulkLoop);
+    return new RelayNetwork(createNetwork(settings), new NettyNetwork(this, bulkLoop, settings));
+  }
+
   /** Serves another protocol on a thread of its own, under the same TLS rules as every listener. */
   public Network.Listener listenWithPipeline(
       String address, Settings settings, int maxConnections, Consumer<ChannelPipeline> initializer)
@@ -160,7 +173,9 @@ public final class NettyTransport implements AutoCloseable {
     resolverExecutor.shutdownNow();
     tlsContexts.values().forEach(TlsContext::close);
     List<NettyEventLoop> allLoops =
-        Stream.concat(loops.values().stream(), Stream.of(backgroundLoop)).toList();
+        Stream.of(loops.values(), bulkLoops, List.of(backgroundLoop))
+            .flatMap(Collection::stream)
+            .toList();
     List<? extends Future<?>> terminations =
         allLoops.stream().map(NettyEventLoop::shutDown).toList();
     if (allLoops.stream().noneMatch(NettyEventLoop::inEventLoop)) {

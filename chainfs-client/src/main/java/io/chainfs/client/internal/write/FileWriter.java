@@ -90,22 +90,22 @@ public final class FileWriter {
     blocks.getResult().whenComplete((finalLength, error) -> onFinished(error));
   }
 
-  /** Copies as many bytes as the window accepts, possibly none, and returns their count. */
+  /**
+   * Copies as many bytes as the window accepts, possibly none, and returns their count. Unlike the
+   * other methods, it must not run in two threads at once.
+   */
   public int write(ByteBuffer source) throws ChainFsException {
+    requireOpen();
     int byteCount;
+    try {
+      byteCount = buffer.append(source);
+    } catch (OutOfMemoryError e) {
+      // An allocation may fail after some of the bytes were copied.
+      updateLength();
+      throw e;
+    }
     synchronized (buffer) {
-      if (failure != null) {
-        throw new ChainFsException(failure.getCode(), failure.toResponse().getMessage(), failure);
-      }
-      if (closing) {
-        throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, "the output stream is closed");
-      }
-      try {
-        byteCount = buffer.append(source);
-      } finally {
-        // An allocation may fail after some of the bytes were copied.
-        length = buffer.getLength();
-      }
+      updateLength();
       classifier.recordWrite(byteCount, length - durableLength + source.remaining());
       if (source.hasRemaining()) {
         // Only acks free the buffer.
@@ -228,6 +228,25 @@ public final class FileWriter {
           .collectStatistics(nowNanos, oldest == null ? 0 : nowNanos - oldest.startNanos)
           .setFileId(blocks.getHandle().getFileId())
           .build();
+    }
+  }
+
+  private void requireOpen() throws ChainFsException {
+    synchronized (buffer) {
+      if (failure != null) {
+        throw new ChainFsException(failure.getCode(), failure.toResponse().getMessage(), failure);
+      }
+      if (closing) {
+        throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, "the output stream is closed");
+      }
+    }
+  }
+
+  /** Adds the appended bytes to the file, unless the stream has ended during their copy. */
+  private void updateLength() throws ChainFsException {
+    synchronized (buffer) {
+      requireOpen();
+      length = buffer.getLength();
     }
   }
 

@@ -50,6 +50,10 @@ final class WriteBuffer {
   /** The appenders' own view of the last segment, because a ByteBuf is not thread-safe. */
   private ByteBuffer appendView = ByteBuffer.allocate(0);
 
+  /** While set, only the appender may change {@code appendView} or free the last segment. */
+  private boolean appending;
+
+  private boolean released;
   private long allocatedBytes;
   private long discardedLength;
   private long length;
@@ -64,20 +68,43 @@ final class WriteBuffer {
     budget.addStream();
   }
 
-  /** Copies as many bytes as fit and returns their count. */
-  synchronized int append(ByteBuffer source) {
+  /**
+   * Copies as many bytes as fit and returns their count. One thread appends at a time. It allocates
+   * and copies outside the monitor, for which the event loop would otherwise wait.
+   */
+  int append(ByteBuffer source) {
+    if (!source.hasRemaining() || !startAppend()) {
+      return 0;
+    }
     int initialPosition = source.position();
-    while (source.hasRemaining() && isWritable()) {
-      if (!appendView.hasRemaining()) {
-        addSegment(source.remaining());
+    try {
+      while (source.hasRemaining() && (appendView.hasRemaining() || tryAddSegment(source))) {
+        int byteCount = Math.min(source.remaining(), appendView.remaining());
+        appendView.put(appendView.position(), source, source.position(), byteCount);
+        source.position(source.position() + byteCount);
+        addLength(byteCount);
       }
-      int byteCount = Math.min(source.remaining(), appendView.remaining());
-      appendView.put(appendView.position(), source, source.position(), byteCount);
-      appendView.position(appendView.position() + byteCount);
-      source.position(source.position() + byteCount);
-      length += byteCount;
+    } finally {
+      finishAppend();
     }
     return source.position() - initialPosition;
+  }
+
+  private synchronized boolean startAppend() {
+    appending = !released;
+    return appending;
+  }
+
+  private synchronized void addLength(int byteCount) {
+    appendView.position(appendView.position() + byteCount);
+    length += byteCount;
+  }
+
+  private synchronized void finishAppend() {
+    appending = false;
+    if (released) {
+      release();
+    }
   }
 
   synchronized long getLength() {
@@ -107,7 +134,7 @@ final class WriteBuffer {
     while (!segments.isEmpty() && segments.getFirst().getEndOffset() <= fileOffset) {
       removeSegment();
     }
-    if (fileOffset != length || segments.isEmpty()) {
+    if (fileOffset != length || segments.isEmpty() || appending) {
       return;
     }
     // A log reuses the same few cache lines, and an idle stream keeps no large segment.
@@ -121,8 +148,12 @@ final class WriteBuffer {
     }
   }
 
-  /** Releases all segments. No append may follow. */
+  /** Releases all segments, at the end of the running append if there is one. */
   synchronized void release() {
+    released = true;
+    if (appending) {
+      return;
+    }
     appendView = ByteBuffer.allocate(0);
     discardBefore(Long.MAX_VALUE);
     budget.removeStream();
@@ -139,18 +170,30 @@ final class WriteBuffer {
     allocatedBytes += byteCount;
   }
 
+  private boolean tryAddSegment(ByteBuffer source) {
+    int capacity = chooseSegmentBytes(source.remaining());
+    if (capacity > 0) {
+      addSegment(allocator.ioBuffer(capacity, capacity).writerIndex(capacity));
+    }
+    return capacity > 0;
+  }
+
   /**
    * Segments grow with the backlog, so a log holds little memory and a stream has large packets.
+   * Returns 0 if the window is full.
    */
-  private void addSegment(int pendingBytes) {
+  private synchronized int chooseSegmentBytes(int pendingBytes) {
     long backlogBytes = Math.min(length - discardedLength + pendingBytes, windowBytes / 2);
     long limitBytes = Math.min(MAX_SEGMENT_BYTES, budget.getAvailableBytes(allocatedBytes));
-    int capacity =
-        Integer.highestOneBit(
-            (int) Math.max(MIN_SEGMENT_BYTES, Math.min(limitBytes, backlogBytes)));
-    ByteBuf data = allocator.ioBuffer(capacity, capacity).writerIndex(capacity);
-    addAllocatedBytes(capacity);
-    appendView = data.nioBuffer(0, capacity);
+    return isWritable()
+        ? Integer.highestOneBit(
+            (int) Math.max(MIN_SEGMENT_BYTES, Math.min(limitBytes, backlogBytes)))
+        : 0;
+  }
+
+  private synchronized void addSegment(ByteBuf data) {
+    addAllocatedBytes(data.writerIndex());
+    appendView = data.nioBuffer(0, data.writerIndex());
     segments.addLast(new Segment(length, data));
   }
 }
