@@ -10,7 +10,6 @@ import io.chainfs.transport.PeerIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -106,8 +105,9 @@ final class NettyConnection implements Connection {
     socketCloser = socket::close;
   }
 
-  void setConnectAttempt(CompletableFuture<?> attempt) {
-    socketCloser = () -> attempt.cancel(false);
+  /** Sets what ends the setup if the connection is closed before it has a socket. */
+  void setSetupCanceler(Runnable canceler) {
+    socketCloser = canceler;
   }
 
   NettyEventLoop getEventLoop() {
@@ -131,6 +131,11 @@ final class NettyConnection implements Connection {
     writable = true;
 
     scheduleWrite();
+  }
+
+  /** Writes the queued frames now, because another loop is about to take the socket. */
+  void flushFrames() {
+    writeQueuedFrames(Long.MAX_VALUE);
   }
 
   void deliverFrame(ByteBuf frame) {

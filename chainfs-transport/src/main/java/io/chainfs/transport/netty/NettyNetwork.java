@@ -14,14 +14,20 @@ import io.chainfs.transport.TrafficClass;
 import io.chainfs.transport.TransportSettings;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** TCP connections for one event loop and one identity. */
+/**
+ * TCP connections for one event loop and one identity. Under TLS a socket starts on a handshake
+ * loop, and moves to its owner's loop when it is ready for frames.
+ */
 final class NettyNetwork implements Network {
 
   private final NettyTransport transport;
@@ -68,12 +74,37 @@ final class NettyNetwork implements Network {
     connection.setWireVersion(wireVersions.min());
     new Hello(wireVersions, trafficClass, Shards.parseShardIndex(address), userName)
         .send(connection);
-    SocketConnector connector = new SocketConnector(transport, eventLoop);
-    connection.setConnectAttempt(connector.getResult());
+    if (tls == null) {
+      connectSocket(connection, address, trafficClass, socket -> {});
+      return connection;
+    }
+    NettyEventLoop handshakeLoop = transport.selectHandshakeLoop();
+    NettyConnection setup =
+        new NettyConnection(handshakeLoop, unused -> new SetupHandler(connection));
+    connection.setSetupCanceler(() -> handshakeLoop.tryExecute(setup::close));
+    handshakeLoop.tryExecute(
+        () ->
+            connectSocket(
+                setup,
+                address,
+                trafficClass,
+                socket -> socket.transferTo(connection, unused -> handler)));
+    return connection;
+  }
+
+  /** Runs on the loop of {@code connection}. */
+  private void connectSocket(
+      NettyConnection connection,
+      String address,
+      TrafficClass trafficClass,
+      Consumer<SocketHandler> handshakeListener) {
+    NettyEventLoop loop = connection.getEventLoop();
+    SocketConnector connector = new SocketConnector(transport, loop);
+    connection.setSetupCanceler(() -> connector.getResult().cancel(false));
     connector
         .getResult()
         .whenComplete(
-            eventLoop.guardCallback(
+            loop.guardCallback(
                 (channel, error) -> {
                   if (error != null) {
                     connection.close(SocketHandler.translateError(error));
@@ -81,6 +112,7 @@ final class NettyNetwork implements Network {
                   }
                   SocketHandler socket = new SocketHandler(channel, connection);
                   socket.setTrafficClass(trafficClass);
+                  socket.setHandshakeListener(() -> handshakeListener.accept(socket));
                   socket.install(
                       transport.getBackend(),
                       tls == null ? null : tls.createClientHandler(getAllocator()));
@@ -90,7 +122,6 @@ final class NettyNetwork implements Network {
     } catch (ChainFsException e) {
       connection.close(e);
     }
-    return connection;
   }
 
   @Override
@@ -100,15 +131,39 @@ final class NettyNetwork implements Network {
         eventLoop,
         Addresses.resolveListenAddress(address, settings),
         settings.get(TransportSettings.MAX_CONNECTIONS),
-        channel -> {
-          NettyConnection connection =
-              new NettyConnection(eventLoop, accepted -> new HelloHandler(accepted, acceptors));
-          new SocketHandler(channel, connection)
-              .install(
-                  transport.getBackend(),
-                  tls == null ? null : tls.createServerHandler(getAllocator()));
-          eventLoop.register(channel);
-        });
+        channel -> acceptChannel(channel, acceptors));
+  }
+
+  private void acceptChannel(Channel channel, List<Acceptor> acceptors) {
+    NettyEventLoop loop = tls == null ? eventLoop : transport.selectHandshakeLoop();
+    channel
+        .pipeline()
+        .addLast(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel registered) {
+                NettyConnection connection =
+                    new NettyConnection(loop, accepted -> new HelloHandler(accepted, acceptors));
+                new SocketHandler(registered, connection)
+                    .install(
+                        transport.getBackend(),
+                        tls == null ? null : tls.createServerHandler(getAllocator()));
+              }
+            });
+    loop.register(channel);
+  }
+
+  /** Passes the failure of an outgoing socket from its handshake loop to {@code owner}. */
+  private record SetupHandler(NettyConnection owner) implements ConnectionHandler {
+    @Override
+    public void onFrame(ByteBuf frame) throws IOException {
+      throw new IOException("a frame arrived before the end of the TLS handshake");
+    }
+
+    @Override
+    public void onClosed(ChainFsException cause) {
+      owner.getEventLoop().tryExecute(() -> owner.close(cause));
+    }
   }
 
   /** Handles an accepted connection until its HELLO frame has arrived. */
@@ -123,7 +178,7 @@ final class NettyNetwork implements Network {
     HelloHandler(NettyConnection connection, List<Acceptor> acceptors) {
       this.connection = connection;
       this.acceptors = acceptors;
-      this.timer = eventLoop.schedule(TIMEOUT, connection::close);
+      this.timer = connection.getEventLoop().schedule(TIMEOUT, connection::close);
     }
 
     @Override
@@ -144,11 +199,10 @@ final class NettyNetwork implements Network {
       Acceptor acceptor =
           acceptors.get(hello.shardIndex() % acceptors.size()).selectForClass(hello.trafficClass());
       NettyEventLoop ownerLoop = (NettyEventLoop) acceptor.network().getEventLoop();
-      if (ownerLoop == eventLoop) {
+      if (ownerLoop == connection.getEventLoop()) {
         connection.setHandler(acceptor.handlerFactory().apply(connection));
       } else {
         NettyConnection owner = new NettyConnection(ownerLoop, unused -> this);
-        owner.setPeer(connection.getPeer());
         owner.setWireVersion(connection.getWireVersion());
         connection.getSocket().transferTo(owner, acceptor.handlerFactory());
       }

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class NettyTransport implements AutoCloseable {
   private static final long MAX_BUFFER_CACHE_BYTES = 256 << 20;
   private static final Duration BUFFER_TRIM_INTERVAL = Duration.ofSeconds(5);
+  private static final int MAX_HANDSHAKE_LOOP_COUNT = 4;
   private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int RESOLVER_IDLE_SECONDS = 10;
 
@@ -56,6 +57,13 @@ public final class NettyTransport implements AutoCloseable {
   private final NettyEventLoop backgroundLoop;
 
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
+
+  private final Supplier<NettyEventLoop> handshakeLoopFactory;
+  private final Map<Integer, NettyEventLoop> handshakeLoops = new ConcurrentHashMap<>();
+  private final AtomicInteger nextHandshakeLoopIndex = new AtomicInteger();
+  private final int handshakeLoopCount =
+      Math.min(
+          MAX_HANDSHAKE_LOOP_COUNT, Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
 
   private final ThreadPoolExecutor resolverExecutor;
   private final Map<Path, TlsContext> tlsContexts = new ConcurrentHashMap<>();
@@ -79,6 +87,7 @@ public final class NettyTransport implements AutoCloseable {
     this.loopCount = loopCount;
     loopFactory = createLoopFactory(threadName, uncaughtErrorHandler);
     bulkLoopFactory = createLoopFactory(threadName + "-bulk", uncaughtErrorHandler);
+    handshakeLoopFactory = createLoopFactory(threadName + "-handshake", uncaughtErrorHandler);
     backgroundLoop = createLoopFactory(threadName + "-background", uncaughtErrorHandler).get();
     resolverExecutor =
         new ThreadPoolExecutor(
@@ -173,7 +182,7 @@ public final class NettyTransport implements AutoCloseable {
     resolverExecutor.shutdownNow();
     tlsContexts.values().forEach(TlsContext::close);
     List<NettyEventLoop> allLoops =
-        Stream.of(loops.values(), bulkLoops, List.of(backgroundLoop))
+        Stream.of(loops.values(), bulkLoops, handshakeLoops.values(), List.of(backgroundLoop))
             .flatMap(Collection::stream)
             .toList();
     List<? extends Future<?>> terminations =
@@ -190,6 +199,13 @@ public final class NettyTransport implements AutoCloseable {
 
   ByteBufAllocator getAllocator() {
     return allocator;
+  }
+
+  /** Returns a loop for one TLS handshake, whose millisecond of CPU time must delay no flush. */
+  NettyEventLoop selectHandshakeLoop() {
+    return handshakeLoops.computeIfAbsent(
+        Math.floorMod(nextHandshakeLoopIndex.getAndIncrement(), handshakeLoopCount),
+        index -> handshakeLoopFactory.get());
   }
 
   Executor getResolverExecutor() {

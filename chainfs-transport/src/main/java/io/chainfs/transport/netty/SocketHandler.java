@@ -60,6 +60,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter
 
   private @Nullable TlsRecordLayer tlsRecords;
   private volatile NettyConnection connection;
+  private Runnable handshakeListener = () -> {};
 
   /** The frames that arrive while the channel moves to another loop. */
   private @Nullable List<byte[]> heldFrames;
@@ -101,6 +102,11 @@ final class SocketHandler extends ChannelInboundHandlerAdapter
     } catch (ChannelException e) {
       fail(e);
     }
+  }
+
+  /** {@code listener} runs when the TLS handshake has verified the peer. */
+  void setHandshakeListener(Runnable listener) {
+    handshakeListener = listener;
   }
 
   void setTrafficClass(TrafficClass trafficClass) {
@@ -163,26 +169,40 @@ final class SocketHandler extends ChannelInboundHandlerAdapter
     return channel.isOpen() ? Math.max(0, WATER_MARK.high() - remainingBytes) : 0;
   }
 
-  /** Moves an accepted channel to the loop of {@code owner}, which replaces its connection. */
+  /** Moves the channel to the loop of {@code owner}, which replaces its connection. */
   void transferTo(NettyConnection owner, Function<Connection, ConnectionHandler> handlerFactory) {
     heldFrames = new ArrayList<>();
+    connection.flushFrames();
+    PeerIdentity peer = connection.getPeer();
     channel
         .deregister()
         .addListener(
             deregistration -> {
-              if (checkSuccess(deregistration) && channel.isOpen()) {
-                owner.getEventLoop().tryExecute(() -> finishTransfer(owner, handlerFactory));
+              if (checkSuccess(deregistration)
+                  && channel.isOpen()
+                  && !failed
+                  && !owner
+                      .getEventLoop()
+                      .tryExecute(() -> finishTransfer(owner, peer, handlerFactory))) {
+                channel.close();
               }
             });
   }
 
   private void finishTransfer(
-      NettyConnection owner, Function<Connection, ConnectionHandler> handlerFactory) {
+      NettyConnection owner,
+      PeerIdentity peer,
+      Function<Connection, ConnectionHandler> handlerFactory) {
+    if (!owner.isOpen()) {
+      channel.close();
+      return;
+    }
     // On its own loop, a registration completes inside the call.
     if (checkSuccess(owner.getEventLoop().register(channel)) && channel.isOpen()) {
       List<byte[]> frames = requireNonNull(heldFrames);
       heldFrames = null;
       connection = owner;
+      owner.setPeer(peer);
       owner.setSocket(this);
       owner.setHandler(handlerFactory.apply(owner));
       owner.startWriting();
@@ -239,6 +259,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter
     }
     connection.setPeer(peer);
     connection.startWriting();
+    handshakeListener.run();
   }
 
   @Override

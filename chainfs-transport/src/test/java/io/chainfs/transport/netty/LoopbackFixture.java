@@ -69,6 +69,16 @@ public final class LoopbackFixture implements AutoCloseable {
     };
   }
 
+  static ConnectionHandler createIgnoringHandler() {
+    return new ConnectionHandler() {
+      @Override
+      public void onFrame(ByteBuf frame) {}
+
+      @Override
+      public void onClosed(ChainFsException cause) {}
+    };
+  }
+
   public NettyTransport getTransport() {
     return transport;
   }

@@ -1,6 +1,7 @@
 package io.chainfs.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.config.Settings;
@@ -13,10 +14,16 @@ import io.chainfs.transport.Network;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TrafficClass;
 import io.chainfs.transport.TransportSettings;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +32,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +43,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
 class MutualTlsTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
   private final LoopbackFixture fixture = new LoopbackFixture("auto");
   private final CompletableFuture<PeerIdentity> acceptedPeer = new CompletableFuture<>();
   private X509Bundle authority;
@@ -69,6 +79,78 @@ class MutualTlsTest {
         .usingRecursiveComparison()
         .ignoringFields("address", "certificateId")
         .isEqualTo(new PeerIdentity("ingest", List.of("staff", "logs"), Role.ADMIN, true));
+  }
+
+  @Test
+  void clientHandshakesWhileItsLoopIsBlocked() throws Exception {
+    Settings node = issueCertificate("CN=storage,OU=node", authority);
+    Network network = fixture.getTransport().createNetwork(node);
+    try (LoopbackFixture server = new LoopbackFixture("auto")) {
+      CompletableFuture<Channel> handshake = new CompletableFuture<>();
+      String address = LoopbackFixture.findFreeAddress();
+      server
+          .getTransport()
+          .listenWithPipeline(
+              address,
+              node,
+              1,
+              pipeline ->
+                  pipeline
+                      .get(SslHandler.class)
+                      .handshakeFuture()
+                      .addListener(done -> handshake.complete((Channel) done.getNow())));
+
+      LoopbackFixture.runOnLoop(
+          network,
+          () -> {
+            network.connect(
+                address, TrafficClass.LOW_LATENCY, LoopbackFixture.createIgnoringHandler());
+            assertThat(handshake).succeedsWithin(TIMEOUT).isNotNull();
+          });
+    }
+  }
+
+  @Test
+  void serverHandshakesWhileItsLoopIsBlocked() throws Exception {
+    Settings node = issueCertificate("CN=storage,OU=node", authority);
+    Network network = fixture.getTransport().createNetwork(node);
+    String address = LoopbackFixture.findFreeAddress();
+    network.listen(address, LoopbackFixture::createEchoHandler);
+    try (Socket socket = LoopbackFixture.openSocket(address);
+        TlsContext context =
+            TlsContext.createForJdkServer(Path.of(node.get(TransportSettings.TLS_DIRECTORY)))) {
+      // Connections are accepted in order, so the socket's has been accepted too.
+      fixture.connect(node, address, TrafficClass.LOW_LATENCY).verifyEcho();
+      SSLSocket tlsSocket =
+          (SSLSocket)
+              context.getJdkServerContext().getSocketFactory().createSocket(socket, "", 0, false);
+
+      LoopbackFixture.runOnLoop(
+          network, () -> assertThatCode(tlsSocket::startHandshake).doesNotThrowAnyException());
+    }
+  }
+
+  @Test
+  void connectionClosedDuringItsHandshakeReleasesTheSocket() throws Exception {
+    Settings node = issueCertificate("CN=storage,OU=node", authority);
+    try (ServerSocket listener =
+        new ServerSocket(0, 1, InetAddress.getByName(PortReservations.HOST))) {
+      RecordingPeer peer =
+          fixture.connect(
+              node,
+              PortReservations.HOST + ":" + listener.getLocalPort(),
+              TrafficClass.LOW_LATENCY);
+      try (Socket socket = listener.accept()) {
+        // This is below the handshake's own timeout.
+        socket.setSoTimeout(8000);
+        assertThat(socket.getInputStream().read()).isNotNegative();
+
+        peer.close();
+
+        socket.getInputStream().readAllBytes();
+        assertThat(peer.awaitClosure()).hasMessageContaining("closed locally");
+      }
+    }
   }
 
   @Test
