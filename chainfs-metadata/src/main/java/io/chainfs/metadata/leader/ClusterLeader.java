@@ -30,6 +30,8 @@ import io.chainfs.metadata.service.Leader;
 import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +96,11 @@ final class ClusterLeader implements Leader {
       recoveryLog.recordAllocation(block, request);
     }
     return chain.stream().map(Node::getStorageId).toList();
+  }
+
+  @Override
+  public List<ReplicaLocation> chooseSpares(Pipeline pipeline, boolean bulk) {
+    return planner.chooseSpares(pipeline, bulk);
   }
 
   @Override

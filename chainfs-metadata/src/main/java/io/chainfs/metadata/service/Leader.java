@@ -6,6 +6,8 @@ import io.chainfs.metadata.state.StateListener;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,9 @@ public interface Leader extends StateListener {
   List<Long> choosePipeline(
       @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
       throws ChainFsException;
+
+  /** Returns the value of {@code Pipeline.spares}. */
+  List<ReplicaLocation> chooseSpares(Pipeline pipeline, boolean bulk);
 
   /** Returns whether the node is slow, draining or unreachable. */
   boolean isDegraded(long storageId);

@@ -297,7 +297,7 @@ final class NamespaceHandlers {
             result -> {
               OpenWriterResponse.Builder response = result.getWriter().toBuilder();
               if (response.hasPipeline()) {
-                response.setPipeline(signPipeline(response.getPipeline()));
+                response.setPipeline(signPipeline(response.getPipeline(), /* bulk= */ false));
               }
               return response
                   .setLeaseTimeoutMillis(leader.getLeaseTimeout().toMillis())
@@ -311,7 +311,7 @@ final class NamespaceHandlers {
     Command.Builder command = createCommand(peer, request.getCall());
     AllocatePipelineCommand.Builder allocate =
         AllocatePipelineCommand.newBuilder()
-            .setRequest(request.toBuilder().clearCall().clearCause());
+            .setRequest(request.toBuilder().clearCall().clearCause().clearSpareStorageIds());
     try {
       OpenFile file = state.requireLease(command.getCaller(), request.getHandle());
       BlockRecord block = state.findOpenBlock(file, request.getBlockIndex());
@@ -332,7 +332,7 @@ final class NamespaceHandlers {
     }
     return context
         .propose(command.setAllocatePipeline(allocate).build(), RequestClass.RECOVERY)
-        .thenApply(result -> signPipeline(result.getPipeline()));
+        .thenApply(result -> signPipeline(result.getPipeline(), request.getBulk()));
   }
 
   private CompletableFuture<Empty> recordVisibleLength(
@@ -412,8 +412,11 @@ final class NamespaceHandlers {
     return Command.newBuilder().setCall(call).setCaller(Permissions.createCaller(peer));
   }
 
-  private Pipeline signPipeline(Pipeline pipeline) {
-    return getTokens().signPipeline(pipeline, context.getEventLoop().currentTimeMillis());
+  /** Adds the spares and the token. */
+  private Pipeline signPipeline(Pipeline pipeline, boolean bulk) {
+    Pipeline extended =
+        pipeline.toBuilder().addAllSpares(leader.chooseSpares(pipeline, bulk)).build();
+    return getTokens().signPipeline(extended, context.getEventLoop().currentTimeMillis());
   }
 
   private ByteString createToken(long blockId, boolean lengthOnly) {

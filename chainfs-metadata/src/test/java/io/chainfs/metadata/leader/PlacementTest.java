@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Spares;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.NodeState;
@@ -37,6 +38,31 @@ class PlacementTest {
       assertThat(chain).map(node -> node.host).hasSize(3).doesNotHaveDuplicates();
       assertThat(chain).map(node -> node.rack).contains("rack-0", "rack-1");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9})
+  void chainsSpanThreeRacks(int rackCount) {
+    LeaderFixture cluster = new LeaderFixture(0);
+    cluster.addNodes(36, node -> node.rack = "rack-" + node.storageId % rackCount);
+    List<List<FakeStorageNode>> chains = placeChains(cluster, 600);
+
+    assertThat(chains)
+        .allSatisfy(chain -> assertThat(chain).map(node -> node.rack).doesNotHaveDuplicates());
+    for (FakeStorageNode node : cluster.nodes) {
+      assertThat(chains.stream().filter(chain -> chain.contains(node)).count()).isBetween(25L, 75L);
+    }
+  }
+
+  @Test
+  void smallThirdRackReceivesNoExtraShare() {
+    LeaderFixture cluster = new LeaderFixture(0);
+    cluster.addNodes(20, node -> node.rack = "rack-" + node.storageId % 2);
+    cluster.addNodes(1, node -> node.rack = "small");
+
+    assertThat(placeChains(cluster, 700))
+        .filteredOn(chain -> chain.contains(cluster.nodes.get(20)))
+        .hasSizeLessThan(130);
   }
 
   @ParameterizedTest
@@ -230,6 +256,69 @@ class PlacementTest {
         .noneMatch(node -> node.host.equals(failed.host));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 9})
+  void spareOfTheSuspectReplacesItAfterAnElection(int rackCount) {
+    LeaderFixture cluster = new LeaderFixture(0);
+    cluster.addNodes(36, node -> node.rack = "rack-" + node.storageId % rackCount);
+    List<OpenWriterResponse> writers = openLogs(cluster, 180);
+    cluster.changeLeader();
+    FakeStorageNode failed = cluster.nodes.get(0);
+    cluster.nodes.forEach(node -> node.tailStreamCount = 15);
+    cluster.runForSeconds(2);
+
+    for (OpenWriterResponse writer : writers) {
+      List<FakeStorageNode> expected = new ArrayList<>(cluster.getMembers(writer.getPipeline()));
+      int index = expected.indexOf(failed);
+      if (index >= 0) {
+        expected.remove(index);
+        expected.add(cluster.getNode(writer.getPipeline().getSpares(index)));
+        assertThat(replaceMembers(cluster, writer, List.of(failed))).isEqualTo(expected);
+        assertThat(expected.stream().map(node -> node.rack).distinct())
+            .hasSize(Math.min(3, rackCount));
+      }
+    }
+  }
+
+  @Test
+  void lossOfARackLeavesEachChainTwoMembersAndASpare() {
+    LeaderFixture cluster = new LeaderFixture(0);
+    cluster.addNodes(90, node -> node.rack = "rack-" + node.storageId % 9);
+
+    for (OpenWriterResponse writer : cluster.createFiles(450)) {
+      List<FakeStorageNode> nodes = new ArrayList<>(cluster.getMembers(writer.getPipeline()));
+      nodes.add(cluster.getNode(writer.getPipeline().getSpares(0)));
+      assertThat(nodes).map(node -> node.rack).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void replacementLeavesARackWithTwoSuspects() {
+    LeaderFixture cluster = new LeaderFixture(0);
+    cluster.addNodes(12, node -> node.rack = "rack-" + node.storageId % 3);
+    for (OpenWriterResponse writer : openLogs(cluster, 20)) {
+      FakeStorageNode head = cluster.getMembers(writer.getPipeline()).get(0);
+      FakeStorageNode spare = cluster.getNode(writer.getPipeline().getSpares(0));
+
+      assertThat(replaceMembers(cluster, writer, List.of(head, spare)))
+          .noneMatch(node -> node.rack.equals(head.rack));
+    }
+  }
+
+  @Test
+  void busyOrSuspectedSpareIsSkipped() {
+    LeaderFixture cluster = new LeaderFixture(12);
+    OpenWriterResponse writer = openLogs(cluster, 1).get(0);
+    FakeStorageNode head = cluster.getMembers(writer.getPipeline()).get(0);
+    FakeStorageNode spare = cluster.getNode(writer.getPipeline().getSpares(0));
+    assertThat(replaceMembers(cluster, writer, List.of(head, spare))).doesNotContain(head, spare);
+
+    spare.tailStreamCount = 100;
+    cluster.runForSeconds(2);
+
+    assertThat(replaceMembers(cluster, writer, List.of(head))).doesNotContain(head, spare);
+  }
+
   @Test
   void rebuildKeepsSurvivorsSpreadsReplacementsAndProbesOnce() {
     LeaderFixture cluster = new LeaderFixture(12);
@@ -320,6 +409,22 @@ class PlacementTest {
     cluster.runForSeconds(3);
     assertThat(failAllocation(cluster, writer, 10).getCode())
         .isEqualTo(ErrorCode.BLOCK_UNAVAILABLE);
+  }
+
+  private static List<OpenWriterResponse> openLogs(LeaderFixture cluster, int logCount) {
+    return IntStream.range(0, logCount)
+        .mapToObj(index -> cluster.writeOpenFile("/" + index, 10, 10, 10))
+        .toList();
+  }
+
+  private static List<FakeStorageNode> replaceMembers(
+      LeaderFixture cluster, OpenWriterResponse writer, List<FakeStorageNode> suspects) {
+    AllocatePipelineRequest.Builder request =
+        createRequest(writer)
+            .setAckedLength(10)
+            .addAllSpareStorageIds(Spares.listStorageIds(writer.getPipeline()));
+    suspects.forEach(suspect -> request.addSuspectStorageIds(suspect.storageId));
+    return cluster.getMembers(cluster.simulation.await(cluster.allocatePipeline(request)));
   }
 
   private static AllocatePipelineRequest.Builder createRequest(OpenWriterResponse writer) {

@@ -4,7 +4,9 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.RegisterNodeRequest;
+import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +36,11 @@ final class FixedPlacementLeader implements Leader {
   public List<Long> choosePipeline(
       BlockRecord block, long blockSize, AllocatePipelineRequest request) {
     return STORAGE_IDS;
+  }
+
+  @Override
+  public List<ReplicaLocation> chooseSpares(Pipeline pipeline, boolean bulk) {
+    return List.of();
   }
 
   @Override

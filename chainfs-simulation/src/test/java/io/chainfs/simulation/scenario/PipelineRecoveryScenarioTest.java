@@ -68,7 +68,8 @@ class PipelineRecoveryScenarioTest extends Scenario {
     file.writeAndFlush(100);
     for (int round = 0; round < 10; round++) {
       simulation.runFor(Duration.ofSeconds(7));
-      assertThat(file.getClient().getProcess().getConnectionCount()).isEqualTo(2);
+      // The leader, the head, and the middle on standby.
+      assertThat(file.getClient().getProcess().getConnectionCount()).isEqualTo(3);
     }
 
     file.closeAndVerify();

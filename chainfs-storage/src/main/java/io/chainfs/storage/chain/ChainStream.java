@@ -43,6 +43,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private final boolean forwarding;
   private UpstreamLink upstream;
   private @Nullable ChainLink downstream;
+  private Runnable standbyRelease = () -> {};
   private CreditAllocator.Window window;
   private boolean bulk;
   private boolean ended;
@@ -305,6 +306,8 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private void attachLinks(OpenStream request) {
     bulk = request.getBulk();
     upstream.addStream(this);
+    standbyRelease.run();
+    standbyRelease = context.links().keepStandbyLinks(request, memberIndex);
     if (forwarding) {
       downstream = context.links().acquireLink(pipeline, memberIndex + 1, bulk);
       downstream.openStream(request.toBuilder().setMemberIndex(memberIndex + 1).build(), this);
@@ -363,6 +366,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     }
     ended = true;
     appender.stop();
+    standbyRelease.run();
     window.release();
     setCreditWithheld(false);
     upstream.removeStream(this);

@@ -41,7 +41,7 @@ final class LinkMonitor {
     return !failuresByStorageId.isEmpty();
   }
 
-  /** Pings every log link, every failed peer and {@code probePeers}. */
+  /** Pings every active log link, every failed peer and {@code probePeers}. */
   void sendPings(List<ReplicaLocation> probePeers) {
     Set<Long> probedIds =
         probePeers.stream().map(ReplicaLocation::getStorageId).collect(Collectors.toSet());
@@ -53,13 +53,13 @@ final class LinkMonitor {
                     && loop.nanoTime() - failure.startNanos() > FAILURE_RETENTION.toNanos());
     failuresByStorageId.values().forEach(failure -> links.acquireLink(failure.peer()));
     probePeers.forEach(links::acquireLink);
-    links.listOpenLinks().stream().filter(link -> !link.isBulk()).forEach(ChainLink::sendPing);
+    links.listActiveLinks().stream().filter(link -> !link.isBulk()).forEach(ChainLink::sendPing);
   }
 
   /** Returns the state of each link since the previous call. A peer may have several. */
   List<LinkLatency> collectLinks() {
     List<LinkLatency> latencies = new ArrayList<>();
-    for (ChainLink link : links.listOpenLinks()) {
+    for (ChainLink link : links.listActiveLinks()) {
       LinkLatency.Builder latency = link.collectLatency();
       // A ping on a bulk link waits behind packets, and a link that is connecting proves nothing.
       if (!link.isBulk() && link.isAnswering() && latency.getSampleCount() > 0) {

@@ -19,6 +19,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -44,6 +45,8 @@ public final class ChainLink implements ConnectionHandler {
     void onLinkClosed(ChainFsException cause);
   }
 
+  static final Duration ACTIVE_DURATION = Duration.ofSeconds(2);
+
   private final EventLoop loop;
   private final ReplicaLocation peer;
   private final boolean bulk;
@@ -52,6 +55,7 @@ public final class ChainLink implements ConnectionHandler {
   private final LinkLiveness liveness;
   private final Connection connection;
   private long lastUseNanos;
+  private long idleStartNanos;
   private boolean reportedSilent;
 
   ChainLink(
@@ -64,6 +68,7 @@ public final class ChainLink implements ConnectionHandler {
     this.peer = peer;
     this.bulk = bulk;
     this.livenessListener = livenessListener;
+    lastUseNanos = loop.nanoTime() - ACTIVE_DURATION.toNanos();
     liveness = new LinkLiveness(loop, new WatchedLink());
     connection =
         network.connect(address, bulk ? TrafficClass.BULK : TrafficClass.LOW_LATENCY, this);
@@ -163,16 +168,27 @@ public final class ChainLink implements ConnectionHandler {
     return bulk;
   }
 
-  boolean isInUse() {
-    return !streams.isEmpty() || liveness.isPingPending();
+  boolean hasStreams() {
+    return !streams.isEmpty();
   }
 
-  long getLastUseNanos() {
-    return lastUseNanos;
+  /** Returns whether a stream or a probe uses the link, or has just done so. */
+  boolean isActive() {
+    return hasStreams() || loop.nanoTime() - lastUseNanos < ACTIVE_DURATION.toNanos();
+  }
+
+  /** Returns when the link was last used or on standby. */
+  long getIdleStartNanos() {
+    return idleStartNanos;
+  }
+
+  void markStandby() {
+    idleStartNanos = loop.nanoTime();
   }
 
   void markUsed() {
     lastUseNanos = loop.nanoTime();
+    idleStartNanos = lastUseNanos;
   }
 
   @Override

@@ -30,6 +30,7 @@ final class SimulatedConnection implements Connection {
   private static final long MAX_BATCHING_NANOS = 100_000;
 
   private final Simulation simulation;
+  private final long startNanos;
   private final String host;
   private final String serverAddress;
   private final boolean accepted;
@@ -50,6 +51,7 @@ final class SimulatedConnection implements Connection {
   private SimulatedConnection(
       Simulation simulation, String host, String serverAddress, SimulatedConnection client) {
     this.simulation = simulation;
+    startNanos = simulation.nanoTime();
     this.host = host;
     this.serverAddress = serverAddress;
     this.accepted = client != null;
@@ -141,6 +143,10 @@ final class SimulatedConnection implements Connection {
 
   Map<Long, SimulatedFrame> getRequests() {
     return requests;
+  }
+
+  long getStartNanos() {
+    return startNanos;
   }
 
   boolean isAcceptedAt(String address) {

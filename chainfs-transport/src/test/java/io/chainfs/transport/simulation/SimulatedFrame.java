@@ -51,6 +51,11 @@ public final class SimulatedFrame {
     return sender.getPeerHost();
   }
 
+  /** Returns the virtual time at which the sender's end of the connection was created. */
+  public long getConnectionStartNanos() {
+    return sender.getStartNanos();
+  }
+
   /** Returns one of the {@link FrameType} constants. */
   public byte getType() {
     return bytes[0];

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.Spares;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.Empty;
@@ -11,6 +12,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.PrecopyReplicaRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -48,6 +50,9 @@ final class NextPipeline {
   private @Nullable ChainFault suspicion;
 
   private long copiedBytes;
+
+  /** Those of the last pipeline that was taken, whose members are connected to them. */
+  private List<Long> spareStorageIds = List.of();
 
   /** Counts the changes of state, so that the results of abandoned steps are ignored. */
   private int transitionCount;
@@ -137,6 +142,7 @@ final class NextPipeline {
 
   /** Opening the stream continues an unfinished copy. */
   Pipeline takePipeline() {
+    spareStorageIds = Spares.listStorageIds(pipeline);
     cancel();
     return pipeline;
   }
@@ -159,6 +165,7 @@ final class NextPipeline {
             .setAckedLength(ackedLength.getAsLong())
             .setCause(suspicion == null ? failures.describeLastError() : suspicion.describeCause())
             .setSpeculative(speculative)
+            .addAllSpareStorageIds(spareStorageIds)
             .setBulk(file.getDemand().bulk)
             .setFlushing(file.getDemand().flushed);
     context.suspects().fillRequest(request, suspicion);

@@ -5,6 +5,7 @@ import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.MemberTimings;
+import io.chainfs.protocol.Spares;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.transport.chain.ChainLink;
 import io.chainfs.transport.chain.ChainLinkPool;
@@ -30,6 +31,7 @@ final class StreamLinks {
   private final Listener listener;
   private final long stamp;
   private final Member[] members;
+  private Runnable standbyRelease;
 
   StreamLinks(ChainLinkPool pool, OpenStream request, Listener listener) {
     this.pool = pool;
@@ -39,10 +41,13 @@ final class StreamLinks {
     for (int index = 0; index < members.length; index++) {
       members[index] = new Member(index, request);
     }
+    standbyRelease = pool.keepStandbyLinks(request, Spares.WRITER);
   }
 
   /** Moves the stream to links of the class of {@code request}. */
   void resume(OpenStream request) {
+    standbyRelease.run();
+    standbyRelease = pool.keepStandbyLinks(request, Spares.WRITER);
     for (Member member : members) {
       member.link.detachStream(stamp);
       member.link = member.openStream(request);
@@ -62,6 +67,7 @@ final class StreamLinks {
   }
 
   void end(int finalPacketFlags, long offset) {
+    standbyRelease.run();
     for (Member member : members) {
       member.link.endStream(stamp, finalPacketFlags, offset);
       if (member.link.isBulk() && member.ackedLength < offset) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,8 @@ public final class PipelineRecoveryLog {
 
   private static final Logger logger = LoggerFactory.getLogger(PipelineRecoveryLog.class);
   private static final int RETAINED_RECOVERY_COUNT = 50;
+  private static final Pattern CONTROL_CHARACTER =
+      Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
   private static final int MAX_CAUSE_LENGTH = 300;
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(10);
 
@@ -109,6 +112,6 @@ public final class PipelineRecoveryLog {
   }
 
   private static String replaceControlCharacters(String text) {
-    return text.replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", " ");
+    return CONTROL_CHARACTER.matcher(text).replaceAll(" ");
   }
 }

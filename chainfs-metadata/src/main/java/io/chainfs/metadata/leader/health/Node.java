@@ -87,6 +87,10 @@ public final class Node {
     return record.getHost();
   }
 
+  public String getRack() {
+    return record.getRack();
+  }
+
   public NodeRecord getRecord() {
     return record;
   }

@@ -50,6 +50,7 @@ public final class NodeRegistry {
   private final List<Listener> listeners = new ArrayList<>();
   private final long defaultBlockSize;
   final HeartbeatIntervals heartbeatIntervals;
+  private boolean threeRacksUsable;
 
   public NodeRegistry(LeaderRuntime runtime) {
     this.runtime = runtime;
@@ -80,6 +81,14 @@ public final class NodeRegistry {
 
   public boolean hasSeveralRacks() {
     return nodeCountsByRack.size() > 1;
+  }
+
+  /**
+   * Returns whether chains on three racks can use three quarters of the nodes evenly. Otherwise the
+   * small racks would be overloaded.
+   */
+  public boolean canSpanThreeRacks() {
+    return threeRacksUsable;
   }
 
   /** Returns whether this leader has heard from or probed every node. */
@@ -180,8 +189,10 @@ public final class NodeRegistry {
 
   private void updateNode(Node node, NodeRecord record) {
     boolean registered = record.getBootId() != node.record.getBootId();
-    addRackCount(node.record, -1);
-    addRackCount(record, 1);
+    if (!record.getRack().equals(node.getRack())) {
+      addRackCount(node.record, -1);
+      addRackCount(record, 1);
+    }
     node.record = record;
     if (registered) {
       node.draining = false;
@@ -201,6 +212,16 @@ public final class NodeRegistry {
   private void addRackCount(NodeRecord record, int increment) {
     nodeCountsByRack.merge(record.getRack(), increment, Integer::sum);
     nodeCountsByRack.remove(record.getRack(), 0);
+    int nodeCount = 0;
+    int largestCount = 0;
+    int secondCount = 0;
+    for (int count : nodeCountsByRack.values()) {
+      nodeCount += count;
+      secondCount = Math.max(secondCount, Math.min(largestCount, count));
+      largestCount = Math.max(largestCount, count);
+    }
+    threeRacksUsable =
+        2 * largestCount <= nodeCount && 4 * (largestCount + secondCount) <= 3 * nodeCount;
   }
 
   public int getIdleHeartbeatMillis() {

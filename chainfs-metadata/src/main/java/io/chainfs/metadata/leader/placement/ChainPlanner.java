@@ -6,14 +6,18 @@ import io.chainfs.metadata.leader.health.LinkGraph;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.placement.ReplacementSelector.Preference;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.SuspectLink;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,8 +63,11 @@ public final class ChainPlanner {
   }
 
   private static final int PROPOSAL_COUNT = 3;
-  private static final long RECOVERY_COPY_MILLIS = 200;
+  private static final double MAX_SUCCESSOR_COST_RATIO = 1.2;
   private static final int MAX_SUSPECT_COUNT = 64;
+
+  /** Older nodes would verify a token over a field that they do not know. */
+  private static final int SPARE_FEATURE_LEVEL = 3;
 
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
@@ -68,6 +75,7 @@ public final class ChainPlanner {
   private final NodeSelector selector;
   private final LinkGraph graph;
   private final HashRings rings;
+  private final ReplacementSelector replacements;
   private final boolean randomPlacement;
   private final int reservePercent;
 
@@ -84,6 +92,7 @@ public final class ChainPlanner {
     this.selector = selector;
     this.graph = graph;
     rings = new HashRings(runtime.getContext().getEventLoop(), registry, settings);
+    replacements = new ReplacementSelector(registry, selector, rings);
     randomPlacement = settings.get(LeaderSettings.PLACEMENT_POLICY).equals("random");
     reservePercent = settings.get(LeaderSettings.PLACEMENT_RESERVE_PERCENT);
   }
@@ -118,8 +127,11 @@ public final class ChainPlanner {
         node -> node.hasSpace(blockSize + (mayUseReserve ? 0 : getReservedBytes(node)));
     try {
       List<Node> holders = block == null ? List.of() : listHolders(block, request.getAckedLength());
+      Constraints constraints = new Constraints(holders, List.of(), suspects, spaceTest);
       List<Node> chain =
-          chooseChain(new Constraints(holders, List.of(), suspects, spaceTest), request.getBulk());
+          chooseChain(
+              constraints,
+              new Preference(listSpares(block, request, constraints), request.getBulk()));
       // Most first blocks stay nearly empty, so recordSeal charges those.
       if (block == null && request.getBlockIndex() > 0) {
         chain.forEach(node -> node.recordBytes(blockSize));
@@ -129,6 +141,46 @@ public final class ChainPlanner {
       runtime.countEvent(LeaderEvent.PLACEMENT_REFUSED);
       throw e;
     }
+  }
+
+  /** Returns the likely replacement of each member, or none. */
+  public List<ReplicaLocation> chooseSpares(Pipeline pipeline, boolean bulk) {
+    List<Node> chain = new ArrayList<>();
+    for (ReplicaLocation member : pipeline.getMembersList()) {
+      Node node = registry.findNode(member.getStorageId());
+      if (node == null || runtime.getView().getSummary().getFormatVersion() < SPARE_FEATURE_LEVEL) {
+        return List.of();
+      }
+      chain.add(node);
+    }
+    List<ReplicaLocation> locations = new ArrayList<>();
+    for (Node spare : replacements.chooseSpares(chain, pipeline.getCapacity(), bulk)) {
+      locations.add(
+          runtime
+              .getView()
+              .getLocation(ReplicaRecord.newBuilder().setStorageId(spare.getStorageId()).build()));
+    }
+    return locations;
+  }
+
+  /** Returns the writer's spares, beginning with those of the members that leave. */
+  private List<Node> listSpares(
+      @Nullable BlockRecord block, AllocatePipelineRequest request, Constraints constraints) {
+    List<Node> spares = new ArrayList<>();
+    if (block == null || block.getStamp() == 0) {
+      return spares;
+    }
+    List<Node> survivors = listSurvivors(constraints);
+    for (int index = 0;
+        index < Math.min(Limits.REPLICA_COUNT, request.getSpareStorageIdsCount());
+        index++) {
+      Node spare = registry.findNode(request.getSpareStorageIds(index));
+      if (spare != null) {
+        boolean stays = survivors.contains(registry.getNode(block.getReplicas(index)));
+        spares.add(stays ? spares.size() : 0, spare);
+      }
+    }
+    return spares;
   }
 
   /**
@@ -144,7 +196,7 @@ public final class ChainPlanner {
                   || sources.stream().anyMatch(source -> linkTest.test(source, node));
       List<Node> nodes = listSurvivors(constraints);
       nodes.removeIf(reachesSource.negate());
-      if (addReplacements(nodes, constraints, reachesSource)) {
+      if (addReplacements(nodes, constraints, reachesSource, Preference.NONE)) {
         return recordPlacements(nodes, constraints.holders());
       }
     }
@@ -182,11 +234,12 @@ public final class ChainPlanner {
   }
 
   /** Keeps as many survivors as a chain can have whose members all reach each other. */
-  private List<Node> chooseChain(Constraints constraints, boolean bulk) throws ChainFsException {
+  private List<Node> chooseChain(Constraints constraints, Preference preference)
+      throws ChainFsException {
     List<Node> holders = constraints.holders();
     for (BiPredicate<Node, Node> linkTest : graph.listLinkTests()) {
       if (holders.isEmpty()) {
-        List<Node> chain = chooseBestProposal(constraints, linkTest, bulk);
+        List<Node> chain = chooseBestProposal(constraints, linkTest, preference.bulk());
         if (!chain.isEmpty()) {
           return chain;
         }
@@ -196,7 +249,10 @@ public final class ChainPlanner {
           node -> holders.stream().anyMatch(holder -> linkTest.test(holder, node));
       for (List<Node> chain : listSubsets(listSurvivors(constraints), linkTest)) {
         if (addReplacements(
-            chain, constraints, reachesHolder.and(node -> reachesAll(node, chain, linkTest)))) {
+            chain,
+            constraints,
+            reachesHolder.and(node -> reachesAll(node, chain, linkTest)),
+            preference)) {
           return chain;
         }
       }
@@ -241,16 +297,17 @@ public final class ChainPlanner {
         && members.stream().allMatch(member -> linkTest.test(member, node));
   }
 
-  /**
-   * Returns whether the chain is complete. Replacements ignore the rings, so that one failure's
-   * copies spread over the cluster.
-   */
+  /** Returns whether the chain is complete. */
   private boolean addReplacements(
-      List<Node> chain, Constraints constraints, Predicate<Node> linkFilter) {
-    selector.extendChain(
+      List<Node> chain,
+      Constraints constraints,
+      Predicate<Node> linkFilter,
+      Preference preference) {
+    replacements.extendChain(
         chain,
         node -> constraints.isPreferred(node) && linkFilter.test(node),
-        filter -> chooseReplacement(filter, constraints.suspects()));
+        constraints.suspects(),
+        preference);
     return chain.size() == Limits.REPLICA_COUNT;
   }
 
@@ -285,20 +342,6 @@ public final class ChainPlanner {
     return chain;
   }
 
-  /** Avoids the suspects' hosts, whose other nodes may have failed too, and then copying nodes. */
-  private @Nullable Node chooseReplacement(Predicate<Node> eligible, List<Node> suspects) {
-    Predicate<Node> onOtherHost = eligible.and(node -> !NodeSelector.sharesHost(suspects, node));
-    for (Predicate<Node> filter :
-        List.of(onOtherHost.and(node -> !node.hasRecoveryCopy()), onOtherHost, eligible)) {
-      Node node = selector.findLightlyLoadedNode(filter);
-      if (node != null) {
-        node.recordRecoveryCopy(RECOVERY_COPY_MILLIS);
-        return node;
-      }
-    }
-    return null;
-  }
-
   private List<Node> listHolders(BlockRecord block, long ackedLength) throws ChainFsException {
     List<Node> holders =
         block.getReplicasList().stream()
@@ -328,7 +371,7 @@ public final class ChainPlanner {
           filter ->
               chain.isEmpty() || randomPlacement
                   ? selector.findRandomNode(filter)
-                  : rings.findSuccessor(ringIndex, chain.get(chain.size() - 1), filter));
+                  : chooseSuccessor(ringIndex, chain.get(chain.size() - 1), filter));
       if (chain.size() < Limits.REPLICA_COUNT) {
         continue;
       }
@@ -345,13 +388,27 @@ public final class ChainPlanner {
     return bestChain;
   }
 
+  /** The rack rule makes several nodes of a ring share one successor, which may then be skipped. */
+  private @Nullable Node chooseSuccessor(int ringIndex, Node node, Predicate<Node> filter) {
+    Node first = rings.findSuccessor(ringIndex, node, filter);
+    if (first == null || !registry.canSpanThreeRacks()) {
+      return first;
+    }
+    Node second = rings.findSuccessor(ringIndex, first, filter);
+    return second != null
+            && selector.estimateCost(first)
+                > MAX_SUCCESSOR_COST_RATIO * selector.estimateCost(second)
+        ? second
+        : first;
+  }
+
   /**
    * Ignores links, and adds slow or leaving nodes, then suspects, then nodes that are late with a
    * probe's answer.
    */
   private List<Node> chooseFallbackChain(Constraints constraints) throws ChainFsException {
     List<Node> chain = listSurvivors(constraints);
-    addReplacements(chain, constraints, node -> true);
+    addReplacements(chain, constraints, node -> true, Preference.NONE);
     selector.extendChain(chain, constraints::isUnsuspected, selector::findLightlyLoadedNode);
     for (Node suspect : constraints.suspects()) {
       if (constraints.isUsable(suspect) && suspect.isResponsive()) {

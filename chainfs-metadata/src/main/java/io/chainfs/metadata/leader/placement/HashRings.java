@@ -43,16 +43,42 @@ final class HashRings implements NodeRegistry.Listener {
    * Logs share a few rings, so that their packets batch. Bulk blocks use all, for a fast repair.
    */
   int chooseRing(boolean bulk) {
-    long firstLogRing = loop.currentTimeMillis() / LOG_ROTATION_MILLIS;
     return Math.floorMod(
-        firstLogRing + loop.getRandom().nextInt(bulk ? ringCount : logRingCount), ringCount);
+        getFirstLogRing() + loop.getRandom().nextInt(bulk ? ringCount : logRingCount), ringCount);
+  }
+
+  /**
+   * Returns the ring of that class in which {@code successor} follows {@code node} most closely.
+   */
+  int findNearestRing(Node node, Node successor, boolean bulk) {
+    long firstRing = getFirstLogRing();
+    int nearestIndex = 0;
+    long nearestDistance = -1;
+    for (int offset = 0; offset < (bulk ? ringCount : logRingCount); offset++) {
+      int ringIndex = Math.floorMod(firstRing + offset, ringCount);
+      long distance = hashNode(successor, ringIndex) - hashNode(node, ringIndex);
+      if (Long.compareUnsigned(distance, nearestDistance) <= 0) {
+        nearestIndex = ringIndex;
+        nearestDistance = distance;
+      }
+    }
+    return nearestIndex;
   }
 
   @Nullable Node findSuccessor(int ringIndex, Node node, Predicate<Node> filter) {
+    return findSuccessor(ringIndex, node, filter, Integer.MAX_VALUE);
+  }
+
+  /** Examines only the next {@code maxNodeCount} nodes. */
+  @Nullable Node findSuccessor(int ringIndex, Node node, Predicate<Node> filter, int maxNodeCount) {
     NavigableMap<Long, Node> ring = rings.computeIfAbsent(ringIndex, this::createRing);
     long hash = hashNode(node, ringIndex);
+    int nodeCount = 0;
     for (Map<Long, Node> range : List.of(ring.tailMap(hash, false), ring.headMap(hash, false))) {
       for (Node successor : range.values()) {
+        if (nodeCount++ == maxNodeCount) {
+          return null;
+        }
         if (filter.test(successor)) {
           return successor;
         }
@@ -69,6 +95,10 @@ final class HashRings implements NodeRegistry.Listener {
   @Override
   public void onNodeRemoved(Node node) {
     rings.forEach((ringIndex, ring) -> ring.remove(hashNode(node, ringIndex)));
+  }
+
+  private long getFirstLogRing() {
+    return loop.currentTimeMillis() / LOG_ROTATION_MILLIS;
   }
 
   private NavigableMap<Long, Node> createRing(int ringIndex) {

@@ -38,19 +38,20 @@ public final class NodeSelector {
 
   /**
    * Narrows {@code eligible} to the nodes that may join {@code members}: those on other hosts and,
-   * if two members are in one rack and an eligible node is outside it, those in other racks.
+   * if any of them is, in other racks. Two members may share a rack if the racks are too uneven.
    */
   public Predicate<Node> applyTopology(List<Node> members, Predicate<Node> eligible) {
-    Predicate<Node> onOtherHost = eligible.and(node -> !sharesHost(members, node));
-    if (members.size() < 2 || !registry.hasSeveralRacks()) {
+    Predicate<Node> onOtherHost = node -> !sharesHost(members, node) && eligible.test(node);
+    if (members.isEmpty() || !registry.hasSeveralRacks()) {
       return onOtherHost;
     }
-    String rack = members.get(0).getRecord().getRack();
-    Predicate<Node> inRack = node -> node.getRecord().getRack().equals(rack);
-    Predicate<Node> inOtherRack = onOtherHost.and(inRack.negate());
-    return members.stream().allMatch(inRack) && findRandomNode(inOtherRack) != null
-        ? inOtherRack
-        : onOtherHost;
+    String rack = members.get(0).getRack();
+    boolean needsOtherRack =
+        registry.canSpanThreeRacks()
+            || (members.size() > 1
+                && members.stream().allMatch(node -> node.getRack().equals(rack)));
+    Predicate<Node> inOtherRack = node -> !sharesRack(members, node) && onOtherHost.test(node);
+    return needsOtherRack && findRandomNode(inOtherRack) != null ? inOtherRack : onOtherHost;
   }
 
   /** Returns null only if no node matches. */
@@ -99,6 +100,15 @@ public final class NodeSelector {
             : 1 - (double) load.getAvailableBytes() / load.getCapacityBytes();
     return (BASE_STREAM_COUNT + node.estimateStreamCount())
         * (1 + FULL_NODE_PENALTY * fullFraction * fullFraction);
+  }
+
+  static boolean sharesRack(List<Node> members, Node node) {
+    for (Node member : members) {
+      if (member.getRack().equals(node.getRack())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static boolean sharesHost(List<Node> members, Node node) {

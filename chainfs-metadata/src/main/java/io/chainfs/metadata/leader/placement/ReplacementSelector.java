@@ -1,0 +1,161 @@
+package io.chainfs.metadata.leader.placement;
+
+import io.chainfs.metadata.leader.health.LinkGraph;
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the nodes that replace members of a chain. Each pipeline names its <em>spares</em> in
+ * advance, so that its members are connected to them when one is needed.
+ */
+final class ReplacementSelector {
+  /**
+   * What a writer has prepared.
+   *
+   * @param spares best first; empty for lease recovery and for the pipelines of older releases
+   */
+  record Preference(List<Node> spares, boolean bulk) {
+    static final Preference NONE = new Preference(List.of(), false);
+  }
+
+  /** A longer search would make the nodes of one small rack everybody's spares. */
+  private static final int MAX_RACK_SEARCH_LENGTH = 8;
+
+  // A connected node is preferred up to twice another node's load, plus a few streams.
+  private static final double MAX_COST_RATIO = 2;
+  private static final double MAX_COST_EXCESS = 16;
+
+  private static final long RECOVERY_COPY_MILLIS = 200;
+
+  private final NodeRegistry registry;
+  private final NodeSelector selector;
+  private final HashRings rings;
+
+  ReplacementSelector(NodeRegistry registry, NodeSelector selector, HashRings rings) {
+    this.registry = registry;
+    this.selector = selector;
+    this.rings = rings;
+  }
+
+  /**
+   * Returns the spare of each member, or none. Spares follow the tail in the chain's ring, so many
+   * chains share their links. One in another rack serves for all members, and outlasts their racks.
+   */
+  List<Node> chooseSpares(List<Node> chain, long blockSize, boolean bulk) {
+    Node middle = chain.get(1);
+    Node tail = chain.get(2);
+    int ringIndex = rings.findNearestRing(middle, tail, bulk);
+    Predicate<Node> eligible =
+        node ->
+            node.isWritable(blockSize)
+                && !NodeSelector.sharesHost(chain, node)
+                && LinkGraph.isUsable(middle, node)
+                && LinkGraph.isUsable(tail, node);
+    Node common =
+        registry.hasSeveralRacks()
+            ? rings.findSuccessor(
+                ringIndex,
+                tail,
+                node -> !NodeSelector.sharesRack(chain, node) && eligible.test(node),
+                MAX_RACK_SEARCH_LENGTH)
+            : rings.findSuccessor(ringIndex, tail, eligible);
+    if (common != null) {
+      return Collections.nCopies(chain.size(), common);
+    }
+    List<Node> spares = new ArrayList<>();
+    for (Node member : chain) {
+      List<Node> survivors = new ArrayList<>(chain);
+      survivors.remove(member);
+      Node spare =
+          rings.findSuccessor(ringIndex, tail, selector.applyTopology(survivors, eligible));
+      if (spare == null) {
+        return List.of();
+      }
+      spares.add(spare);
+    }
+    return spares;
+  }
+
+  /** Appends eligible nodes to {@code chain} until it is complete or none is left. */
+  void extendChain(
+      List<Node> chain, Predicate<Node> eligible, List<Node> suspects, Preference preference) {
+    List<Node> failedRacks = listSuspectsOfFailedRacks(suspects);
+    NodeSelector.NodeFinder finder = filter -> chooseNode(chain, filter, suspects, preference);
+    if (!failedRacks.isEmpty()) {
+      selector.extendChain(
+          chain, eligible.and(node -> !NodeSelector.sharesRack(failedRacks, node)), finder);
+    }
+    selector.extendChain(chain, eligible, finder);
+  }
+
+  /** Two suspected hosts in one rack suggest that its other nodes will not answer either. */
+  private List<Node> listSuspectsOfFailedRacks(List<Node> suspects) {
+    if (suspects.size() < 2 || !registry.canSpanThreeRacks()) {
+      return List.of();
+    }
+    return suspects.stream()
+        .filter(
+            suspect ->
+                suspects.stream()
+                    .anyMatch(
+                        other ->
+                            other.getRack().equals(suspect.getRack())
+                                && !other.getHost().equals(suspect.getHost())))
+        .toList();
+  }
+
+  /** Avoids the suspects' hosts, whose other nodes may have failed too, and then copying nodes. */
+  private @Nullable Node chooseNode(
+      List<Node> chain, Predicate<Node> eligible, List<Node> suspects, Preference preference) {
+    Predicate<Node> onOtherHost =
+        node -> !NodeSelector.sharesHost(suspects, node) && eligible.test(node);
+    Node connected = findConnectedNode(chain, onOtherHost, suspects, preference);
+    if (connected != null && !isOverloaded(connected, onOtherHost)) {
+      return connected;
+    }
+    for (Predicate<Node> filter :
+        List.of(onOtherHost.and(node -> !node.hasRecoveryCopy()), onOtherHost, eligible)) {
+      Node node = selector.findLightlyLoadedNode(filter);
+      if (node != null) {
+        node.recordRecoveryCopy(RECOVERY_COPY_MILLIS);
+        return node;
+      }
+    }
+    return null;
+  }
+
+  private boolean isOverloaded(Node node, Predicate<Node> eligible) {
+    Node other =
+        selector.findRandomNode(candidate -> !candidate.equals(node) && eligible.test(candidate));
+    return other != null
+        && selector.estimateCost(node)
+            > MAX_COST_RATIO * selector.estimateCost(other) + MAX_COST_EXCESS;
+  }
+
+  /** Without a spare, the last member's ring successor probably has a link for another chain. */
+  private @Nullable Node findConnectedNode(
+      List<Node> chain, Predicate<Node> eligible, List<Node> suspects, Preference preference) {
+    for (Node spare : preference.spares()) {
+      if (eligible.test(spare)) {
+        return spare;
+      }
+    }
+    if (preference.spares().isEmpty() || chain.isEmpty()) {
+      return null;
+    }
+    Node last = chain.get(chain.size() - 1);
+    int ringIndex = rings.chooseRing(preference.bulk());
+    Node inOtherRack =
+        rings.findSuccessor(
+            ringIndex,
+            last,
+            node -> !NodeSelector.sharesRack(suspects, node) && eligible.test(node),
+            MAX_RACK_SEARCH_LENGTH);
+    return inOtherRack == null ? rings.findSuccessor(ringIndex, last, eligible) : inOtherRack;
+  }
+}

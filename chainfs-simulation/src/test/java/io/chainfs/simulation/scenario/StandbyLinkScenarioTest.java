@@ -1,0 +1,85 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.message.OpenStream;
+import io.chainfs.simulation.cluster.ClusterOptions;
+import io.chainfs.simulation.cluster.Frames;
+import io.chainfs.simulation.cluster.StorageHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The links of a replacement chain exist before any member fails. */
+class StandbyLinkScenarioTest extends Scenario {
+  private static final Duration SETUP_DURATION = Duration.ofSeconds(2);
+  private static final Duration INTERVAL_BETWEEN_FAILURES = Duration.ofSeconds(12);
+
+  StandbyLinkScenarioTest() {
+    super(
+        new ClusterOptions().setStorageNodeCount(16).setMaxShardCount(4).set("block.size", "8MiB"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void successiveChangesOfALogUseExistingLinks(int memberIndex) {
+    file.writeAndFlush(100);
+    for (int failure = 0; failure < 3; failure++) {
+      simulation.runFor(INTERVAL_BETWEEN_FAILURES);
+      assertChangeUsesExistingLinks(file, memberIndex);
+    }
+    file.closeAndVerify();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void changeOfABulkStreamUsesExistingLinks(int memberIndex) {
+    ScenarioFile stream = new ScenarioFile(cluster, "bulk", 0, 2 << 20);
+    simulation.await(stream.startWrite(1 << 20));
+    simulation.runFor(SETUP_DURATION);
+
+    assertThat(assertChangeUsesExistingLinks(stream, memberIndex)).allMatch(OpenStream::getBulk);
+    stream.closeAndVerify();
+  }
+
+  @Test
+  void linksReturnAfterTheOtherNodesHaveRestarted() {
+    file.writeAndFlush(100);
+    simulation.runFor(SETUP_DURATION);
+    List<StorageHost> others = new ArrayList<>(cluster.getStorageHosts());
+    others.removeAll(file.locateChain());
+    others.forEach(StorageHost::crash);
+    simulation.runFor(Duration.ofSeconds(1));
+    others.forEach(StorageHost::start);
+    simulation.runFor(Duration.ofMinutes(2));
+
+    assertChangeUsesExistingLinks(file, 2);
+    file.closeAndVerify();
+  }
+
+  /** Returns the requests that opened the new chain. */
+  private List<OpenStream> assertChangeUsesExistingLinks(ScenarioFile target, int memberIndex) {
+    StorageHost failed = target.locateChain().get(memberIndex);
+    long failureNanos = simulation.nanoTime();
+    List<OpenStream> requests = new ArrayList<>();
+    List<Long> connectionNanos = new ArrayList<>();
+    Runnable removal =
+        network.addInterceptor(
+            frame -> {
+              if (frame.getType() == FrameType.OPEN_STREAM) {
+                requests.add(Frames.parseControlMessage(frame, OpenStream.parser()));
+                connectionNanos.add(frame.getConnectionStartNanos());
+              }
+            });
+    failed.crash();
+    target.writeAndFlush(100);
+    removal.run();
+
+    assertThat(connectionNanos).hasSize(3).allMatch(nanos -> nanos < failureNanos);
+    return requests;
+  }
+}
