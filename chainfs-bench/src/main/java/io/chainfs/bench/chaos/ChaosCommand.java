@@ -49,7 +49,7 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init") // picocli initializes the fields.
 public final class ChaosCommand implements Callable<Integer> {
-  private static final long PROXY_DESCRIPTORS_PER_WRITER = 15;
+  private static final long PROXY_DESCRIPTORS_PER_WRITER = 21;
   private static final List<String> LOCAL_CLUSTER_OPTIONS =
       List.of(
           "--storage-nodes", "--metadata-nodes", "--set", "--faults", "--fault-duration", "--seed");
