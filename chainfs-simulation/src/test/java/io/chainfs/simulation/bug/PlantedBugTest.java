@@ -33,7 +33,7 @@ class PlantedBugTest {
 
   @Test
   void segmentFreedBeforeRewriteSyncLosesFlushedBytes() {
-    assertDetected(SegmentFreedBeforeRewriteSync::new, Liveness.class);
+    assertDetected(SegmentFreedBeforeRewriteSync::new, NoUnprovenDamage.class);
   }
 
   @Test
