@@ -20,6 +20,7 @@ public final class AckFrames {
   private static final int LEAVING_MEMBERS = 7;
   private static final int SILENT_MEMBER_SHIFT = 3;
   private static final int SILENT_MEMBERS = 6;
+  private static final int FOLLOWED_MEMBER_SHIFT = 5;
   private static final int OVERHEAD_BYTES = 1 + Integer.BYTES;
   private static final int LENGTH_OFFSET = 8;
   private static final int LIMIT_OFFSET = 12;
@@ -98,6 +99,11 @@ public final class AckFrames {
   public static int getSilentMember(int flags) {
     int mask = (flags >> SILENT_MEMBER_SHIFT) & SILENT_MEMBERS;
     return mask == 0 ? -1 : Integer.numberOfTrailingZeros(mask);
+  }
+
+  /** Returns the flag with which a member other than the head requests the replicated length. */
+  public static int getFollowedMemberFlag(int memberIndex) {
+    return 1 << (FOLLOWED_MEMBER_SHIFT + memberIndex);
   }
 
   /** Returns the flag for a member other than the head. */

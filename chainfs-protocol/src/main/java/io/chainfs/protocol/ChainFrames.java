@@ -19,6 +19,9 @@ public final class ChainFrames {
   /** Packet flag: the stream ends, and the replica stays open. */
   public static final int ABORT = 4;
 
+  /** Flag of an empty packet between members: the head has acked the bytes below its offset. */
+  public static final int REPLICATED = 8;
+
   private static final int FLAGS_INDEX = 1;
   private static final int STAMP_INDEX = 2;
   private static final int OFFSET_INDEX = 10;

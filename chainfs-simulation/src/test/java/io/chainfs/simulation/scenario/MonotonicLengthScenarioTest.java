@@ -15,6 +15,8 @@ import io.chainfs.simulation.cluster.StorageHost;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** While the writer keeps its lease, no reader gets a shorter length than an earlier reader. */
 class MonotonicLengthScenarioTest extends Scenario {
@@ -47,6 +49,35 @@ class MonotonicLengthScenarioTest extends Scenario {
 
     assertThat(simulation.await(reader.awaitGrowth(100, Duration.ofSeconds(5)))).isEqualTo(150);
     assertThat(getLengthWithout(middle, tail)).isEqualTo(150);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followerOfALaterMemberGetsEachFlushWithoutAMetadataWrite(boolean atTail) {
+    AsyncClient client = atTail ? startReaderWithout(head, middle) : startReaderWithout(head);
+    var reader = simulation.await(client.open(file.getPath()));
+    var record =
+        interceptOnce(
+            frame -> frame.isRequest(NamespaceMethods.RECORD_VISIBLE_LENGTH), frame -> {});
+
+    for (long length = 100; length < 1100; length += 10) {
+      var growth = reader.awaitGrowth(length, Duration.ofSeconds(5));
+      file.writeAndFlush(10);
+      simulation.runUntil(growth::isDone, Duration.ofMillis(20));
+      assertThat(growth.join()).isEqualTo(length + 10);
+    }
+
+    assertThat(record).isNotDone();
+  }
+
+  @Test
+  void followerOfTheTailWaitsForBytesThatTheOtherMembersMayLack() {
+    var reader = simulation.await(startReaderWithout(head, middle).open(file.getPath()));
+    var growth = reader.awaitGrowth(100, Duration.ofMillis(300));
+
+    flushUntilTheTailAcks();
+
+    assertThat(simulation.await(growth)).isEqualTo(100);
   }
 
   @Test

@@ -16,10 +16,13 @@ public final class ActiveReplica {
   public interface Appender {
     /** Stops appending. Has no effect on an appender that has ended. */
     void cancel(ChainFsException cause);
+
+    /** Keeps the replicated length current from now on. */
+    default void requestReplicatedLength() {}
   }
 
   private final Replica replica;
-  private List<CompletableFuture<Void>> followers = new ArrayList<>();
+  private List<CompletableFuture<Boolean>> followers = new ArrayList<>();
   private @Nullable Appender appender;
   private long visibleLength;
   private long replicatedStamp;
@@ -52,16 +55,24 @@ public final class ActiveReplica {
   void confirmReplicated(long stamp, long length) {
     replicatedStamp = stamp;
     replicatedLength = length;
+    notifyFollowers();
   }
 
-  public boolean isReplicated(long stamp) {
-    return stamp == replicatedStamp && visibleLength == replicatedLength;
+  /** Returns whether this member learns which length the head has acked under {@code stamp}. */
+  public boolean hasReplicatedLength(long stamp) {
+    return stamp == replicatedStamp;
+  }
+
+  public long getReplicatedLength() {
+    return replicatedLength;
   }
 
   void raiseVisibleLength(long length) {
     if (length > visibleLength) {
       visibleLength = length;
-      notifyFollowers();
+      if (!hasReplicatedLength(replica.getStamp())) {
+        notifyFollowers();
+      }
     }
   }
 
@@ -79,25 +90,31 @@ public final class ActiveReplica {
     }
   }
 
-  /** Completes when the visible length grows, the stream ends or the timeout elapses. */
-  public CompletableFuture<Void> awaitChange(EventLoop loop, Duration timeout) {
-    CompletableFuture<Void> follower = new CompletableFuture<>();
+  /**
+   * Completes with true when the length for followers grows or the stream ends, and with false when
+   * the timeout elapses.
+   */
+  public CompletableFuture<Boolean> awaitChange(EventLoop loop, Duration timeout) {
+    if (appender != null) {
+      appender.requestReplicatedLength();
+    }
+    CompletableFuture<Boolean> follower = new CompletableFuture<>();
     followers.add(follower);
     EventLoop.Timer timer =
         loop.schedule(
             timeout,
             () -> {
-              follower.complete(null);
+              follower.complete(false);
               followers.removeIf(CompletableFuture::isDone);
             });
-    return follower.thenRun(timer::cancel);
+    return follower.whenComplete((changed, error) -> timer.cancel());
   }
 
   void notifyFollowers() {
     if (!followers.isEmpty()) {
-      List<CompletableFuture<Void>> notified = followers;
+      List<CompletableFuture<Boolean>> notified = followers;
       followers = new ArrayList<>();
-      notified.forEach(follower -> follower.complete(null));
+      notified.forEach(follower -> follower.complete(true));
     }
   }
 }

@@ -41,6 +41,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private final Pipeline pipeline;
   private final int memberIndex;
   private final boolean forwarding;
+  private final ReplicatedLength replicatedLength;
   private UpstreamLink upstream;
   private @Nullable ChainLink downstream;
   private Runnable standbyRelease = () -> {};
@@ -76,6 +77,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
 
     memberIndex = request.getMemberIndex();
     forwarding = !request.getFanOut() && memberIndex + 1 < pipeline.getMembersCount();
+    replicatedLength = new ReplicatedLength(request, active);
     window = context.flowControl().createWindow(request);
     windowStart = request.getStartLength();
     sendLimit = windowStart + Limits.INITIAL_CREDIT_BYTES;
@@ -120,6 +122,11 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     int flags = ChainFrames.getFlags(frame);
     if ((flags & ChainFrames.ABORT) != 0) {
       abort();
+      return;
+    }
+    if ((flags & ChainFrames.REPLICATED) != 0) {
+      replicatedLength.raiseLength(Math.min(ChainFrames.getOffset(frame), ackedLength));
+      replicatedLength.forwardLength(downstream, downstreamFlags);
       return;
     }
     int payloadBytes = ChainFrames.getPayloadBytes(frame);
@@ -168,6 +175,14 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     downstreamFlags = flags;
     downstreamTimings = timings;
     updateAckedLength();
+    replicatedLength.forwardLength(downstream, flags);
+  }
+
+  @Override
+  public void requestReplicatedLength() {
+    if (replicatedLength.markFollowed()) {
+      requestAck();
+    }
   }
 
   @Override
@@ -212,10 +227,11 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     ackedLength = length;
     windowStart = length;
     ackedSinceTick = true;
-    if (memberIndex == 0 && forwarding) {
-      active.confirmReplicated(stamp, length);
-    }
     active.raiseVisibleLength(length);
+    if (memberIndex == 0) {
+      replicatedLength.raiseLength(length);
+      replicatedLength.forwardLength(downstream, downstreamFlags);
+    }
     requestAck();
     if (flushTimer.isCompletedBy(length)) {
       context.statistics().recordFlushLatency(flushTimer.finishSample(context.loop().nanoTime()));
@@ -245,7 +261,9 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
       creditExhaustedNanos = 0;
     }
     int flags =
-        downstreamFlags | leavingMemberMask | (appender.isCopying() ? AckFrames.COPYING : 0);
+        replicatedLength.addRequestFlag(downstreamFlags)
+            | leavingMemberMask
+            | (appender.isCopying() ? AckFrames.COPYING : 0);
 
     if (downstream != null && downstream.isSilent()) {
       flags |= AckFrames.getSilentMemberFlag(memberIndex + 1);

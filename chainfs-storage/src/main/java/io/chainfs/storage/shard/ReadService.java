@@ -99,10 +99,9 @@ public final class ReadService {
   public CompletableFuture<ReplicaLength> awaitLength(
       PeerIdentity peer, GetReplicaLengthRequest request) throws ChainFsException {
     access.checkLengthQuery(peer, request.getBlockId(), request.getToken());
-    ReplicaLength current = getLength(request);
-    if (current.getSealed()
-        || current.getLength() > request.getKnownLength()
-        || request.getWaitMillis() <= 0) {
+    boolean following = request.getWaitMillis() > 0;
+    ReplicaLength current = getLength(request, following);
+    if (current.getSealed() || current.getLength() > request.getKnownLength() || !following) {
       return CompletableFuture.completedFuture(current);
     }
     return replicas
@@ -112,14 +111,20 @@ public final class ReadService {
         .thenApply(
             changed -> {
               try {
-                return getLength(request);
+                // A lost head confirms nothing, although it may have acked a flush.
+                return getLength(request, changed);
               } catch (ChainFsException e) {
                 throw new CompletionException(e);
               }
             });
   }
 
-  private ReplicaLength getLength(GetReplicaLengthRequest request) throws ChainFsException {
+  /**
+   * {@code preferReplicated} omits the bytes that some members may lack. The result may then miss
+   * flushed bytes, so it serves only followers.
+   */
+  private ReplicaLength getLength(GetReplicaLengthRequest request, boolean preferReplicated)
+      throws ChainFsException {
     getReplicaOfBlock(request.getReplicaId(), request.getBlockId());
     Replica replica = replicas.getTrusted(request.getReplicaId(), request.getStamp());
     ReplicaLength.Builder response = ReplicaLength.newBuilder().setStamp(replica.getStamp());
@@ -127,10 +132,14 @@ public final class ReadService {
       return response.setSealed(true).setReplicated(true).setLength(replica.getLength()).build();
     }
     ActiveReplica active = replicas.activate(replica);
-    response.setLength(active.getVisibleLength()).setRestarted(active.isRestarted());
-    return active.isReplicated(request.getStamp())
-        ? response.setReplicated(true).build()
-        : access.checkServing().signLength(request.getBlockId(), response.build());
+    response.setRestarted(active.isRestarted());
+    if (active.hasReplicatedLength(request.getStamp())
+        && (preferReplicated || active.getReplicatedLength() == active.getVisibleLength())) {
+      return response.setLength(active.getReplicatedLength()).setReplicated(true).build();
+    }
+    return access
+        .checkServing()
+        .signLength(request.getBlockId(), response.setLength(active.getVisibleLength()).build());
   }
 
   /** A token names a block, so it must not open a replica of another block. */
