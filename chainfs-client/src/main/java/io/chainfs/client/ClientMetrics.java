@@ -5,20 +5,16 @@ package io.chainfs.client;
  * interval.
  *
  * @param flushLatency the latencies of the completed flushes that had bytes to wait for
- * @param recoveryCount rebuilt chains, including planned replacements
- * @param wastedReplacementCount replacements that were prepared but not used
- * @param wastedCopyBytes the bytes that those replacements were asked to copy
+ * @param recoveryCount changed chains, including planned changes
+ * @param wastedReplacementCount pipelines that were allocated but not used, mostly after a wrong
+ *     suspicion
  */
 public record ClientMetrics(
-    LatencyHistogram flushLatency,
-    long recoveryCount,
-    long wastedReplacementCount,
-    long wastedCopyBytes) {
+    LatencyHistogram flushLatency, long recoveryCount, long wastedReplacementCount) {
   public ClientMetrics minus(ClientMetrics earlier) {
     return new ClientMetrics(
         flushLatency.minus(earlier.flushLatency),
         recoveryCount - earlier.recoveryCount,
-        wastedReplacementCount - earlier.wastedReplacementCount,
-        wastedCopyBytes - earlier.wastedCopyBytes);
+        wastedReplacementCount - earlier.wastedReplacementCount);
   }
 }

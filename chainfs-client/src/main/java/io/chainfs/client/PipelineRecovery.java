@@ -3,13 +3,14 @@ package io.chainfs.client;
 import java.time.Duration;
 
 /**
- * A completed rebuild of a chain. Each duration is summed over all attempts.
+ * A completed change of a chain. Each duration is summed over all attempts.
  *
+ * @param continued whether the file continued in a new block, so that nothing was copied
  * @param blamedAddress the first member that was replaced, or empty if none was at fault
  * @param planned whether a member asked to leave, so that the old chain ran until {@code copy}
  * @param detection from the last progress to the error or the first suspicion
  * @param stamp waiting for the new stamp and members
- * @param copy opening the new chain, which includes the copy to the replacement
+ * @param copy opening the new chain, resending, and any copy to the replacement
  * @param commit committing the pipeline
  * @param resend from the commit to the first new ack
  */
@@ -20,6 +21,7 @@ public record PipelineRecovery(
     String blamedAddress,
     String cause,
     boolean planned,
+    boolean continued,
     int attemptCount,
     Duration detection,
     Duration stamp,

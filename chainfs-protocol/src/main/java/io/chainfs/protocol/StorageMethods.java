@@ -10,7 +10,6 @@ import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
 import io.chainfs.protocol.message.ListStallsRequest;
 import io.chainfs.protocol.message.ListStallsResponse;
-import io.chainfs.protocol.message.PrecopyReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaResponse;
 import io.chainfs.protocol.message.ReplicaLength;
@@ -22,9 +21,10 @@ public final class StorageMethods {
   public static final RpcMethod<Empty, Empty> PING =
       new RpcMethod<>(500, "Ping", Role.USER, Empty.parser(), Empty.parser());
 
-  public static final RpcMethod<PrecopyReplicaRequest, Empty> PRECOPY_REPLICA =
-      new RpcMethod<>(
-          501, "PrecopyReplica", Role.USER, PrecopyReplicaRequest.parser(), Empty.parser());
+  /** Has no effect. A writer of 0.2.0 calls it before {@code OpenStream}, which does the copy. */
+  public static final RpcMethod<Empty, Empty> PRECOPY_REPLICA =
+      new RpcMethod<>(501, "PrecopyReplica", Role.USER, Empty.parser(), Empty.parser());
+
   public static final RpcMethod<ReadReplicaRequest, ReadReplicaResponse> READ_REPLICA =
       new RpcMethod<>(
           502, "ReadReplica", Role.USER, ReadReplicaRequest.parser(), ReadReplicaResponse.parser());

@@ -118,13 +118,14 @@ public final class SeededRun {
             .set("metadata.cache.records", sampler.choose(List.of("8", "1000")))
             .set("placement.policy", sampler.choose(List.of("copyset", "random")))
             .set("rebalance.threshold.percent", "1")
-            .set("rebuild.budget", "64KiB")
             .set("storage.transfer.buffer.size", sampler.choose(List.of("64KiB", "32MiB")))
             .set("lease.timeout", leaseTimeout.toSeconds() + "s")
             .set("repair.delay", sampler.choose(List.of("1s", "5s")))
             .set("storage.journal.size", sampler.choose(List.of("64KiB", "128KiB", "256KiB")))
             .set("storage.scrub.delay", sampler.choose(List.of("5s", "600s")))
-            .set("client.write.log.block.size", sampler.choose(List.of("8KiB", "8MiB")))
+            .set(
+                "client.write.log.recovery",
+                sampler.choose(List.of("next-block", "next-block", "copy")))
             .set("client.write.fan.out", String.valueOf(sampler.chooseBoolean(0.2)))
             .set("client.write.window.size", sampler.choose(List.of("64KiB", "32MiB")));
     options

@@ -27,7 +27,6 @@ import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.Pipeline;
-import io.chainfs.protocol.message.PrecopyReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.ReplicaLocation;
@@ -201,13 +200,6 @@ class AuthorizationIT extends SecureClusterTestBase {
               pipeline.toBuilder().addSources(pipeline.getMembers(1)))) {
         head.sendOpenStream(OpenStream.newBuilder().setPipeline(altered).build());
         assertThat(head.receiveStreamError()).isEqualTo(ErrorCode.PERMISSION_DENIED);
-        PrecopyReplicaRequest precopy =
-            PrecopyReplicaRequest.newBuilder().setPipeline(altered).build();
-        assertDenied(
-            "invalid block token",
-            () ->
-                client.callServer(
-                    headAddress, StorageMethods.PRECOPY_REPLICA, precopy, CALL_TIMEOUT));
       }
       head.sendOpenStream(OpenStream.newBuilder().setPipeline(pipeline).build());
       head.receiveFrame(FrameType.ACK);

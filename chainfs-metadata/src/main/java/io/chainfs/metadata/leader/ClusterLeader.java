@@ -18,10 +18,10 @@ import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
 import io.chainfs.metadata.leader.lease.RecoveryContext;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
-import io.chainfs.metadata.leader.placement.CopyBudget;
 import io.chainfs.metadata.leader.placement.NodeSelector;
 import io.chainfs.metadata.leader.repair.ReplicaUpdateSender;
 import io.chainfs.metadata.leader.repair.ReplicationManager;
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderMetrics;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
@@ -45,7 +45,6 @@ final class ClusterLeader implements Leader {
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final ChainPlanner planner;
-  private final CopyBudget copyBudget;
   private final RecoveryContext recoveryContext;
   private final LeaseMonitor leases;
   private final LeaseRecoveryService recoveries;
@@ -62,7 +61,6 @@ final class ClusterLeader implements Leader {
     NodeClient nodeClient = new NodeClient(runtime, registry, liveness);
     NodeSelector selector = new NodeSelector(runtime.getRandom(), registry);
     LinkGraph graph = new LinkGraph(runtime, registry, liveness);
-    copyBudget = new CopyBudget(runtime, registry, settings);
     planner = new ChainPlanner(runtime, registry, liveness, graph, selector, settings);
     recoveryContext = new RecoveryContext(runtime, registry, liveness, nodeClient, planner);
     leases = new LeaseMonitor(runtime, leaseTimeout);
@@ -92,7 +90,6 @@ final class ClusterLeader implements Leader {
       throws ChainFsException {
     List<Node> chain = planner.choosePipeline(block, blockSize, request);
     if (block != null) {
-      copyBudget.admitRebuild(block, request, chain);
       recoveryLog.recordAllocation(block, request);
     }
     return chain.stream().map(Node::getStorageId).toList();
@@ -148,19 +145,21 @@ final class ClusterLeader implements Leader {
 
   @Override
   public void onPipelineCommitted(BlockRecord block) {
-    copyBudget.recordCommit(block);
     recoveryLog.recordCommit(block);
   }
 
   @Override
   public void onBlockSealed(BlockRecord block) {
     planner.recordSeal(block);
-    copyBudget.recordCommit(block);
     if (recoveries.isRecovering(block.getFileId())) {
       recoveryLog.discardRecovery(block);
       updateSender.sealReplicas(block);
     } else {
       recoveryLog.recordCommit(block);
+    }
+    if (block.getContinuationStamp() != 0) {
+      runtime.countEvent(LeaderEvent.BLOCK_CONTINUED);
+      updateSender.sealReplicas(block);
     }
     replication.checkBlock(block);
   }

@@ -47,12 +47,6 @@ public final class LeaderSettings {
               "The share of each node's capacity that only flushed logs, rebuilds and repairs may use.")
           .withRange("0", "50");
 
-  public static final Setting<Long> REBUILD_BUDGET =
-      Setting.ofSize(
-              "rebuild.budget",
-              "16MiB",
-              "Per storage node, the bytes of running pipeline rebuilds above which chains that still work wait for theirs.")
-          .withRange("1KiB", "64GiB");
   public static final Setting<Duration> SLOW_NODE_FLOOR =
       Setting.ofDuration(
               "slow.node.floor",
@@ -120,7 +114,6 @@ public final class LeaderSettings {
           PLACEMENT_FANOUT,
           PLACEMENT_BULK_FANOUT,
           PLACEMENT_RESERVE_PERCENT,
-          REBUILD_BUDGET,
           SLOW_NODE_FLOOR,
           SLOW_NODE_MAX_PERCENT,
           REPAIR_DELAY,

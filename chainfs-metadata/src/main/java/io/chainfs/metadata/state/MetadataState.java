@@ -13,6 +13,7 @@ import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.deletion.Reclaimer;
+import io.chainfs.metadata.state.lease.OpenBlocks;
 import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.metadata.state.node.NodeTable;
@@ -136,10 +137,7 @@ public final class MetadataState implements StateView {
   }
 
   public @Nullable BlockRecord findOpenBlock(OpenFile file, int blockIndex) {
-    return tables.blocks.getOpenBlocks(file).stream()
-        .filter(block -> block.getBlockIndex() == blockIndex)
-        .findFirst()
-        .orElse(null);
+    return OpenBlocks.load(tables, file).findBlock(blockIndex);
   }
 
   /** Returns the file whose live lease the caller holds. */

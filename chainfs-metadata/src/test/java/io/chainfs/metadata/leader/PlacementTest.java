@@ -154,36 +154,6 @@ class PlacementTest {
   }
 
   @Test
-  void budgetDefersOnlySpeculativeCopiesAndReportsWaste() {
-    LeaderFixture cluster = new LeaderFixture(8, Map.of("rebuild.budget", "1MiB"));
-    long length = 5 << 20;
-    List<AllocatePipelineRequest.Builder> requests =
-        IntStream.range(0, 3)
-            .mapToObj(index -> cluster.writeOpenFile("/" + index, length, length, length))
-            .map(
-                writer ->
-                    createRequest(writer)
-                        .setAckedLength(length)
-                        .setSpeculative(true)
-                        .addSuspectStorageIds(writer.getPipeline().getMembers(0).getStorageId()))
-            .toList();
-
-    Pipeline first = cluster.simulation.await(cluster.allocatePipeline(requests.get(0)));
-    assertThat(cluster.simulation.awaitFailure(cluster.allocatePipeline(requests.get(1))).getCode())
-        .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
-    cluster.commitPipeline(requests.get(0).getHandle(), 0, first, length, length, length);
-    cluster.simulation.await(cluster.allocatePipeline(requests.get(1)));
-    cluster.simulation.await(cluster.allocatePipeline(requests.get(2).setSpeculative(false)));
-    assertThat(cluster.getEventCount(LeaderEvent.REBUILD_COPY_WASTED)).isZero();
-
-    cluster.runForSeconds(4);
-    cluster.simulation.await(cluster.allocatePipeline(requests.get(1)));
-    assertThat(
-            cluster.getLeaderRegistry().get("chainfs.leader.wasted.copy.bytes").counter().count())
-        .isEqualTo((double) length);
-  }
-
-  @Test
   void onlyFlushedLogsUseTheReserve() {
     LeaderFixture cluster = new LeaderFixture(0, Map.of("placement.reserve.percent", "50"));
     cluster.addNodes(3, node -> node.capacityBytes = 4 * LeaderFixture.BLOCK_SIZE);

@@ -1,6 +1,5 @@
 package io.chainfs.simulation.bug;
 
-import io.chainfs.protocol.AckFrames;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Limits;
@@ -8,8 +7,6 @@ import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.simulation.cluster.Frames;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -35,12 +32,7 @@ final class AckWithTwoMembers implements PlantedBug {
       ByteBuf packet = Frames.wrap(frame);
       long stamp = ChainFrames.getStamp(packet);
       if (openStamps.contains(stamp) && frame.getDestination().equals(tailsByStamp.get(stamp))) {
-        ByteBuf ack = Unpooled.buffer();
-        long length = ChainFrames.getOffset(packet) + ChainFrames.getPayloadBytes(packet);
-        int startIndex = AckFrames.startFrame(ack);
-        AckFrames.writeEntry(ack, stamp, length, length + Limits.MIN_BLOCK_BYTES, 0, 0);
-        AckFrames.finishFrame(ack, startIndex);
-        frame.forgeReply(ByteBufUtil.getBytes(ack));
+        Frames.forgeAck(frame);
       }
     }
   }

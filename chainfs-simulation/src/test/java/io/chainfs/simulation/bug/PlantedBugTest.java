@@ -8,6 +8,7 @@ import io.chainfs.simulation.invariant.Durability;
 import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.simulation.invariant.MonotonicLength;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
+import io.chainfs.simulation.invariant.NoUnexpectedErrors;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
 import io.chainfs.simulation.invariant.NoUnprovenDamage;
 import io.chainfs.simulation.invariant.SingleWriter;
@@ -74,6 +75,31 @@ class PlantedBugTest {
   @Test
   void unrecordedLengthDecreases() {
     assertDetected(UnreplicatedLengthNotRecorded::new, MonotonicLength.class);
+  }
+
+  @Test
+  void splitAtTheSurvivorsLengthBreaksThreeCopies() {
+    assertDetected(ContinuationBugs::splitAtSurvivorsLength, ThreeCopies.class);
+  }
+
+  @Test
+  void separateSealAndCommitShortenReads() {
+    assertDetected(ContinuationBugs::sealAndCommitSeparately, Visibility.class);
+  }
+
+  @Test
+  void continuedBlockTakenForATruncationFailsReaders() {
+    assertDetected(ContinuationBugs::takeShortBlockForTruncation, MonotonicLength.class);
+  }
+
+  @Test
+  void continuationAtItsAllocatedOffsetShortensReads() {
+    assertDetected(ContinuationBugs::keepAllocatedOffset, Visibility.class);
+  }
+
+  @Test
+  void continuationOfAnEmptyBlockIsRefused() {
+    assertDetected(ContinuationBugs::continueEmptyBlock, NoUnexpectedErrors.class);
   }
 
   /** Completes each batch, so that the result does not depend on the number of cores. */

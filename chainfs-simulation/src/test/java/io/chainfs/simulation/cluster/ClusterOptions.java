@@ -56,6 +56,11 @@ public final class ClusterOptions {
     return this;
   }
 
+  /** Makes logs rebuild their block, as bulk streams do. */
+  public ClusterOptions disableContinuations() {
+    return set("client.write.log.recovery", "copy");
+  }
+
   /** Wraps the journal disk at each start of a storage node. */
   public ClusterOptions setJournalDiskDecorator(UnaryOperator<Disk> decorator) {
     journalDiskDecorator = decorator;

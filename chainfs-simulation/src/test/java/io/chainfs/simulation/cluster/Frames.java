@@ -3,14 +3,20 @@ package io.chainfs.simulation.cluster;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.chainfs.protocol.AckFrames;
+import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.transport.chain.ControlFrames;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Decodes intercepted chain frames. */
@@ -51,5 +57,25 @@ public final class Frames {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the commit of a continuation that the frame requests or answers, if any. */
+  public static Optional<BlockCommit> findContinuationCommit(SimulatedFrame frame) {
+    return frame.isRequest(NamespaceMethods.COMMIT) || frame.isResponse(NamespaceMethods.COMMIT)
+        ? Optional.of(frame.parseRequest(NamespaceMethods.COMMIT).getBlock())
+            .filter(commit -> commit.getContinuedLength() > 0)
+        : Optional.empty();
+  }
+
+  /** Acks a packet in place of its receiver. */
+  public static void forgeAck(SimulatedFrame frame) {
+    ByteBuf packet = wrap(frame);
+    ByteBuf ack = Unpooled.buffer();
+    long length = ChainFrames.getOffset(packet) + ChainFrames.getPayloadBytes(packet);
+    int startIndex = AckFrames.startFrame(ack);
+    AckFrames.writeEntry(
+        ack, ChainFrames.getStamp(packet), length, length + Limits.MIN_BLOCK_BYTES, 0, 0);
+    AckFrames.finishFrame(ack, startIndex);
+    frame.forgeReply(ByteBufUtil.getBytes(ack));
   }
 }

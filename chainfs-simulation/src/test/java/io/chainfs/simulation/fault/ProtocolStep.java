@@ -26,7 +26,6 @@ final class ProtocolStep {
           NamespaceMethods.LOCATE_BLOCKS,
           MembershipMethods.REGISTER_NODE,
           NamespaceMethods.RECORD_VISIBLE_LENGTH,
-          StorageMethods.PRECOPY_REPLICA,
           StorageMethods.READ_REPLICA,
           StorageMethods.GET_REPLICA_LENGTH,
           StorageMethods.FENCE_REPLICA,
@@ -42,6 +41,18 @@ final class ProtocolStep {
           frame ->
               frame.getType() == FrameType.OPEN_STREAM
                   && Frames.parseControlMessage(frame, OpenStream.parser()).getStartLength() > 0,
+          frame ->
+              frame.getType() == FrameType.OPEN_STREAM
+                  && Frames.parseControlMessage(frame, OpenStream.parser())
+                          .getPipeline()
+                          .getContinuedBlockId()
+                      != 0,
+          frame ->
+              frame.getType() == FrameType.REQUEST
+                  && Frames.findContinuationCommit(frame).isPresent(),
+          frame ->
+              frame.getType() == FrameType.RESPONSE
+                  && Frames.findContinuationCommit(frame).isPresent(),
           frame ->
               frame.isRequest(StorageMethods.READ_REPLICA)
                   && frame.getSource().startsWith("storage"),

@@ -1,7 +1,10 @@
 package io.chainfs.simulation.invariant;
 
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.history.FileRecord;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.simulation.history.ReaderRecord;
 import io.chainfs.simulation.history.WriterRecord;
@@ -18,6 +21,19 @@ public record MonotonicLength(SimulatedCluster cluster) implements HistoryListen
           this,
           "a reader saw length=%d after another had seen length=%d under %s"
               .formatted(length, reader.observedLength(), writer));
+    }
+  }
+
+  /** A reader fails with this code when the file ends below a length that it has seen. */
+  @Override
+  public void onCallFailed(FileRecord file, ChainFsException error) {
+    if (error.getCode() == ErrorCode.STALE_STAMP
+        && file.getWriters().size() == 1
+        && holdsLease(file.getWriters().firstEntry().getValue())) {
+      throw new Violation(
+          this,
+          "the first writer of %s has its lease, but a reader failed: %s"
+              .formatted(file, error.getMessage()));
     }
   }
 

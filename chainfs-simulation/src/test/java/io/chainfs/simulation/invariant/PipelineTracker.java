@@ -2,7 +2,6 @@ package io.chainfs.simulation.invariant;
 
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
-import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.CommitRequest;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.Pipeline;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /** Reconstructs from the wire which pipelines were opened, acked and committed. */
@@ -43,11 +41,13 @@ public final class PipelineTracker implements HistoryListener {
     }
   }
 
+  /** One block of the range that a writer's block index names, and its start in that range. */
+  record RangePart(long blockId, long start) {}
+
   private record BlockKey(WriterHandle handle, int blockIndex) {}
 
   private final Map<Long, ObservedPipeline> pipelinesByStamp = new HashMap<>();
-  private final Map<BlockKey, Long> blockIds = new HashMap<>();
-  private final Map<BlockKey, Long> capacities = new HashMap<>();
+  private final Map<BlockKey, List<RangePart>> rangeParts = new HashMap<>();
   private final Map<Long, List<ObservedPipeline>> committedPipelinesByBlockId = new HashMap<>();
   private final Simulation simulation;
 
@@ -69,19 +69,7 @@ public final class PipelineTracker implements HistoryListener {
       pipelinesByStamp.putIfAbsent(pipeline.getStamp(), new ObservedPipeline(pipeline));
     } else if (frame.isSuccessfulResponse(NamespaceMethods.COMMIT)) {
       recordCommit(frame.parseRequest(NamespaceMethods.COMMIT));
-    } else if (frame.isRequest(NamespaceMethods.ALLOCATE_PIPELINE)) {
-      AllocatePipelineRequest request = frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE);
-      if (request.getPreviousCapacity() > 0) {
-        capacities.put(
-            new BlockKey(request.getHandle(), request.getBlockIndex() - 1),
-            request.getPreviousCapacity());
-      }
     }
-  }
-
-  /** Returns the final capacity of a block, which is known once the writer requests the next. */
-  Optional<Long> findCapacity(WriterHandle handle, int blockIndex) {
-    return Optional.ofNullable(capacities.get(new BlockKey(handle, blockIndex)));
   }
 
   Pipeline getPipeline(long stamp) {
@@ -92,8 +80,9 @@ public final class PipelineTracker implements HistoryListener {
     return committedPipelinesByBlockId.getOrDefault(blockId, List.of());
   }
 
-  List<ObservedPipeline> listCommittedPipelines(WriterHandle handle, int blockIndex) {
-    return listCommittedPipelines(blockIds.getOrDefault(new BlockKey(handle, blockIndex), 0L));
+  /** Returns the first block with this index and its continuations. */
+  List<RangePart> listRangeParts(WriterHandle handle, int blockIndex) {
+    return rangeParts.getOrDefault(new BlockKey(handle, blockIndex), List.of());
   }
 
   private void recordCommit(CommitRequest commit) {
@@ -101,7 +90,14 @@ public final class PipelineTracker implements HistoryListener {
     if (commit.hasBlock() && observed.commitNanos == Long.MAX_VALUE) {
       observed.commitNanos = simulation.nanoTime();
       long blockId = observed.pipeline.getBlockId();
-      blockIds.put(new BlockKey(commit.getHandle(), commit.getBlock().getBlockIndex()), blockId);
+      List<RangePart> parts =
+          rangeParts.computeIfAbsent(
+              new BlockKey(commit.getHandle(), commit.getBlock().getBlockIndex()),
+              key -> new ArrayList<>(List.of(new RangePart(blockId, 0))));
+      RangePart last = parts.get(parts.size() - 1);
+      if (last.blockId() != blockId) {
+        parts.add(new RangePart(blockId, last.start() + commit.getBlock().getContinuedLength()));
+      }
       committedPipelinesByBlockId.computeIfAbsent(blockId, key -> new ArrayList<>()).add(observed);
     }
   }

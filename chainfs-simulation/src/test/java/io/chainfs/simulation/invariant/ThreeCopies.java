@@ -8,6 +8,7 @@ import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.simulation.history.WriterRecord;
 import io.chainfs.simulation.invariant.PipelineTracker.ObservedPipeline;
+import io.chainfs.simulation.invariant.PipelineTracker.RangePart;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.util.Collection;
@@ -38,11 +39,20 @@ public final class ThreeCopies implements HistoryListener {
         lastVerifiedBlocks.getOrDefault(
             writer, new BlockStart(writer.getFirstBlockIndex(), writer.getStartOffset()));
     while (block.fileOffset() < length) {
+      List<RangePart> parts = pipelines.listRangeParts(writer.getHandle(), block.blockIndex());
+      if (parts.isEmpty()) {
+        throw new Violation(
+            this,
+            "%s flushed blockIndex=%d without a commit".formatted(writer, block.blockIndex()));
+      }
       long capacity =
-          pipelines
-              .findCapacity(writer.getHandle(), block.blockIndex())
-              .orElse(writer.getBlockSize());
-      checkBlock(writer, block.blockIndex(), Math.min(capacity, length - block.fileOffset()));
+          pipelines.listCommittedPipelines(parts.get(0).blockId()).get(0).pipeline.getCapacity();
+      long end = Math.min(capacity, length - block.fileOffset());
+      for (int index = parts.size() - 1; index >= 0; index--) {
+        RangePart part = parts.get(index);
+        checkBlock(writer, part.blockId(), end - part.start());
+        end = Math.min(end, part.start());
+      }
       lastVerifiedBlocks.put(writer, block);
       block = new BlockStart(block.blockIndex() + 1, block.fileOffset() + capacity);
     }
@@ -66,9 +76,8 @@ public final class ThreeCopies implements HistoryListener {
     }
   }
 
-  private void checkBlock(WriterRecord writer, int blockIndex, long length) {
-    List<ObservedPipeline> committed =
-        pipelines.listCommittedPipelines(writer.getHandle(), blockIndex);
+  private void checkBlock(WriterRecord writer, long blockId, long length) {
+    List<ObservedPipeline> committed = pipelines.listCommittedPipelines(blockId);
     for (ObservedPipeline pipeline : committed) {
       Collection<Long> ackedLengths = pipeline.ackedLengthsByHost.values();
       if (ackedLengths.size() == Limits.REPLICA_COUNT && Collections.min(ackedLengths) >= length) {
@@ -77,7 +86,7 @@ public final class ThreeCopies implements HistoryListener {
     }
     throw new Violation(
         this,
-        "%s flushed length=%d of blockIndex=%d with committed pipelines %s"
-            .formatted(writer, length, blockIndex, committed));
+        "%s flushed length=%d of blockId=%d with committed pipelines %s"
+            .formatted(writer, length, blockId, committed));
   }
 }

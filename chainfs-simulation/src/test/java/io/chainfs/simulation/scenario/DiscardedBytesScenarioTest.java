@@ -26,7 +26,7 @@ class DiscardedBytesScenarioTest {
 
   private static final class SeededScenario extends Scenario {
     SeededScenario(long seed) {
-      super(new ClusterOptions(), seed);
+      super(new ClusterOptions().disableContinuations(), seed);
     }
 
     void verifyReaderFails() {

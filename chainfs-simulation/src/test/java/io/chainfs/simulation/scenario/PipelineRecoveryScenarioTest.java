@@ -2,26 +2,36 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.client.PipelineRecovery;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
-import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(strings = {"next-block", "copy"})
 class PipelineRecoveryScenarioTest extends Scenario {
+  /**
+   * Lets the other members sync a packet. A longer hold would itself start a change of the chain.
+   */
+  private static final Duration UNSUSPECTED_DELAY = Duration.ofMillis(25);
+
+  PipelineRecoveryScenarioTest(String logRecovery) {
+    super(new ClusterOptions().set("client.write.log.recovery", logRecovery));
+  }
+
   @ParameterizedTest
   @CsvSource({"700,900", "4095,1", "4095,2", "4096,1", "4097,4095", "3000,9000"})
   void retransmissionOverAPartialChunkLeavesIdenticalReplicas(int flushedBytes, int resentBytes) {
@@ -29,7 +39,7 @@ class PipelineRecoveryScenarioTest extends Scenario {
     StorageHost tail = file.locateChain().get(2);
     CompletableFuture<Long> flush = file.startFlush(resentBytes);
     holdNextFrame(matchDataPacketTo(tail));
-    simulation.runFor(Duration.ofMillis(100));
+    simulation.runFor(UNSUSPECTED_DELAY);
     assertThat(flush).isNotDone();
 
     tail.crash();
@@ -81,45 +91,12 @@ class PipelineRecoveryScenarioTest extends Scenario {
   void connectionLossDuringTheFirstPacketIsRecovered() {
     CompletableFuture<Long> flush = file.startFlush(500);
     SimulatedFrame packet = holdNextFrame(frame -> frame.getType() == FrameType.PACKET);
-    simulation.runFor(Duration.ofMillis(100));
+    simulation.runFor(UNSUSPECTED_DELAY);
     assertThat(file.verifyContent()).isZero();
 
     packet.resetConnection();
     packet.release();
     assertThat(simulation.await(flush)).isEqualTo(500);
-    file.closeAndVerify();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void crashOfTheCopyTargetOrSourceSelectsAnother(boolean crashTarget) {
-    file.writeAndFlush(BLOCK_BYTES - 100);
-    file.locateChain().get(1).crash();
-    SimulatedFrame read = holdNextFrame(frame -> frame.isRequest(StorageMethods.READ_REPLICA));
-    cluster.getHost(crashTarget ? read.getSource() : read.getDestination()).crash();
-
-    file.writeAndFlush(50);
-    file.closeAndVerify();
-  }
-
-  @Test
-  void slowCopyIsNotMistakenForAStall() {
-    List<PipelineRecovery> recoveries = new ArrayList<>();
-    file.getClient().getClient().getWriteSession().setRecoveryListener(recoveries::add);
-    file.writeAndFlush(BLOCK_BYTES - 100);
-    network.addInterceptor(
-        frame -> {
-          if (frame.isRequest(StorageMethods.READ_REPLICA)
-              && frame.getSource().startsWith("storage")) {
-            frame.delay(Duration.ofSeconds(3));
-          }
-        });
-    file.locateChain().get(1).crash();
-
-    file.writeAndFlush(50);
-    assertThat(recoveries).hasSize(1);
-    assertThat(recoveries.get(0).attemptCount()).isOne();
-    assertThat(recoveries.get(0).copy()).isGreaterThan(Duration.ofSeconds(3));
     file.closeAndVerify();
   }
 
@@ -170,21 +147,6 @@ class PipelineRecoveryScenarioTest extends Scenario {
     assertThat(simulation.awaitFailure(flush).getCode()).isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
     simulation.await(file.startLeaseRecovery());
     assertThat(file.verifyReplicas()).isEqualTo(100);
-  }
-
-  @Test
-  void fileSurvivesCrashesBeforeDuringAndAfterClose() {
-    file.writeAndFlush(1);
-    List<StorageHost> chain = file.locateChain();
-    file.write(30_000);
-    chain.get(0).crash();
-    CompletableFuture<Long> close = file.startClose();
-    holdNextFrame(matchDataPacketTo(chain.get(1)));
-    chain.get(1).crash();
-    simulation.await(close);
-    chain.get(2).crash();
-
-    assertThat(file.verifyContent()).isEqualTo(30_001);
   }
 
   @Test

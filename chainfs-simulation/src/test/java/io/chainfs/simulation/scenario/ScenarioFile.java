@@ -16,6 +16,7 @@ import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -24,6 +25,9 @@ import java.util.concurrent.CompletableFuture;
 /** A file with seeded content and its own client, and the checks that every scenario shares. */
 final class ScenarioFile {
   private static final int MAX_LENGTH = 256 << 10;
+
+  /** Covers a probe and the default repair.delay, for a member that fails after the change. */
+  private static final Duration MAX_REPAIR_DURATION = Duration.ofSeconds(10);
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -56,6 +60,10 @@ final class ScenarioFile {
 
   ClientHost getClient() {
     return client;
+  }
+
+  byte[] getContent(int length) {
+    return Arrays.copyOf(content, length);
   }
 
   void write(int byteCount) {
@@ -125,6 +133,7 @@ final class ScenarioFile {
 
   /** Also checks that each block is sealed and that three stores hold its exact bytes. */
   int verifyReplicas() {
+    awaitRepairOfContinuedBlocks();
     for (LocatedBlock block : simulation.await(cluster.getDefaultClient().locateBlocks(path))) {
       assertThat(block.getSealed()).isTrue();
       assertThat(block.getReplicasList())
@@ -145,6 +154,19 @@ final class ScenarioFile {
       }
     }
     return verifyContent();
+  }
+
+  /** A continued block keeps its lost members until their copies are complete. */
+  private void awaitRepairOfContinuedBlocks() {
+    long deadlineNanos = simulation.nanoTime() + MAX_REPAIR_DURATION.toNanos();
+    while (simulation.await(cluster.getDefaultClient().locateBlocks(path)).stream()
+        .filter(block -> block.getContinuationStamp() != 0)
+        .flatMap(block -> block.getReplicasList().stream())
+        .map(cluster::getStorageHost)
+        .anyMatch(host -> !host.isRunning() || host.getProcess().isPaused())) {
+      assertThat(simulation.nanoTime()).isLessThan(deadlineNanos);
+      simulation.runFor(Duration.ofMillis(100));
+    }
   }
 
   private long recordFlush(long length) {

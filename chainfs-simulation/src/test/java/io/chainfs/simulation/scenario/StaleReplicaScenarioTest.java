@@ -7,6 +7,7 @@ import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
+import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.SimulatedHost;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.rpc.RpcClient;
@@ -20,6 +21,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StaleReplicaScenarioTest extends Scenario {
+  StaleReplicaScenarioTest() {
+    super(new ClusterOptions().disableContinuations());
+  }
+
   @Test
   void returningReplicaIsNotListedServedOrUsedForALength() {
     file.writeAndFlush(1000);

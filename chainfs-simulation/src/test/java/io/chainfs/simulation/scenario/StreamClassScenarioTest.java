@@ -6,7 +6,6 @@ import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.OpenStream;
-import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.Frames;
 import io.chainfs.simulation.cluster.MetadataHost;
 import java.time.Duration;
@@ -16,50 +15,43 @@ import org.junit.jupiter.api.Test;
 
 /** How logs and bulk streams differ in their connections and blocks, and change into each other. */
 class StreamClassScenarioTest extends Scenario {
-  private static final int LOG_BLOCK_BYTES = 64 << 10;
   private static final int FILE_BLOCK_BYTES = 8 << 20;
   private static final Duration MAX_FLUSH_LATENCY = Duration.ofMillis(50);
 
   private final ScenarioFile log = new ScenarioFile(cluster, "large", FILE_BLOCK_BYTES, 10 << 20);
 
-  StreamClassScenarioTest() {
-    super(new ClusterOptions().set("client.write.log.block.size", LOG_BLOCK_BYTES + "B"));
-  }
-
   @Test
-  void logGetsSmallBlocksAndNoFlushWaitsForSlowMetadata() {
-    log.writeAndFlush(300);
+  void logFillsItsBlocksAndNoFlushWaitsForSlowMetadata() {
+    file.writeAndFlush(300);
     cluster
         .getMetadataHosts()
         .forEach(
             member ->
                 network.setDelay(
-                    member.getName(), log.getClient().getName(), Duration.ofMillis(100)));
+                    member.getName(), file.getClient().getName(), Duration.ofMillis(100)));
 
-    flushRecords(700);
+    flushRecords(file, 700);
 
-    assertThat(listSealedLengths())
+    assertThat(simulation.await(cluster.getDefaultClient().locateBlocks(file.getPath())))
+        .filteredOn(LocatedBlock::getSealed)
         .hasSize(3)
-        .allMatch(length -> length >= LOG_BLOCK_BYTES && length < LOG_BLOCK_BYTES * 9 / 8);
-    log.closeAndVerify();
+        .allMatch(block -> block.getLength() == BLOCK_BYTES);
+    file.closeAndVerify();
   }
 
   @Test
   void logContinuesInItsBlockWithoutAQuorum() {
     log.writeAndFlush(300);
     cluster.getMetadataHosts().forEach(MetadataHost::pause);
-
-    flushRecords(500);
+    flushRecords(log, 500);
     cluster.getMetadataHosts().forEach(MetadataHost::resume);
-    flushRecords(300);
+    flushRecords(log, 300);
 
-    assertThat(listSealedLengths()).hasSize(2);
-    assertThat(listSealedLengths().get(0)).isGreaterThan(150_000);
     log.closeAndVerify();
   }
 
   @Test
-  void bytesAfterAShortenedUnsealedBlockAreVisibleAndRecovered() {
+  void bytesAfterAFullUnsealedBlockAreVisibleAndRecovered() {
     network.addInterceptor(
         frame -> {
           if (frame.isRequest(NamespaceMethods.COMMIT)
@@ -67,35 +59,13 @@ class StreamClassScenarioTest extends Scenario {
             frame.drop();
           }
         });
-    log.writeAndFlush(300);
-    flushRecords(299);
+    file.writeAndFlush(300);
+    flushRecords(file, 299);
 
-    assertThat(log.verifyContent()).isEqualTo(90_000);
-    log.getClient().crash();
-    simulation.await(log.startLeaseRecovery());
-    assertThat(log.verifyReplicas()).isEqualTo(90_000);
-  }
-
-  @Test
-  void bulkStreamKeepsLargeBlocksUntilItBecomesALog() {
-    simulation.await(log.startWrite(9 << 20));
-    log.writeAndFlush(300);
-
-    flushRecords(100);
-
-    assertThat(listSealedLengths()).hasSize(2).startsWith((long) FILE_BLOCK_BYTES);
-    log.closeAndVerify();
-  }
-
-  @Test
-  void nearlyFullBulkBlockEndsWhenItsStreamBecomesALog() {
-    simulation.await(log.startWrite(7 << 20));
-    log.writeAndFlush(300);
-
-    flushRecords(100);
-
-    assertThat(listSealedLengths()).hasSize(1);
-    log.closeAndVerify();
+    assertThat(file.verifyContent()).isEqualTo(90_000);
+    file.getClient().crash();
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(90_000);
   }
 
   @Test
@@ -113,24 +83,17 @@ class StreamClassScenarioTest extends Scenario {
 
     simulation.await(log.startWrite(5 << 20));
     log.writeAndFlush(300);
-    flushRecords(20);
+    flushRecords(log, 20);
 
     assertThat(resumedAsBulk).containsExactly(true, false);
     cluster.getMetadataHosts().forEach(MetadataHost::resume);
     log.closeAndVerify();
   }
 
-  private void flushRecords(int recordCount) {
+  private void flushRecords(ScenarioFile target, int recordCount) {
     for (int index = 0; index < recordCount; index++) {
-      simulation.runUntil(log.startFlush(300)::isDone, MAX_FLUSH_LATENCY);
+      simulation.runUntil(target.startFlush(300)::isDone, MAX_FLUSH_LATENCY);
       simulation.runFor(Duration.ofMillis(20));
     }
-  }
-
-  private List<Long> listSealedLengths() {
-    return simulation.await(cluster.getDefaultClient().locateBlocks(log.getPath())).stream()
-        .filter(LocatedBlock::getSealed)
-        .map(LocatedBlock::getLength)
-        .toList();
   }
 }

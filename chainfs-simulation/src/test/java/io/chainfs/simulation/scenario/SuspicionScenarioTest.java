@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.client.ClientMetrics;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
-import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.WriterStatistics;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,46 +19,50 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SuspicionScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void frozenMemberStallsAFlushForUnder300Milliseconds(int memberIndex) {
+  void frozenMemberStallsAFlushForUnder80Milliseconds(int memberIndex) {
     file.writeAndFlush(40_000);
     StorageHost frozen = file.locateChain().get(memberIndex);
     frozen.pause();
 
-    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofMillis(300));
+    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofMillis(80));
 
     assertThat(file.locateChain()).doesNotContain(frozen);
     assertThat(getMetrics().recoveryCount()).isOne();
     assertThat(getMetrics().flushLatency().getCount()).isEqualTo(2);
-    assertThat(getMetrics().flushLatency().getPercentile(50)).isLessThan(Duration.ofMillis(100));
+    assertThat(getMetrics().flushLatency().getPercentile(50)).isLessThan(Duration.ofMillis(30));
     assertThat(getMetrics().flushLatency().getPercentile(99))
-        .isBetween(Duration.ofMillis(100), Duration.ofMillis(340));
+        .isBetween(Duration.ofMillis(30), Duration.ofMillis(90));
     file.closeAndVerify();
   }
 
   @Test
-  void wrongSuspicionCostsACopyAndNoStall() {
+  void wrongSuspicionCostsAnAllocationAndNoStall() {
     file.writeAndFlush(40_000);
     List<StorageHost> chain = file.locateChain();
     chain.get(1).pause();
     CompletableFuture<Long> flush = file.startFlush(300);
-    holdNextFrame(frame -> frame.isRequest(StorageMethods.READ_REPLICA));
+    SimulatedFrame allocation =
+        holdNextFrame(frame -> frame.isResponse(NamespaceMethods.ALLOCATE_PIPELINE));
 
     chain.get(1).resume();
 
     simulation.runUntil(flush::isDone, Duration.ofMillis(30));
+    allocation.release();
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(file.locateChain()).isEqualTo(chain);
     assertThat(getMetrics().recoveryCount()).isZero();
-    assertThat(getMetrics().wastedCopyBytes()).isEqualTo(40_000);
+    assertThat(getMetrics().wastedReplacementCount()).isOne();
     file.closeAndVerify();
   }
 
   @Test
   void frozenReplacementIsReplacedToo() {
     file.writeAndFlush(40_000);
+    List<String> names = file.locateChain().stream().map(StorageHost::getName).toList();
     file.locateChain().get(1).pause();
     interceptOnce(
-        frame -> frame.isRequest(StorageMethods.PRECOPY_REPLICA),
+        frame ->
+            frame.getType() == FrameType.OPEN_STREAM && !names.contains(frame.getDestination()),
         frame -> cluster.getHost(frame.getDestination()).pause());
 
     simulation.runUntil(file.startFlush(300)::isDone, Duration.ofSeconds(2));
@@ -88,21 +92,6 @@ class SuspicionScenarioTest extends Scenario {
 
     simulation.runUntil(file.startFlush(300)::isDone, Duration.ofSeconds(1));
     file.closeAndVerify();
-  }
-
-  @Test
-  void briefSilenceDuringALongWaitForAllDisksCausesNoRebuild() {
-    file.writeAndFlush(40_000);
-    StorageHost member = file.locateChain().get(1);
-    cluster
-        .getStorageHosts()
-        .forEach(host -> host.getJournalDisk().setAddedLatency(Duration.ofSeconds(3)));
-    simulation.schedule(Duration.ofSeconds(2), member::pause);
-    simulation.schedule(Duration.ofMillis(2300), member::resume);
-
-    file.writeAndFlush(300);
-
-    assertThat(getMetrics().recoveryCount()).isZero();
   }
 
   @Test

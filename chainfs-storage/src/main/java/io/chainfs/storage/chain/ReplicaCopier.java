@@ -14,20 +14,17 @@ import java.util.Queue;
 
 /**
  * Starts copies within a memory budget. A copy that stalls a writer is unpaced, and never waits for
- * a precopy or for repair.
+ * repair.
  */
 public final class ReplicaCopier {
   private static final ReplicaCopy.Policy RECOVERY_POLICY =
       new ReplicaCopy.Policy(Duration.ofSeconds(1), byteCount -> 0, true);
-  private static final Duration BACKGROUND_READ_TIMEOUT = Duration.ofSeconds(3);
-  private static final ReplicaCopy.Policy PRECOPY_POLICY =
-      new ReplicaCopy.Policy(BACKGROUND_READ_TIMEOUT, byteCount -> 0, false);
+  private static final Duration REPAIR_READ_TIMEOUT = Duration.ofSeconds(3);
 
   private final EventLoop loop;
   private final CopySources sources;
   private final RepairPacer repairPacer;
   private final CopyQueue recoveryQueue;
-  private final CopyQueue precopyQueue;
   private final CopyQueue repairQueue;
 
   public ReplicaCopier(
@@ -42,22 +39,15 @@ public final class ReplicaCopier {
     recoveryQueue =
         new CopyQueue(
             bufferBytes, meters.counter("chainfs.storage.copied.bytes", "purpose", "recovery"));
-    precopyQueue =
-        new CopyQueue(
-            bufferBytes / 8, meters.counter("chainfs.storage.copied.bytes", "purpose", "precopy"));
     repairQueue =
         new CopyQueue(
             bufferBytes / 4, meters.counter("chainfs.storage.copied.bytes", "purpose", "repair"));
   }
 
   ReplicaCopy copyPrefix(Replica replica, Pipeline pipeline, long length) {
-    return copyForRecovery(createPrefixTask(replica, pipeline, length));
-  }
-
-  /** The writer still flushes on its old chain, so few bytes are in flight beside its packets. */
-  ReplicaCopy precopyPrefix(Replica replica, Pipeline pipeline, long length) {
-    ReplicaCopy.Task task = createPrefixTask(replica, pipeline, length);
-    return precopyQueue.addByLength(new ReplicaCopy(loop, sources, task, PRECOPY_POLICY));
+    return copyForRecovery(
+        new ReplicaCopy.Task(
+            replica, pipeline.getSourcesList(), pipeline.getCommittedStamp(), length));
   }
 
   public ReplicaCopy copyForRecovery(ReplicaCopy.Task task) {
@@ -66,15 +56,8 @@ public final class ReplicaCopier {
 
   public ReplicaCopy copyForRepair(ReplicaCopy.Task task) {
     task.replica().markAsRepair();
-    var policy =
-        new ReplicaCopy.Policy(BACKGROUND_READ_TIMEOUT, repairPacer::reserveBandwidth, false);
+    var policy = new ReplicaCopy.Policy(REPAIR_READ_TIMEOUT, repairPacer::reserveBandwidth, false);
     return repairQueue.add(new ReplicaCopy(loop, sources, task, policy), /* rank= */ 0);
-  }
-
-  private static ReplicaCopy.Task createPrefixTask(
-      Replica replica, Pipeline pipeline, long length) {
-    return new ReplicaCopy.Task(
-        replica, pipeline.getSourcesList(), pipeline.getCommittedStamp(), length);
   }
 
   private record WaitingCopy(long rank, long sequence, ReplicaCopy copy) {}

@@ -5,16 +5,13 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.Shards;
-import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.Pipeline;
-import io.chainfs.protocol.message.PrecopyReplicaRequest;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.chain.ChainLinkPool;
 import io.chainfs.transport.chain.ControlFrames;
 import io.netty.buffer.ByteBuf;
@@ -22,7 +19,6 @@ import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 
 /** Opens a shard's streams and routes incoming chain frames to them. */
@@ -206,24 +202,6 @@ public final class StreamService {
     replicas.supersede(replica, pipeline.getStamp());
     replica.adoptStamp(pipeline.getStamp());
     return replica;
-  }
-
-  public CompletableFuture<Empty> precopyReplica(PeerIdentity peer, PrecopyReplicaRequest request)
-      throws ChainFsException {
-    Pipeline pipeline = request.getPipeline();
-    access.checkWrite(peer, pipeline, request.getMemberIndex(), request.getLength());
-    long replicaId = pipeline.getMembers(request.getMemberIndex()).getReplicaId();
-    Replica replica =
-        replicas.getOrCreate(replicaId, pipeline.getBlockId(), pipeline.getCommittedStamp());
-    replicas.supersede(replica, pipeline.getStamp());
-    ReplicaCopy copy =
-        request.getUrgent()
-            ? copier.copyPrefix(replica, pipeline, request.getLength())
-            : copier.precopyPrefix(replica, pipeline, request.getLength());
-    replicas.activate(replica).setAppender(copy);
-    return copy.getResult()
-        .thenCompose(copied -> replica.sync())
-        .thenApply(synced -> Empty.getDefaultInstance());
   }
 
   private List<ChainStream> listStreams() {

@@ -60,10 +60,7 @@ public final class RequestRouter {
             callShard(request.getBlockId(), shard -> shard.getReads().awaitLength(peer, request)));
     server.register(
         StorageMethods.PRECOPY_REPLICA,
-        (peer, request) ->
-            callShard(
-                request.getPipeline().getBlockId(),
-                shard -> shard.getStreams().precopyReplica(peer, request)));
+        (peer, request) -> CompletableFuture.completedFuture(request));
     server.register(
         StorageMethods.COPY_REPLICA,
         (peer, request) ->

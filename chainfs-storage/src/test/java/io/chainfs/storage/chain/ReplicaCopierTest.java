@@ -24,10 +24,10 @@ import org.junit.jupiter.api.Test;
 
 class ReplicaCopierTest {
   private static final String SOURCE_ADDRESS = "source:1";
-  private static final int PRECOPY_COUNT = 20;
+  private static final int REPAIR_COUNT = 20;
 
   @Test
-  void stalledWritersCopyOvertakesQueuedPrecopies() throws IOException {
+  void stalledWritersCopyOvertakesQueuedRepairs() throws IOException {
     Simulation simulation = new Simulation(1);
     Set<Long> requestedBlockIds = new TreeSet<>();
     SimulatedProcess source = simulation.startProcess("source");
@@ -60,7 +60,7 @@ class ReplicaCopierTest {
         new ReplicaCopier(
             target,
             new RpcClient(target),
-            32 << 20,
+            16 << 20,
             new RepairPacer(target.getEventLoop(), () -> 1 << 20),
             meters);
     Pipeline pipeline =
@@ -68,10 +68,12 @@ class ReplicaCopierTest {
             .addSources(ReplicaLocation.newBuilder().setAddress(SOURCE_ADDRESS))
             .build();
 
-    for (long blockId = 1; blockId <= PRECOPY_COUNT; blockId++) {
-      copier.precopyPrefix(store.createReplica(blockId, blockId, 1), pipeline, 4 << 20);
+    for (long blockId = 1; blockId <= REPAIR_COUNT; blockId++) {
+      copier.copyForRepair(
+          new ReplicaCopy.Task(
+              store.createReplica(blockId, blockId, 1), pipeline.getSourcesList(), 1, 4 << 20));
     }
-    long stalledBlockId = PRECOPY_COUNT + 1;
+    long stalledBlockId = REPAIR_COUNT + 1;
     copier.copyPrefix(store.createReplica(stalledBlockId, stalledBlockId, 1), pipeline, 300);
     simulation.runFor(Duration.ofMillis(500));
 

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the peer of one connection answers, and measures its round trips. It counts timer
- * ticks instead of elapsed time, so a pause of this process is not taken for the peer's silence.
+ * ticks instead of elapsed time, so a pause of this process is not taken for the peer's silence. A
+ * link that has been quiet for the timeout gets a ping, and is silent after another timeout.
  */
 final class LinkLiveness {
   /** The connection that is watched. */
@@ -21,12 +22,12 @@ final class LinkLiveness {
     void close();
   }
 
-  private static final long TICK_NANOS = Duration.ofMillis(40).toNanos();
+  private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long BUSY_PING_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long IDLE_PING_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MIN_TIMEOUT_NANOS = 2 * TICK_NANOS;
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int ROUND_TRIP_FACTOR = 4;
-  private static final long TIMEOUT_HALF_LIFE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Covers the TCP and TLS handshakes. */
   private static final long FIRST_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
@@ -43,6 +44,9 @@ final class LinkLiveness {
   private boolean answered;
   private boolean silent;
 
+  /** Whether the timeout reflects the link's round trip. */
+  private boolean calibrated;
+
   /** The ticks since the last frame, or since the start of the wait for one. */
   private int quietTickCount;
 
@@ -50,8 +54,7 @@ final class LinkLiveness {
   private long pingNanos;
 
   private long roundTripNanos;
-  private long peakTimeoutNanos;
-  private long peakNanos;
+  private long timeoutNanos = MIN_TIMEOUT_NANOS;
   private long totalRoundTripNanos;
   private int sampleCount;
 
@@ -67,6 +70,9 @@ final class LinkLiveness {
       quietTickCount = 0;
       cancelTimer();
       scheduleTick();
+      if (!calibrated) {
+        sendPing();
+      }
     }
   }
 
@@ -96,13 +102,19 @@ final class LinkLiveness {
     long nowNanos = loop.nanoTime();
     pingPending = false;
 
+    long previousNanos = roundTripNanos;
     roundTripNanos = nowNanos - pingNanos;
     totalRoundTripNanos += roundTripNanos;
     sampleCount++;
-    if (ROUND_TRIP_FACTOR * roundTripNanos > getTimeoutNanos()) {
-      peakTimeoutNanos = Math.min(MAX_TIMEOUT_NANOS, ROUND_TRIP_FACTOR * roundTripNanos);
-      peakNanos = nowNanos;
+    // A stall or a handshake delays one ping, so only two slow ones in a row lengthen the timeout.
+    timeoutNanos =
+        Math.max(
+            Math.max(MIN_TIMEOUT_NANOS, timeoutNanos * 3 / 4),
+            toTimeoutNanos(Math.min(previousNanos, roundTripNanos)));
+    if (toTimeoutNanos(roundTripNanos) > timeoutNanos) {
+      sendPing();
     }
+    calibrated |= previousNanos > 0 || !pingPending;
   }
 
   void stop() {
@@ -140,29 +152,28 @@ final class LinkLiveness {
   }
 
   private void runTick() {
-    long unansweredNanos = (quietTickCount++ - 1) * TICK_NANOS;
-    if (unansweredNanos >= 0 && !pingPending && !link.isAwaitingAck()) {
+    long quietNanos = quietTickCount++ * TICK_NANOS;
+    boolean quiet = quietNanos >= timeoutNanos;
+    if (quiet && !pingPending && !link.isAwaitingAck()) {
       ticking = false;
       timer = loop.schedule(Duration.ofNanos(IDLE_PING_NANOS), this::sendPing);
       return;
     }
     scheduleTick();
-    if (unansweredNanos == 0) {
-      sendPing();
-    } else if (unansweredNanos >= CLOSE_TIMEOUT_NANOS) {
+    if (!pingPending) {
+      if (quiet || loop.nanoTime() - pingNanos >= BUSY_PING_NANOS) {
+        sendPing();
+      }
+    } else if (quietNanos >= CLOSE_TIMEOUT_NANOS) {
       link.close();
-    } else if (unansweredNanos > 0 && !silent && unansweredNanos >= getTimeoutNanos()) {
+    } else if (!silent && quietNanos >= (calibrated ? 2 * timeoutNanos : FIRST_TIMEOUT_NANOS)) {
       silent = true;
       link.onLivenessChanged();
     }
   }
 
-  private long getTimeoutNanos() {
-    if (!answered) {
-      return FIRST_TIMEOUT_NANOS;
-    }
-    long halfLifeCount = (loop.nanoTime() - peakNanos) / TIMEOUT_HALF_LIFE_NANOS;
-    return Math.max(MIN_TIMEOUT_NANOS, peakTimeoutNanos >> Math.min(Long.SIZE - 1, halfLifeCount));
+  private static long toTimeoutNanos(long sampleNanos) {
+    return Math.min(MAX_TIMEOUT_NANOS, ROUND_TRIP_FACTOR * sampleNanos);
   }
 
   /** Ticks fall on multiples of their interval, so all links of a loop share one wake-up. */

@@ -60,7 +60,7 @@ class ChainLinkTest {
   @Test
   void pausedPeerIsSilentUntilItResumes() {
     head.pause();
-    simulation.runFor(Duration.ofMillis(170));
+    simulation.runFor(Duration.ofMillis(55));
     assertThat(silenceChanges).containsExactly(true);
 
     head.resume();
@@ -82,11 +82,24 @@ class ChainLinkTest {
   }
 
   @Test
+  void earlierStallDoesNotLengthenTheTimeout() {
+    head.pause();
+    simulation.runFor(Duration.ofSeconds(2));
+    head.resume();
+    simulation.runFor(Duration.ofMillis(5));
+
+    head.pause();
+    simulation.runFor(Duration.ofMillis(55));
+
+    assertThat(silenceChanges).containsExactly(true, false, true);
+  }
+
+  @Test
   void timeoutFollowsALongRoundTrip() {
     simulation.getNetwork().setDelay("writer", "head", Duration.ofMillis(300));
     simulation.runFor(Duration.ofMinutes(1));
 
-    assertThat(silenceChanges).containsExactly(true, false);
+    assertThat(silenceChanges).containsExactly(true, false, true, false);
   }
 
   @Test

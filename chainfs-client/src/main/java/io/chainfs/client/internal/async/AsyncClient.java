@@ -88,7 +88,7 @@ public final class AsyncClient {
     unpinnedRpc = new RpcClient(network.getUnpinnedNetwork());
     metadata = new MetadataChannel(network, rpc);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
-    writeSession = new WriteSession(network, rpc, metadata, settings, writeResources);
+    writeSession = new WriteSession(network, metadata, settings, writeResources);
     readSession = new ReadSession(network, rpc, metadata, settings, readResources);
     statusReader = new StatusReader(metadata, metadataTimeout, readSession);
     loop.execute(metadata::refreshMembers);
@@ -330,7 +330,7 @@ public final class AsyncClient {
   private static BlockLocation createBlockLocation(LocatedBlock block) {
     return new BlockLocation(
         block.getBlockId(),
-        block.getStamp(),
+        Math.max(block.getStamp(), block.getContinuationStamp()),
         block.getFileOffset(),
         block.getLength(),
         block.getSealed(),

@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * most one metadata call is in flight, so an older response never replaces a newer one.
  */
 final class BlockMap {
-  /** A page from the start of the open blocks still covers them all after they are sealed. */
+  /**
+   * A page from the start of the open blocks still covers those with bytes after they are sealed. A
+   * block whose successor has visible bytes is full, so it gets at most one continuation.
+   */
   private static final int PAGE_BLOCK_COUNT = 4 * Limits.MAX_OPEN_BLOCKS_PER_FILE;
 
   private static final int MAX_CACHED_BLOCK_COUNT = 4096;
@@ -112,11 +115,13 @@ final class BlockMap {
 
   /** Applies a replica's length, unless metadata has meanwhile sealed or dropped the block. */
   void raiseLength(LocatedBlock block, long replicaLength) {
-    for (LocatedBlock openBlock : openBlocks) {
-      if (openBlock.getBlockId() == block.getBlockId()) {
-        length = Math.max(length, openBlock.getFileOffset() + replicaLength);
-      }
+    if (isOpen(block)) {
+      length = Math.max(length, block.getFileOffset() + replicaLength);
     }
+  }
+
+  boolean isOpen(LocatedBlock block) {
+    return openBlocks.stream().anyMatch(open -> open.getBlockId() == block.getBlockId());
   }
 
   /**
@@ -196,14 +201,19 @@ final class BlockMap {
 
   /** Returns the file offset at which {@code page} ends the blocks that were open until now. */
   private long getSurvivingLength(LocateBlocksResponse page) {
-    for (int index = 0; index < openBlocks.size(); index++) {
-      LocatedBlock previous = openBlocks.get(index);
-      if (index == page.getBlocksCount()
-          || page.getBlocks(index).getBlockId() != previous.getBlockId()) {
+    for (LocatedBlock previous : openBlocks) {
+      LocatedBlock current =
+          page.getBlocksList().stream()
+              .filter(block -> block.getBlockId() == previous.getBlockId())
+              .findFirst()
+              .orElse(null);
+      if (current == null) {
         return previous.getFileOffset();
       }
-      LocatedBlock current = page.getBlocks(index);
-      if (current.getSealed() && current.getLength() < previous.getCapacity()) {
+      // A continuation is committed with every byte that was visible in the block before it.
+      if (current.getSealed()
+          && current.getLength() < previous.getCapacity()
+          && current.getContinuationStamp() == 0) {
         return current.getFileOffset() + current.getLength();
       }
     }
@@ -225,10 +235,11 @@ final class BlockMap {
   }
 
   private void applyTailPage(LocateBlocksResponse page) {
-    // Another thread that sees the file closed must also see its final length.
-    length = Math.max(length, page.getFile().getSealedLength());
-    file = page.getFile();
     openBlocks = page.getBlocksList().stream().filter(block -> !block.getSealed()).toList();
+    long committedLength = openBlocks.isEmpty() ? 0 : openBlocks.get(0).getLength();
+    // Another thread that sees the file closed must also see its final length.
+    length = Math.max(length, page.getFile().getSealedLength() + committedLength);
+    file = page.getFile();
     cacheSealedBlocks(page);
   }
 

@@ -66,11 +66,23 @@ final class LengthResolution {
         .whenComplete(
             (answer, error) -> {
               if (error == null) {
-                acceptLength(block, query.publishLength(answer, /* restartSettled= */ false));
+                acceptLength(
+                    block,
+                    query
+                        .publishLength(answer, /* restartSettled= */ false)
+                        .thenCompose(length -> locateIfEndedEarly(block, answer, length)));
               } else {
                 handleFailedRound(block, query, delayElapsed, ChainFsException.from(error));
               }
             });
+  }
+
+  /** A replica that is sealed below the capacity may belong to a block with a continuation. */
+  private CompletableFuture<Long> locateIfEndedEarly(
+      LocatedBlock block, ReplicaLength answer, long length) {
+    return answer.getSealed() && answer.getLength() < block.getCapacity()
+        ? blocks.refreshTail().thenApply(refreshed -> length)
+        : CompletableFuture.completedFuture(length);
   }
 
   private void acceptLength(LocatedBlock block, CompletableFuture<Long> publishedLength) {
@@ -88,6 +100,10 @@ final class LengthResolution {
   }
 
   private void finishBlock(LocatedBlock block, long length) {
+    if (!blocks.isOpen(block)) {
+      startRound();
+      return;
+    }
     blocks.raiseLength(block, length);
     offset = blocks.getCapacityEndOffset(block);
     if (block.getFileOffset() + length < offset) {

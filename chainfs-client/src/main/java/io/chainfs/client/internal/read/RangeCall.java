@@ -43,7 +43,6 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
   final ReadContext context;
   private final BlockMap blocks;
   private final long fileOffset;
-  private final long blockOffset;
   private final int truncationCount;
   private final RetrySchedule retries;
   private final CompletableFuture<T> result = new CompletableFuture<>();
@@ -59,7 +58,6 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
     this.block = block;
     this.fileOffset = fileOffset;
     this.length = length;
-    blockOffset = fileOffset - block.getFileOffset();
     truncationCount = blocks.getTruncationCount();
     retries = new RetrySchedule(context.loop());
   }
@@ -84,7 +82,7 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
             .setReplicaId(replica.getReplicaId())
             .setStamp(block.getStamp())
             .setToken(block.getToken())
-            .setOffset(blockOffset)
+            .setOffset(getBlockOffset())
             .setLength(length)
             .build();
     long startNanos = context.loop().nanoTime();
@@ -118,12 +116,16 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
     return length > MAX_SMALL_READ_BYTES ? TrafficClass.BULK : TrafficClass.LOW_LATENCY;
   }
 
+  private long getBlockOffset() {
+    return fileOffset - block.getFileOffset();
+  }
+
   private void startRound() {
     corruptAnswerCount = 0;
     // A follower reads over the connection on which it learned the length.
     List<ReplicaLocation> replicas =
         block.getSealed() || getTrafficClass() == TrafficClass.BULK
-            ? context.selector().orderReplicas(block, blockOffset / STRIPE_BYTES)
+            ? context.selector().orderReplicas(block, getBlockOffset() / STRIPE_BYTES)
             : context.selector().orderReplicas(block);
     HedgedCall.start(context, replicas, this)
         .whenComplete(
@@ -137,7 +139,7 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
   }
 
   private void handleFailedRound(ChainFsException error) {
-    int firstChunkBytes = (int) (Checksums.CHUNK_BYTES - blockOffset % Checksums.CHUNK_BYTES);
+    int firstChunkBytes = (int) (Checksums.CHUNK_BYTES - getBlockOffset() % Checksums.CHUNK_BYTES);
     if (error.getCause() instanceof OutOfMemoryError) {
       result.completeExceptionally(error);
     } else if (corruptAnswerCount > 0 && length > firstChunkBytes) {
@@ -171,6 +173,8 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
   private void retryAtCurrentLocations() {
     if (truncationCount == blocks.getTruncationCount()) {
       block = Objects.requireNonNullElse(blocks.findBlock(fileOffset), block);
+      // The rest of the range may have moved to a continuation.
+      length = (int) Math.min(length, blocks.getEndOffset(block) - fileOffset);
       startRound();
     } else {
       fail(ErrorCode.STALE_STAMP, "lease recovery discarded unflushed bytes");

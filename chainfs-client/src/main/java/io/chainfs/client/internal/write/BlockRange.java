@@ -1,23 +1,20 @@
 package io.chainfs.client.internal.write;
 
-/** The part of a file that belongs to one block. */
+/** The part of a file that belongs to one block and its continuations. */
 final class BlockRange {
   private final int blockIndex;
   private final long fileOffset;
-  private final long previousCapacity;
   private long capacity;
 
-  /** {@code previousCapacity} is 0 for a writer's first block. */
-  BlockRange(int blockIndex, long fileOffset, long capacity, long previousCapacity) {
+  BlockRange(int blockIndex, long fileOffset, long capacity) {
     this.blockIndex = blockIndex;
     this.fileOffset = fileOffset;
     this.capacity = capacity;
-    this.previousCapacity = previousCapacity;
   }
 
   /** This range must not be limited afterward. */
   BlockRange createNextRange(long nextCapacity) {
-    return new BlockRange(blockIndex + 1, getEndOffset(), nextCapacity, capacity);
+    return new BlockRange(blockIndex + 1, getEndOffset(), nextCapacity);
   }
 
   void limitCapacity(long maxCapacity) {
@@ -43,9 +40,5 @@ final class BlockRange {
 
   long getCapacity() {
     return capacity;
-  }
-
-  long getPreviousCapacity() {
-    return previousCapacity;
   }
 }

@@ -61,9 +61,9 @@ final class BlockSequence {
     initialPipeline = file.hasPipeline() ? file.getPipeline() : null;
     path = file.getFile().getPath();
     durableLength = file.getFile().getSealedLength();
-    lastRange = new BlockRange(file.getNextBlockIndex() - 1, durableLength, 0, 0);
+    lastRange = new BlockRange(file.getNextBlockIndex() - 1, durableLength, 0);
     demand.sendLength = durableLength;
-    planner = new BlockPlanner(context, this, demand, blockSize);
+    planner = new BlockPlanner(demand);
   }
 
   /** Completes when the file is closed or the writer has failed. */
@@ -81,10 +81,6 @@ final class BlockSequence {
 
   WriteBuffer getBuffer() {
     return buffer;
-  }
-
-  boolean isLastBlock(BlockRange range) {
-    return range.getBlockIndex() == lastRange.getBlockIndex();
   }
 
   void reportRecovery(PipelineRecovery recovery) {

@@ -2,6 +2,7 @@ package io.chainfs.client.internal.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.protocol.AckFrames;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.BlockCommit;
@@ -11,8 +12,10 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one block through a series of pipelines. Setup, recovery and planned replacement are the
- * same cycle: allocate a stamp, open the stream, commit the pipeline, send. See docs/protocol.md.
+ * Writes one {@link BlockRange} through a series of pipelines. Setup, recovery and planned
+ * replacement are the same cycle: allocate a stamp, open the stream, resend, commit the pipeline. A
+ * new pipeline rebuilds the block, or starts a continuation at the acked length. All lengths are
+ * offsets in the range. See docs/protocol.md.
  */
 final class BlockWriter {
   private enum State {
@@ -40,18 +43,28 @@ final class BlockWriter {
   private final BlockRange range;
   private final FailureHistory failures;
   private final NextPipeline next;
+  private final SuspicionTimeout timeout;
   private State state = State.ALLOCATING;
 
   /** The current or last stream; null until the block is allocated. */
   private @Nullable PipelineStream stream;
 
-  private long committedStamp;
+  /** The stream of the next pipeline, while a planned move waits for it to open. */
+  private @Nullable PipelineStream nextStream;
+
+  private Pipeline committed = Pipeline.getDefaultInstance();
+
+  /** The start of the committed pipeline's block. */
+  private long blockStart;
 
   /** Bytes that all members of the committed pipeline have acked. Only these count as flushed. */
   private long ackedLength;
 
   /** Readers may have seen what earlier streams sent, so a pipeline acks that before its commit. */
   private long resendLength;
+
+  /** Whether a chain has failed or was suspected since the last commit. */
+  private boolean afterFailure;
 
   private @Nullable RecoveryTimeline recovery;
 
@@ -65,7 +78,15 @@ final class BlockWriter {
     this.range = range;
     demand = file.getDemand();
     failures = new FailureHistory(context.loop());
-    next = new NextPipeline(context, file, range, failures, this::getAckedLength, initialPipeline);
+    timeout = new SuspicionTimeout(context, demand, failures);
+    next =
+        new NextPipeline(
+            context,
+            file,
+            failures,
+            request ->
+                request.setBlockIndex(range.getBlockIndex()).setAckedLength(getAckedBlockBytes()),
+            initialPipeline);
   }
 
   BlockRange getRange() {
@@ -106,7 +127,7 @@ final class BlockWriter {
       case COMMITTING -> sendPackets(length, lengthFinal);
       case COMPLETE -> {
         if (first) {
-          commitBlock(State.SEALING, committedStamp, ackedLength, /* seal= */ true);
+          commitBlock(State.SEALING, committed, blockStart, ackedLength, /* seal= */ true);
         }
       }
       case SEALING, SEALED, ABORTED -> {}
@@ -116,6 +137,9 @@ final class BlockWriter {
   void markDelayed() {
     if (stream != null) {
       stream.markDelayed();
+    }
+    if (nextStream != null) {
+      nextStream.markDelayed();
     }
   }
 
@@ -138,20 +162,25 @@ final class BlockWriter {
       openStream();
     } else {
       sendPackets(length, lengthFinal);
-      ChainFault fault = getStream().findFault();
+      if (next.hasPipeline()) {
+        timeout.recordReplacement(next.getPipeline(), getAckedBlockBytes());
+      }
+      ChainFault fault = getStream().findFault(timeout.getNanos(getAckedBlockBytes()));
       if (fault != null || next.hasPipeline()) {
         handleFault(fault);
       }
       // An allocation supersedes the uncommitted pipeline, unless the leader refuses it.
       if (state == State.OPENING && next.getState() != NextPipeline.State.ALLOCATING) {
         // A small file waits for its last ack, so that one call commits, seals and closes.
-        boolean seal = first && demand.closing && committedStamp == 0;
-        if (getStream().getAckedLength() >= (seal ? length : resendLength)) {
+        boolean seal = first && demand.closing && committed.getStamp() == 0;
+        PipelineStream opened = getStream();
+        if (opened.getAckedLength() >= (seal ? length : resendLength)) {
           enterPhase(RecoveryTimeline.Phase.COMMIT);
           commitBlock(
               State.COMMITTING,
-              getStream().getPipeline().getStamp(),
-              getStream().getAckedLength(),
+              opened.getPipeline(),
+              opened.getBlockStart(),
+              opened.getAckedLength(),
               seal);
         }
       }
@@ -159,32 +188,50 @@ final class BlockWriter {
   }
 
   private void openStream() {
-    if (next.hasPipeline()) {
-      Pipeline pipeline = next.takePipeline();
-      range.limitCapacity(pipeline.getCapacity());
-      stream =
-          new PipelineStream(
-              context,
-              file,
-              range.getFileOffset(),
-              pipeline,
-              ackedLength,
-              failures.getTimeoutFactor());
-      if (recovery != null) {
-        recovery.startAttempt(context.loop().nanoTime());
-      }
-      enterState(State.OPENING);
-    } else if (next.getState() == NextPipeline.State.IDLE) {
+    if (next.getState() == NextPipeline.State.IDLE) {
       enterPhase(RecoveryTimeline.Phase.STAMP);
       next.requestPipeline();
     }
+    if (!next.hasPipeline()) {
+      return;
+    }
+    Pipeline pipeline = next.takePipeline();
+    long previousBlockId =
+        isContinuation(pipeline) ? pipeline.getContinuedBlockId() : pipeline.getBlockId();
+    if (committed.getStamp() == 0) {
+      range.limitCapacity(pipeline.getCapacity());
+    } else if (previousBlockId != committed.getBlockId()) {
+      file.fail(
+          new ChainFsException(
+              ErrorCode.LEASE_LOST,
+              "the metadata was restored to blockId=%d, but the writer has reached blockId=%d"
+                  .formatted(previousBlockId, committed.getBlockId())));
+      return;
+    }
+    timeout.recordReplacement(pipeline, getAckedBlockBytes());
+    stream = nextStream == null ? createStream(pipeline) : nextStream;
+    stream.setBlockStart(isContinuation(pipeline) ? ackedLength : blockStart);
+    nextStream = null;
+    if (recovery != null) {
+      recovery.startAttempt(context.loop().nanoTime());
+    }
+    enterState(State.OPENING);
+  }
+
+  private PipelineStream createStream(Pipeline pipeline) {
+    return new PipelineStream(
+        context, file, range, pipeline, isContinuation(pipeline) ? 0 : getAckedBlockBytes());
   }
 
   private void sendPackets(long length, boolean lengthFinal) {
-    getStream()
-        .sendPackets(
-            length,
-            lengthFinal ? length : Math.max(resendLength, range.toBlockLength(demand.syncLength)));
+    PipelineStream current = getStream();
+    if (isNextStreamOpen()) {
+      current.sendPackets(current.getSentLength(), current.getSentLength());
+    } else {
+      current.sendPackets(
+          length,
+          lengthFinal ? length : Math.max(resendLength, range.toBlockLength(demand.syncLength)));
+    }
   }
 
   private void countAcks(long length) {
@@ -195,51 +242,77 @@ final class BlockWriter {
     ackedLength = streamLength;
     failures.clear();
     if (recovery != null) {
-      recovery.finish(committedStamp, context.loop().nanoTime()).ifPresent(file::reportRecovery);
+      recovery.finish(committed, context.loop().nanoTime()).ifPresent(file::reportRecovery);
       recovery = null;
     }
   }
 
-  /** Prepares a replacement while the chain is suspected, and uses whichever is ready first. */
+  /** Allocates a replacement while the chain is suspected, and keeps a chain that answers first. */
   private void handleFault(@Nullable ChainFault currentFault) {
     ChainFault fault = currentFault;
-    if (fault == null
-        && (state == State.OPENING || next.getSuspicion().kind() == ChainFault.Kind.LEAVING)) {
+    if (fault == null && (state == State.OPENING || next.getSuspicion().isPlanned())) {
       fault = next.getSuspicion();
     }
     if (fault == null) {
-      next.discardPipeline();
+      discardReplacement(/* failed= */ false);
     } else if (fault.kind() == ChainFault.Kind.FAILED
         || (state == State.OPENING && next.hasPipeline())) {
       leaveChain(fault);
     } else if (!next.hasPipeline()) {
       requestReplacement(fault);
     } else if (!fault.isAvoidedBy(next.getPipeline())) {
-      next.discardPipeline();
-    } else if (next.getState() == NextPipeline.State.COPIED || getStream().isOverdue()) {
+      discardReplacement(/* failed= */ false);
+    } else if (fault.isPlanned() && isContinuation(next.getPipeline())) {
+      prepareMove(fault);
+    } else {
       leaveChain(fault);
-    } else if (next.getState() == NextPipeline.State.ALLOCATED) {
-      enterPhase(RecoveryTimeline.Phase.COPY);
-      next.copyPrefix(ackedLength, fault.kind() != ChainFault.Kind.LEAVING);
     }
   }
 
   private void requestReplacement(ChainFault fault) {
-    boolean planned = fault.kind() == ChainFault.Kind.LEAVING;
-    if (next.getState() != NextPipeline.State.IDLE || (planned && state == State.OPENING)) {
-      return;
+    if (next.getState() == NextPipeline.State.IDLE
+        && !(fault.isPlanned() && state == State.OPENING)) {
+      if (!fault.isPlanned()) {
+        startRecovery(fault);
+      }
+      next.requestReplacement(fault);
     }
-    if (!planned) {
-      startRecovery(fault);
+  }
+
+  /** Flushes use the old chain until the new one is open. The move follows their last ack. */
+  private void prepareMove(ChainFault request) {
+    if (nextStream == null) {
+      nextStream = createStream(next.getPipeline());
     }
-    boolean presumedFailed = fault.kind() == ChainFault.Kind.SILENT && getStream().isOverdue();
-    next.requestReplacement(fault, /* speculative= */ !presumedFailed);
+    ChainFault fault = nextStream.findFault(timeout.getNanos(0));
+    if (fault != null && !fault.isPlanned()) {
+      context.suspects().addFault(fault);
+      discardReplacement(/* failed= */ true);
+    } else if (isNextStreamOpen() && ackedLength == getStream().getSentLength()) {
+      leaveChain(request);
+    }
+  }
+
+  private boolean isNextStreamOpen() {
+    return nextStream != null && nextStream.getAckedLength() != AckFrames.NOT_ACKED;
+  }
+
+  private void discardReplacement(boolean failed) {
+    if (!next.getSuspicion().isPlanned()) {
+      timeout.recordSuspicion();
+    }
+    endNextStream();
+    next.discardPipeline(failed);
   }
 
   private void leaveChain(ChainFault fault) {
     startRecovery(fault);
     getStream().end(ChainFrames.ABORT);
     resendLength = Math.max(resendLength, getStream().getSentLength());
+    afterFailure |= !fault.isPlanned();
+    if (state == State.STREAMING && !fault.isPlanned() && fault.kind() != ChainFault.Kind.FAILED) {
+      timeout.recordSuspicion();
+    }
     context.suspects().addFault(fault);
     failures.addFailure(new ChainFsException(fault.code(), fault.describeCause()));
     next.onChainEnded();
@@ -260,42 +333,49 @@ final class BlockWriter {
             });
   }
 
-  private void commitBlock(State callState, long stamp, long length, boolean seal) {
+  /** {@code start} is the start of the pipeline's block. */
+  private void commitBlock(
+      State callState, Pipeline pipeline, long start, long length, boolean seal) {
     state = callState;
     BlockCommit commit =
         BlockCommit.newBuilder()
             .setBlockIndex(range.getBlockIndex())
-            .setStamp(stamp)
-            .setLength(length)
+            .setStamp(pipeline.getStamp())
+            .setLength(length - start)
             .setSeal(seal)
+            .setContinuedLength(start - blockStart)
+            .setAfterFailure(afterFailure && start > blockStart)
             .build();
-    file.commitBlock(commit, range.getFileOffset())
+    file.commitBlock(commit, range.getFileOffset() + start)
         .whenComplete(
             context
                 .loop()
                 .guardCallback(
                     (response, error) -> {
                       if (state != State.ABORTED) {
-                        finishCommit(commit, error == null ? null : ChainFsException.from(error));
+                        finishCommit(seal, error == null ? null : ChainFsException.from(error));
                       }
                     }));
   }
 
-  private void finishCommit(BlockCommit commit, @Nullable ChainFsException error) {
+  private void finishCommit(boolean seal, @Nullable ChainFsException error) {
     if (error == null) {
-      committedStamp = commit.getStamp();
       if (state == State.COMMITTING) {
+        committed = getStream().getPipeline();
+        blockStart = getStream().getBlockStart();
+        afterFailure = false;
+        context.suspects().removeMembers(committed);
         countAcks(range.toBlockLength(demand.sendLength));
       }
-      if (commit.getSeal()) {
+      if (seal) {
         endPipelines(ChainFrames.SEAL);
       }
-      enterState(commit.getSeal() ? State.SEALED : State.STREAMING);
+      enterState(seal ? State.SEALED : State.STREAMING);
     } else if (state == State.COMMITTING
         && (error.getCode() == ErrorCode.STALE_STAMP
             || error.getCode() == ErrorCode.STALE_REPLICA)) {
       getStream().onFailure(-1, error);
-      leaveChain(requireNonNull(getStream().findFault()));
+      leaveChain(requireNonNull(getStream().findFault(0)));
     } else {
       file.fail(error);
     }
@@ -303,9 +383,25 @@ final class BlockWriter {
 
   private void endPipelines(int finalPacketFlags) {
     next.cancel();
+    endNextStream();
     if (stream != null) {
       stream.end(finalPacketFlags);
     }
+  }
+
+  private void endNextStream() {
+    if (nextStream != null) {
+      nextStream.end(ChainFrames.ABORT);
+      nextStream = null;
+    }
+  }
+
+  private static boolean isContinuation(Pipeline pipeline) {
+    return pipeline.getContinuedBlockId() != 0;
+  }
+
+  private long getAckedBlockBytes() {
+    return ackedLength - blockStart;
   }
 
   private PipelineStream getStream() {
@@ -322,9 +418,7 @@ final class BlockWriter {
       recovery =
           new RecoveryTimeline(
               fault,
-              fault.kind() == ChainFault.Kind.LEAVING
-                  ? context.loop().nanoTime()
-                  : getStream().getWaitStartNanos());
+              fault.isPlanned() ? context.loop().nanoTime() : getStream().getWaitStartNanos());
     }
     enterPhase(RecoveryTimeline.Phase.STAMP);
   }

@@ -25,6 +25,10 @@ record ChainFault(Kind kind, Pipeline pipeline, int memberMask, ErrorCode code, 
     LEAVING
   }
 
+  boolean isPlanned() {
+    return kind == Kind.LEAVING;
+  }
+
   List<ReplicaLocation> listMembers() {
     return IntStream.range(0, pipeline.getMembersCount())
         .filter(index -> (memberMask & (1 << index)) != 0)
@@ -34,7 +38,7 @@ record ChainFault(Kind kind, Pipeline pipeline, int memberMask, ErrorCode code, 
 
   /** Returns the connection that may be the cause in place of the member, if any. */
   @Nullable SuspectLink findLink() {
-    return code == ErrorCode.UNAVAILABLE && kind != Kind.LEAVING && memberMask != 0
+    return code == ErrorCode.UNAVAILABLE && !isPlanned() && memberMask != 0
         ? getLink(pipeline, Integer.numberOfTrailingZeros(memberMask))
         : null;
   }

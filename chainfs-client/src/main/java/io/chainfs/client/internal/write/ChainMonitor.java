@@ -10,14 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives suspicions from what a stream's acks and link report. It sends nothing. A suspicion needs
- * both an unusually long wait and a member that explains it. See docs/protocol.md.
+ * both a wait beyond the timeout and a member that explains it. See docs/protocol.md.
  */
 final class ChainMonitor {
-  private static final int DEADLINE_FACTOR = 9;
+  private static final int DISK_TIMEOUT_FACTOR = 2;
   private static final int OUTLIER_FACTOR = 4;
 
   /** A link has been quiet for at least this long when it is reported as silent. */
-  private static final long SILENCE_DETECTION_NANOS = Duration.ofMillis(120).toNanos();
+  private static final long SILENCE_DETECTION_NANOS = Duration.ofMillis(40).toNanos();
+
+  /** A waiting member reports its disk time this late, so until then any other looks slower. */
+  private static final long DISK_REPORT_AGE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** The disk time allowed for the first sync of a copied prefix: 10 MB/s. */
   private static final long PREFIX_NANOS_PER_BYTE = 100;
@@ -27,8 +30,6 @@ final class ChainMonitor {
 
   private final EventLoop loop;
   private final Pipeline pipeline;
-  private final int timeoutFactor;
-  private AckTimeout ackTimeout;
 
   /** The length of the prefix, until all members have opened the stream. */
   private long prefixBytes;
@@ -37,22 +38,11 @@ final class ChainMonitor {
   private boolean silent;
   private long silenceStartNanos;
 
-  ChainMonitor(
-      EventLoop loop,
-      Pipeline pipeline,
-      long prefixBytes,
-      AckTimeout ackTimeout,
-      int timeoutFactor) {
+  ChainMonitor(EventLoop loop, Pipeline pipeline, long prefixBytes) {
     this.loop = loop;
     this.pipeline = pipeline;
     this.prefixBytes = prefixBytes;
-    this.ackTimeout = ackTimeout;
-    this.timeoutFactor = timeoutFactor;
     waitStartNanos = loop.nanoTime();
-  }
-
-  void setAckTimeout(AckTimeout newAckTimeout) {
-    ackTimeout = newAckTimeout;
   }
 
   void startWait() {
@@ -60,12 +50,8 @@ final class ChainMonitor {
   }
 
   void recordProgress() {
-    long nowNanos = loop.nanoTime();
-    if (prefixBytes == 0) {
-      ackTimeout.recordWait(waitStartNanos, nowNanos);
-    }
     prefixBytes = 0;
-    waitStartNanos = nowNanos;
+    startWait();
   }
 
   void setSilent(boolean nowSilent) {
@@ -80,13 +66,6 @@ final class ChainMonitor {
   }
 
   /**
-   * Returns whether the wait has passed the deadline after which a suspicion counts as a failure.
-   */
-  boolean isOverdue() {
-    return getWaitNanos() >= DEADLINE_FACTOR * getTimeoutNanos();
-  }
-
-  /**
    * Returns the suspected cause of the current wait, if any.
    *
    * @param silentMemberIndex the first member that does not answer, or -1
@@ -94,12 +73,13 @@ final class ChainMonitor {
    * @param queueNanos gives the time for which a member has withheld credit
    */
   @Nullable ChainFault findSuspicion(
+      long timeoutNanos,
       int silentMemberIndex,
       boolean copying,
       IntToLongFunction diskNanos,
       IntToLongFunction queueNanos) {
     long waitNanos = getWaitNanos();
-    if (waitNanos < getTimeoutNanos()) {
+    if (waitNanos < timeoutNanos) {
       return null;
     }
     if (silentMemberIndex >= 0) {
@@ -110,8 +90,13 @@ final class ChainMonitor {
           ErrorCode.UNAVAILABLE,
           "no answer to a ping");
     }
+    // A longer disk time is that of an earlier write.
     int memberMask =
-        findOutlier(diskNanos, 2 * getTimeoutNanos() + prefixBytes * PREFIX_NANOS_PER_BYTE);
+        findOutlier(
+            index -> Math.min(waitNanos, diskNanos.applyAsLong(index)),
+            DISK_TIMEOUT_FACTOR * timeoutNanos
+                + DISK_REPORT_AGE_NANOS
+                + prefixBytes * PREFIX_NANOS_PER_BYTE);
     if (memberMask != 0) {
       return new ChainFault(
           ChainFault.Kind.STALLED, pipeline, memberMask, ErrorCode.TIMEOUT, "no disk progress");
@@ -140,10 +125,6 @@ final class ChainMonitor {
     long nowNanos = loop.nanoTime();
     return Math.min(
         nowNanos - waitStartNanos, silent ? nowNanos - silenceStartNanos : Long.MAX_VALUE);
-  }
-
-  private long getTimeoutNanos() {
-    return timeoutFactor * ackTimeout.getNanos(waitStartNanos);
   }
 
   /** Returns the mask of the member whose time is far above that of both others, or 0. */

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class FailureHistory {
   private static final int IMMEDIATE_RETRY_COUNT = 3;
   private static final int MAX_BACKOFF_MILLIS = 1000;
-  private static final int MAX_TIMEOUT_FACTOR = 16;
 
   /** If every attempt is corrupted for this long, the writer's own host is probably faulty. */
   private static final Duration CORRUPTION_TIMEOUT = Duration.ofSeconds(20);
@@ -73,13 +72,11 @@ final class FailureHistory {
     return fatal ? lastError : null;
   }
 
+  /**
+   * Also lengthens the timeout of the next attempt, so that one succeeds if every chain is slow.
+   */
   int getBackoffMillis() {
     int exponent = Math.min(10, failureCount - IMMEDIATE_RETRY_COUNT);
     return exponent <= 0 ? 0 : Math.min(MAX_BACKOFF_MILLIS, 10 << exponent);
-  }
-
-  /** Later attempts get longer timeouts, so that one succeeds even if every chain is slow. */
-  int getTimeoutFactor() {
-    return Math.max(1, Math.min(MAX_TIMEOUT_FACTOR, failureCount - IMMEDIATE_RETRY_COUNT));
   }
 }

@@ -14,7 +14,6 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.chain.ChainLinkPool;
 import io.chainfs.transport.rpc.MetadataChannel;
-import io.chainfs.transport.rpc.RpcClient;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,11 +29,6 @@ final class LoopWriters {
   static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
   private static final int RENEWALS_PER_LEASE_TIMEOUT = 4;
 
-  /**
-   * Disks serve bulk writes after logs, and replacing a member of a bulk chain costs a large copy.
-   */
-  private static final int BULK_TIMEOUT_FACTOR = 10;
-
   private final WriteContext context;
   private final Map<WriterHandle, FileWriter> openFiles = new LinkedHashMap<>();
   private final Supplier<String> hostName;
@@ -48,7 +42,6 @@ final class LoopWriters {
   /** May be called from any thread. */
   LoopWriters(
       Network network,
-      RpcClient rpc,
       MetadataChannel metadata,
       Settings settings,
       WriteResources resources,
@@ -61,13 +54,9 @@ final class LoopWriters {
         new WriteContext(
             loop,
             network.getAllocator(),
-            rpc,
             metadata,
             new ChainLinkPool(network),
             new SuspectList(loop),
-            new AckTimeout(settings.get(WriteSettings.ACK_TIMEOUT)),
-            new AckTimeout(
-                settings.get(WriteSettings.ACK_TIMEOUT).multipliedBy(BULK_TIMEOUT_FACTOR)),
             resources.budget(),
             statistics,
             new WriteSettings.Options(settings),

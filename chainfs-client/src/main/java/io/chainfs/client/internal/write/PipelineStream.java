@@ -9,24 +9,30 @@ import io.chainfs.protocol.message.Pipeline;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** The writer's end of one stream. It sends a block's bytes within the credit that acks grant. */
+/**
+ * The writer's end of one stream. It sends a block's bytes within the credit that acks grant. Its
+ * methods take and return offsets in the {@link BlockRange}.
+ */
 final class PipelineStream implements StreamLinks.Listener {
   private static final int MAX_LOG_PACKET_BYTES = 64 << 10;
 
   /** Credit returns only with durability, so a window is synced in this many steps. */
   private static final int STEPS_PER_WINDOW = 4;
 
-  /** A silent head sends no acks, so a timer lets the ack timeout and the deadline expire. */
-  private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofMillis(25);
+  /** A silent head sends no acks, so a timer lets the ack timeout expire. */
+  private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofMillis(10);
 
   private final WriteContext context;
   private final BlockSequence file;
-  private final long fileOffset;
+  private final BlockRange range;
   private final OpenStream request;
   private final long startLength;
   private final ChainMonitor monitor;
   private final StreamLinks links;
   private boolean bulk;
+
+  /** The start of the stream's block in the range. */
+  private long blockStart;
 
   // Block offsets: ackedLength <= syncLength <= sentLength <= requestedLength, except that acks may
   // precede a request to sync.
@@ -45,13 +51,12 @@ final class PipelineStream implements StreamLinks.Listener {
   PipelineStream(
       WriteContext context,
       BlockSequence file,
-      long fileOffset,
+      BlockRange range,
       Pipeline pipeline,
-      long startLength,
-      int timeoutFactor) {
+      long startLength) {
     this.context = context;
     this.file = file;
-    this.fileOffset = fileOffset;
+    this.range = range;
     this.startLength = startLength;
     bulk = file.getDemand().bulk;
     syncLength = startLength;
@@ -64,19 +69,26 @@ final class PipelineStream implements StreamLinks.Listener {
             .setClientId(context.clientId())
             .setFanOut(context.options().fanOut() && !bulk)
             .build();
-    monitor =
-        new ChainMonitor(
-            context.loop(), pipeline, startLength, context.getAckTimeout(bulk), timeoutFactor);
+    monitor = new ChainMonitor(context.loop(), pipeline, startLength);
     links = new StreamLinks(context.links(), request, this);
   }
 
-  /**
-   * Sends the block's bytes up to {@code length}, and requests a sync up to {@code flushLength}.
-   */
-  void sendPackets(long length, long flushLength) {
+  /** Must precede the first packet. A continuation is opened before its start is known. */
+  void setBlockStart(long rangeOffset) {
+    blockStart = rangeOffset;
+  }
+
+  long getBlockStart() {
+    return blockStart;
+  }
+
+  /** Sends the bytes below {@code sendEnd}, and requests a sync of those below {@code flushEnd}. */
+  void sendPackets(long sendEnd, long flushEnd) {
     if (ended) {
       return;
     }
+    long length = sendEnd - blockStart;
+    long flushLength = flushEnd - blockStart;
     if (!isAwaitingAck()) {
       if (sentLength == length && syncLength >= flushLength) {
         return;
@@ -99,11 +111,12 @@ final class PipelineStream implements StreamLinks.Listener {
   }
 
   /** Returns the reason to leave this chain, if any. */
-  @Nullable ChainFault findFault() {
+  @Nullable ChainFault findFault(long timeoutNanos) {
     ChainFault fault = failure;
     if (fault == null && delayed && isAwaitingAck()) {
       fault =
           monitor.findSuspicion(
+              timeoutNanos,
               links.findSilentMember(),
               (links.getFlags() & AckFrames.COPYING) != 0,
               links::getDiskNanos,
@@ -118,10 +131,6 @@ final class PipelineStream implements StreamLinks.Listener {
             leavingMask,
             ErrorCode.UNAVAILABLE,
             "slow or leaving");
-  }
-
-  boolean isOverdue() {
-    return isAwaitingAck() && monitor.isOverdue();
   }
 
   /** Lets {@link #findFault} examine a wait during which nothing arrives. */
@@ -189,11 +198,11 @@ final class PipelineStream implements StreamLinks.Listener {
 
   /** Returns {@link AckFrames#NOT_ACKED} until all members have opened the stream. */
   long getAckedLength() {
-    return ackedLength;
+    return ackedLength == AckFrames.NOT_ACKED ? ackedLength : blockStart + ackedLength;
   }
 
   long getSentLength() {
-    return sentLength;
+    return blockStart + sentLength;
   }
 
   long getWaitStartNanos() {
@@ -215,7 +224,7 @@ final class PipelineStream implements StreamLinks.Listener {
   }
 
   private void sendPacket(long length, long flushLength) {
-    long offset = fileOffset + sentLength;
+    long offset = range.getFileOffset() + blockStart + sentLength;
     WriteBuffer.Segment segment = file.getBuffer().findSegment(offset);
     int payloadBytes = (int) Math.min(length - sentLength, segment.getEndOffset() - offset);
     if (!bulk) {
@@ -240,7 +249,6 @@ final class PipelineStream implements StreamLinks.Listener {
 
   private void changeClass() {
     bulk = !bulk;
-    monitor.setAckTimeout(context.getAckTimeout(bulk));
     links.resume(
         request.toBuilder().setStartLength(sentLength).setBulk(bulk).setResume(true).build());
   }

@@ -1,6 +1,7 @@
 package io.chainfs.client.internal.write;
 
 import io.chainfs.client.PipelineRecovery;
+import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -42,7 +43,7 @@ final class RecoveryTimeline {
   }
 
   /** Returns nothing if the old chain was kept. */
-  Optional<PipelineRecovery> finish(long newStamp, long nowNanos) {
+  Optional<PipelineRecovery> finish(Pipeline newPipeline, long nowNanos) {
     if (attemptCount == 0) {
       return Optional.empty();
     }
@@ -51,10 +52,11 @@ final class RecoveryTimeline {
         new PipelineRecovery(
             fault.pipeline().getBlockId(),
             fault.pipeline().getStamp(),
-            newStamp,
+            newPipeline.getStamp(),
             fault.listMembers().stream().findFirst().map(ReplicaLocation::getAddress).orElse(""),
             fault.describeCause(),
-            fault.kind() == ChainFault.Kind.LEAVING,
+            fault.isPlanned(),
+            newPipeline.getBlockId() != fault.pipeline().getBlockId(),
             attemptCount,
             getDuration(Phase.DETECTION),
             getDuration(Phase.STAMP),

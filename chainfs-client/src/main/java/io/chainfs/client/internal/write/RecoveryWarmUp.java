@@ -32,6 +32,6 @@ public final class RecoveryWarmUp {
     suspects.fillRequest(AllocatePipelineRequest.newBuilder(), fault);
     RecoveryTimeline timeline = new RecoveryTimeline(fault, 0);
     timeline.startAttempt(0);
-    timeline.finish(0, 0);
+    timeline.finish(pipeline, 0);
   }
 }

@@ -1,6 +1,8 @@
 package io.chainfs.client.internal.write;
 
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.SuspectLink;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
@@ -41,9 +43,20 @@ final class SuspectList {
     }
   }
 
+  /** Clears the members of a chain that has acked. */
+  void removeMembers(Pipeline pipeline) {
+    expiryNanosBySuspect
+        .keySet()
+        .removeIf(
+            suspect ->
+                pipeline.getMembersList().stream()
+                    .anyMatch(member -> member.getStorageId() == suspect.storageId()));
+  }
+
   /**
    * Adds the suspects and those of {@code suspicion} to {@code request}, oldest first. Either end
-   * of a link may be at fault. The one with more failed links is named, or else the downstream one.
+   * of a link may be at fault. The downstream one is named, unless the other has more failed links
+   * than a chain has members to lose.
    */
   void fillRequest(AllocatePipelineRequest.Builder request, @Nullable ChainFault suspicion) {
     long nowNanos = loop.nanoTime();
@@ -60,7 +73,9 @@ final class SuspectList {
       boolean upstreamAtFault =
           upstreamId != 0
               && countLinks(suspects, suspect.silent(), upstreamId)
-                  > countLinks(suspects, suspect.silent(), suspect.storageId());
+                  > Math.max(
+                      Limits.REPLICA_COUNT - 1,
+                      countLinks(suspects, suspect.silent(), suspect.storageId()));
       if (upstreamAtFault) {
         storageIds.add(upstreamId);
       }

@@ -3,7 +3,6 @@ package io.chainfs.client.internal.write;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.chain.ChainLinkPool;
 import io.chainfs.transport.rpc.MetadataChannel;
-import io.chainfs.transport.rpc.RpcClient;
 import io.netty.buffer.ByteBufAllocator;
 
 /**
@@ -14,18 +13,10 @@ import io.netty.buffer.ByteBufAllocator;
 record WriteContext(
     EventLoop loop,
     ByteBufAllocator allocator,
-    RpcClient rpc,
     MetadataChannel metadata,
     ChainLinkPool links,
     SuspectList suspects,
-    AckTimeout logAckTimeout,
-    AckTimeout bulkAckTimeout,
     WriteBudget budget,
     WriteStatistics statistics,
     WriteSettings.Options options,
-    long clientId) {
-
-  AckTimeout getAckTimeout(boolean bulk) {
-    return bulk ? bulkAckTimeout : logAckTimeout;
-  }
-}
+    long clientId) {}

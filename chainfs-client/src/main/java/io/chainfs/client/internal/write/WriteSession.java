@@ -25,7 +25,6 @@ import java.util.function.Consumer;
  */
 public final class WriteSession {
   private final PinnedNetwork network;
-  private final RpcClient rpc;
   private final MetadataChannel metadata;
   private final Settings settings;
   private final WriteResources resources;
@@ -37,12 +36,10 @@ public final class WriteSession {
   /** May be called from any thread. */
   public WriteSession(
       PinnedNetwork network,
-      RpcClient rpc,
       MetadataChannel metadata,
       Settings settings,
       WriteResources resources) {
     this.network = network;
-    this.rpc = rpc;
     this.metadata = metadata;
     this.settings = settings;
     this.resources = resources;
@@ -79,7 +76,7 @@ public final class WriteSession {
 
   private LoopWriters chooseGroup() {
     if (groups.isEmpty()) {
-      closeActions.add(addGroup(network, rpc, metadata)::close);
+      closeActions.add(addGroup(network, metadata)::close);
     }
     LoopWriters leastLoaded =
         Collections.min(groups, Comparator.comparingInt(LoopWriters::getLoad));
@@ -91,7 +88,7 @@ public final class WriteSession {
             resources.networkFactory().apply(settings), metadata.listMemberAddresses());
     RpcClient groupRpc = new RpcClient(groupNetwork);
     MetadataChannel groupMetadata = new MetadataChannel(groupNetwork, groupRpc);
-    LoopWriters group = addGroup(groupNetwork, groupRpc, groupMetadata);
+    LoopWriters group = addGroup(groupNetwork, groupMetadata);
     group.getEventLoop().execute(groupMetadata::refreshMembers);
     closeActions.add(
         () ->
@@ -106,12 +103,10 @@ public final class WriteSession {
     return group;
   }
 
-  private LoopWriters addGroup(
-      Network groupNetwork, RpcClient groupRpc, MetadataChannel groupMetadata) {
+  private LoopWriters addGroup(Network groupNetwork, MetadataChannel groupMetadata) {
     long clientId = UUID.fromString(metadata.getClientId()).getLeastSignificantBits();
     LoopWriters group =
-        new LoopWriters(
-            groupNetwork, groupRpc, groupMetadata, settings, resources, statistics, clientId);
+        new LoopWriters(groupNetwork, groupMetadata, settings, resources, statistics, clientId);
     groups.add(group);
     return group;
   }

@@ -22,16 +22,19 @@ public final class WriteSettings {
   public static final Setting<Duration> ACK_TIMEOUT =
       Setting.ofDuration(
               "client.write.ack.timeout",
-              "100ms",
-              "The least time without an ack after which a writer prepares to replace a silent or stalled member. It grows with the observed latency.")
+              "30ms",
+              "How long a silent member may delay a flush before the writer changes its chain. A change that copies the block waits 20 times as long.")
           .withRange("10ms", "60s");
 
-  public static final Setting<Long> LOG_BLOCK_SIZE =
-      Setting.ofSize(
-              "client.write.log.block.size",
-              "8MiB",
-              "The length at which a frequently flushed stream ends a block, if the file's block size is larger. A recovery copies one block.")
-          .withRange("4KiB", "1GiB");
+  // "copy" keeps a log at one block record per block size, and its flushed bytes on three machines
+  // at every flush. It is not the default because each failure stalls the log for the copy of its
+  // open block. Use it while readers of 0.2.0 follow the log. See journal/next-block-recovery.md.
+  public static final Setting<String> LOG_RECOVERY =
+      Setting.ofChoice(
+          "client.write.log.recovery",
+          "next-block",
+          "Whether a log whose chain changes continues in a new block at once, or first copies its open block to the new member.",
+          List.of("next-block", "copy"));
 
   // Fan-out saves two of a flush's three round trips. It is off because it triples a client's
   // traffic and connections, and makes followers write to metadata; turn it on where round trips
@@ -43,15 +46,21 @@ public final class WriteSettings {
           "Sends a log's packets to all three members instead of along the chain, for networks with long round trips.");
 
   public static final List<Setting<?>> ALL =
-      List.of(WINDOW_SIZE, WRITE_TIMEOUT, ACK_TIMEOUT, LOG_BLOCK_SIZE, FAN_OUT);
+      List.of(WINDOW_SIZE, WRITE_TIMEOUT, ACK_TIMEOUT, LOG_RECOVERY, FAN_OUT);
 
   /** The parsed values. */
-  record Options(long windowBytes, Duration writeTimeout, long logBlockBytes, boolean fanOut) {
+  record Options(
+      long windowBytes,
+      Duration writeTimeout,
+      Duration ackTimeout,
+      boolean continuations,
+      boolean fanOut) {
     Options(Settings settings) {
       this(
           settings.get(WINDOW_SIZE),
           settings.get(WRITE_TIMEOUT),
-          settings.get(LOG_BLOCK_SIZE),
+          settings.get(ACK_TIMEOUT),
+          settings.get(LOG_RECOVERY).equals("next-block"),
           settings.get(FAN_OUT));
     }
   }

@@ -27,7 +27,6 @@ public final class WriteStatistics {
       new AtomicLongArray(toBucketIndex(MAX_LATENCY_MICROS) + 1);
   private final AtomicLong recoveryCount = new AtomicLong();
   private final AtomicLong wastedReplacementCount = new AtomicLong();
-  private final AtomicLong wastedCopyBytes = new AtomicLong();
   private volatile Consumer<PipelineRecovery> recoveryListener = recovery -> {};
 
   public ClientMetrics getMetrics() {
@@ -36,10 +35,7 @@ public final class WriteStatistics {
       buckets.put(Duration.ofNanos(1000 * toLowerBoundMicros(index + 1)), flushCounts.get(index));
     }
     return new ClientMetrics(
-        new LatencyHistogram(buckets),
-        recoveryCount.get(),
-        wastedReplacementCount.get(),
-        wastedCopyBytes.get());
+        new LatencyHistogram(buckets), recoveryCount.get(), wastedReplacementCount.get());
   }
 
   void setRecoveryListener(Consumer<PipelineRecovery> listener) {
@@ -50,9 +46,8 @@ public final class WriteStatistics {
     flushCounts.incrementAndGet(toBucketIndex(Math.min(MAX_LATENCY_MICROS, latencyMicros)));
   }
 
-  void recordWastedReplacement(long copiedBytes) {
+  void recordWastedReplacement() {
     wastedReplacementCount.incrementAndGet();
-    wastedCopyBytes.addAndGet(copiedBytes);
   }
 
   static void logRecovery(String path, PipelineRecovery recovery) {

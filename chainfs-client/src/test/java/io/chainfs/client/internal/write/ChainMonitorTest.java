@@ -16,9 +16,7 @@ class ChainMonitorTest {
       new ChainMonitor(
           simulation.startProcess("writer").getEventLoop(),
           Pipeline.getDefaultInstance(),
-          /* prefixBytes= */ 0,
-          new AckTimeout(Duration.ofMillis(100)),
-          /* timeoutFactor= */ 1);
+          /* prefixBytes= */ 0);
   private boolean copying;
   private long queueNanos;
 
@@ -58,6 +56,7 @@ class ChainMonitorTest {
 
   private ChainFault findSuspicion(int silentMemberIndex, long... diskMillis) {
     return monitor.findSuspicion(
+        TimeUnit.MILLISECONDS.toNanos(100),
         silentMemberIndex,
         copying,
         index -> TimeUnit.MILLISECONDS.toNanos(diskMillis[index]),

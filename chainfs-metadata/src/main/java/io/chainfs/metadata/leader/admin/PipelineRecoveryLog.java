@@ -61,7 +61,8 @@ public final class PipelineRecoveryLog {
   /** Takes a block whose pipeline was committed or that was sealed. */
   public void recordCommit(BlockRecord block) {
     Start start = startsByBlockId.remove(block.getBlockId());
-    if (start == null || block.getStamp() <= start.oldStamp()) {
+    long newStamp = Math.max(block.getStamp(), block.getContinuationStamp());
+    if (start == null || newStamp <= start.oldStamp()) {
       return;
     }
     long durationMillis = runtime.getTimeMillis() - start.timeMillis();
@@ -72,7 +73,7 @@ public final class PipelineRecoveryLog {
         block.getBlockId(),
         replaceControlCharacters(path),
         start.oldStamp(),
-        block.getStamp(),
+        newStamp,
         start.suspectAddress(),
         durationMillis,
         start.cause());

@@ -122,6 +122,10 @@ public final class Node {
         && !(probing && clockMillis.getAsLong() - probeStartMillis > RESPONSE_MILLIS);
   }
 
+  public boolean isProbing() {
+    return probing;
+  }
+
   /** Returns whether the durable record awaits the end of an inventory comparison. */
   public boolean needsVerification() {
     return record.getUnverified() || record.getRestoredReplicaId() != 0;

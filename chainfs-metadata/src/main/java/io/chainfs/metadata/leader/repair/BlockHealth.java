@@ -26,7 +26,9 @@ record BlockHealth(List<Node> countedNodes, List<Node> expectedNodes, int readab
     int readableCount = 0;
     for (ReplicaRecord replica : block.getReplicasList()) {
       Node node = registry.getNode(replica);
-      if (replica.getState() != ReplicaState.REPLICA_VALID || node.isDead()) {
+      if (replica.getState() != ReplicaState.REPLICA_VALID
+          || replica.getSuspected()
+          || node.isDead()) {
         continue;
       }
       boolean readable = node.isReachable() && !node.getRecord().getUnverified();

@@ -11,11 +11,11 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
-import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.Limits;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,6 +55,10 @@ final class RepairScheduler {
 
   private final Set<Long> updatingBlockIds = new HashSet<>();
   private final Map<Long, Backoff> backoffs = new LinkedHashMap<>();
+
+  /** Blocks with a suspected replica, which are examined before the index. */
+  private final Set<Long> expeditedBlockIds = new LinkedHashSet<>();
+
   private int runningCopyCount;
   private boolean stepScheduled;
 
@@ -78,6 +82,12 @@ final class RepairScheduler {
 
   boolean isRepairing() {
     return runningCopyCount > 0;
+  }
+
+  void expediteBlock(BlockRecord block) {
+    if (hasSuspectedReplica(block)) {
+      expeditedBlockIds.add(block.getBlockId());
+    }
   }
 
   void scheduleStep() {
@@ -106,37 +116,59 @@ final class RepairScheduler {
       scheduleStep();
       return;
     }
+    expeditedBlockIds.removeIf(
+        blockId -> !hasSuspectedReplica(runtime.getView().getBlock(blockId)));
+    examineBlocks(List.copyOf(expeditedBlockIds));
     for (int priority = 0; priority < cursors.length; priority++) {
-      examinePage(priority);
+      List<Long> blockIds = listPage(priority);
+      int examinedCount = examineBlocks(blockIds);
+      cursors[priority] =
+          examinedCount == blockIds.size() && examinedCount < BLOCKS_PER_STEP
+              ? 0
+              : blockIds.get(examinedCount - 1);
     }
   }
 
-  private void examinePage(int priority) {
-    StateView view = runtime.getView();
-    List<Long> blockIds = listPage(priority);
+  /** Stops when too many blocks find no free slot. Returns the number that it has examined. */
+  private int examineBlocks(List<Long> blockIds) {
     int busyCount = 0;
-    for (long blockId : blockIds) {
-      cursors[priority] = blockId;
+    int examinedCount = 0;
+    while (examinedCount < blockIds.size() && busyCount < MAX_BUSY_BLOCKS_PER_STEP) {
+      long blockId = blockIds.get(examinedCount++);
       if (copier.isCopying(blockId) || updatingBlockIds.contains(blockId)) {
         continue;
       }
-      Outcome outcome = examineBlock(requireNonNull(view.getBlock(blockId)));
+      Outcome outcome = examineBlock(requireNonNull(runtime.getView().getBlock(blockId)));
       if (outcome == Outcome.PROGRESS) {
         scheduleStep();
-      } else if (outcome == Outcome.BUSY && ++busyCount == MAX_BUSY_BLOCKS_PER_STEP) {
-        return;
       }
+      busyCount += outcome == Outcome.BUSY ? 1 : 0;
     }
-    if (blockIds.size() < BLOCKS_PER_STEP) {
-      cursors[priority] = 0;
-    }
+    return examinedCount;
+  }
+
+  private static boolean hasSuspectedReplica(@Nullable BlockRecord block) {
+    return block != null && block.getReplicasList().stream().anyMatch(ReplicaRecord::getSuspected);
   }
 
   private Outcome examineBlock(BlockRecord block) {
+    BlockUpdate.Builder update =
+        BlockUpdate.newBuilder()
+            .setBlockId(block.getBlockId())
+            .addAllAbandonedReplicaIds(BlockCopier.listCopyTargetIds(block));
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      Node node = registry.getNode(replica);
+      if (replica.getSuspected() && node.isResponsive()) {
+        if (node.isProbing()) {
+          return Outcome.PROGRESS; // The probe is answered or late within a few steps.
+        }
+        update.addConfirmedReplicaIds(replica.getReplicaId());
+      }
+    }
     BlockHealth health = BlockHealth.assessBlock(registry, block);
-    List<Long> abandonedReplicaIds = BlockCopier.listCopyTargetIds(block);
-    if (!abandonedReplicaIds.isEmpty() || !health.matchesIndex(block)) {
-      evaluateBlock(block.getBlockId(), abandonedReplicaIds);
+    if (update.getAbandonedReplicaIdsCount() + update.getConfirmedReplicaIdsCount() > 0
+        || !health.matchesIndex(block)) {
+      evaluateBlock(update);
       return Outcome.PROGRESS;
     }
     Backoff backoff = backoffs.get(block.getBlockId());
@@ -148,11 +180,10 @@ final class RepairScheduler {
     if (targetFilter == null) {
       return Outcome.WAITING;
     }
-    Predicate<Node> hasFreeSlot =
-        node -> copier.hasFreeSlot(node, BlockCopier.Role.TARGET, health.isUrgent());
+    boolean urgent = health.isUrgent() || hasSuspectedReplica(block);
+    Predicate<Node> hasFreeSlot = node -> copier.hasFreeSlot(node, BlockCopier.Role.TARGET, urgent);
     Node target =
-        copier.hasFreeSlot(
-                registry.getNode(sources.get(0)), BlockCopier.Role.SOURCE, health.isUrgent())
+        copier.hasFreeSlot(registry.getNode(sources.get(0)), BlockCopier.Role.SOURCE, urgent)
             ? chooseTarget(targetFilter.and(hasFreeSlot))
             : null;
     if (target == null) {
@@ -171,17 +202,13 @@ final class RepairScheduler {
   }
 
   /** Updates the block's priority or, if it has three replicas, removes the excess ones. */
-  private void evaluateBlock(long blockId, List<Long> abandonedReplicaIds) {
-    runtime.countEvents(LeaderEvent.COPY_TARGET_ABANDONED, abandonedReplicaIds.size());
+  private void evaluateBlock(BlockUpdate.Builder update) {
+    long blockId = update.getBlockId();
+    runtime.countEvents(LeaderEvent.COPY_TARGET_ABANDONED, update.getAbandonedReplicaIdsCount());
     backoffs.remove(blockId);
     updatingBlockIds.add(blockId);
     runtime.runAfter(
-        batcher.submitUpdate(
-            BlockUpdate.newBuilder()
-                .setBlockId(blockId)
-                .addAllAbandonedReplicaIds(abandonedReplicaIds),
-            List.of()),
-        () -> updatingBlockIds.remove(blockId));
+        batcher.submitUpdate(update, List.of()), () -> updatingBlockIds.remove(blockId));
   }
 
   /** Returns a filter for the best nonempty class of targets: healthy nodes, or else slow ones. */

@@ -43,6 +43,7 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
   private static final int MAX_PARTIAL_BATCHES_PER_TICK = 32;
 
   private static final int MAX_VOLATILE_UPDATES = 16_384;
+  private static final Duration SEAL_DELAY = Duration.ofMillis(10);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final LeaderRuntime runtime;
@@ -53,6 +54,7 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
   private final Map<Long, UpdateReplicasRequest.Builder> queuedUpdates = new LinkedHashMap<>();
 
   private final Set<Long> busyStorageIds = new HashSet<>();
+  private boolean sendScheduled;
 
   public ReplicaUpdateSender(LeaderRuntime runtime, NodeRegistry registry, NodeClient nodeClient) {
     this.runtime = runtime;
@@ -78,8 +80,12 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
     queueUpdate(storageId, request -> {});
   }
 
-  /** Seals the valid replicas of a sealed block. */
+  /** Seals the valid replicas of a sealed block. That also wakes its followers. */
   public void sealReplicas(BlockRecord block) {
+    if (!sendScheduled) {
+      sendScheduled = true;
+      runtime.schedule(SEAL_DELAY, this::sendBatches);
+    }
     for (ReplicaRecord replica : block.getReplicasList()) {
       if (replica.getState() == ReplicaState.REPLICA_VALID) {
         sealReplica(replica.getStorageId(), replica.getReplicaId(), block.getLength());
@@ -167,6 +173,7 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
   }
 
   private void sendBatches() {
+    sendScheduled = false;
     int partialBatchCount = 0;
     for (long storageId : List.copyOf(queuedUpdates.keySet())) {
       Node node = registry.findNode(storageId);

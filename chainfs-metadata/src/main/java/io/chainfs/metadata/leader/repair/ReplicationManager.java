@@ -41,6 +41,7 @@ public final class ReplicationManager {
 
   public void checkBlock(BlockRecord block) {
     scanner.checkBlock(block);
+    scheduler.expediteBlock(block);
   }
 
   public RepairStatus describeRepair() {

@@ -32,6 +32,7 @@ import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.SuspectLink;
 import io.chainfs.protocol.message.WriterHandle;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,11 +43,13 @@ public final class WriterCommands {
   private final Tables tables;
   private final BlockTable blocks;
   private final ReplicaCommands replicaCommands;
+  private final Continuations continuations;
 
   public WriterCommands(Tables tables, ReplicaCommands replicaCommands) {
     this.tables = tables;
     this.blocks = tables.blocks;
     this.replicaCommands = replicaCommands;
+    continuations = new Continuations(tables, this);
   }
 
   /**
@@ -79,7 +82,12 @@ public final class WriterCommands {
     if (tables.nodes.isValidChain(storageIds)) {
       try {
         response.setPipeline(
-            addBlock(file, inode, chooseCapacity(file, inode, requestedCapacity, 0), storageIds));
+            addBlock(
+                file,
+                0,
+                BlockRecord.newBuilder()
+                    .setCapacity(chooseCapacity(file, inode, requestedCapacity, 0)),
+                storageIds));
       } catch (ChainFsException e) {
         // An empty file needs no block. A writer gets the error from AllocatePipeline.
       }
@@ -91,14 +99,14 @@ public final class WriterCommands {
       throws ChainFsException {
     AllocatePipelineRequest request = command.getRequest();
     OpenFile file = tables.leases.requireLease(caller, request.getHandle());
-    Inode inode = tables.getEntry(file).inode();
-    if (request.getBlockIndex() == inode.getSealedBlockCount() + file.getBlockIdsCount()) {
+    OpenBlocks open = OpenBlocks.load(tables, file);
+    if (request.getBlockIndex() == open.getNextIndex()) {
       Arguments.checkRange("ackedLength", request.getAckedLength(), 0, 0);
       Arguments.checkLimit(
-          "open block count", file.getBlockIdsCount() + 1L, Limits.MAX_OPEN_BLOCKS_PER_FILE);
-      return addNextBlock(file, inode, command);
+          "open block count", open.blocks().size() + 1L, Limits.MAX_OPEN_BLOCKS_PER_FILE);
+      return addNextBlock(file, open, command);
     }
-    BlockRecord block = requireOpenBlock(file, inode, request.getBlockIndex());
+    BlockRecord block = open.requireBlock(request.getBlockIndex());
     Arguments.checkRange(
         "ackedLength",
         request.getAckedLength(),
@@ -111,8 +119,24 @@ public final class WriterCommands {
           "no valid replica holds ackedLength=%d of blockId=%d"
               .formatted(ackedLength, block.getBlockId()));
     }
-    BlockRecord updated =
-        addPendingPipeline(Blocks.dropUncommittedReplicas(block), requireChain(command));
+    List<Long> storageIds = requireChain(command);
+    if (request.getBlockIndex() == open.firstIndex()) {
+      file = continuations.dropPending(file, open);
+    }
+    BlockRecord committed = Blocks.dropUncommittedReplicas(block);
+    if (continuations.isPossible(open, block, request)) {
+      blocks.updateBlock(committed);
+      return addBlock(
+              file,
+              open.blocks().size(),
+              continuations.createPending(block, storageIds),
+              storageIds)
+          .toBuilder()
+          .setContinuedBlockId(block.getBlockId())
+          .setCapacity(block.getCapacity() - request.getAckedLength())
+          .build();
+    }
+    BlockRecord updated = addPendingPipeline(committed, storageIds);
     blocks.updateBlock(updated);
     // The upstream end of a failed link may be the one that is cut off, so it is no first choice.
     return describePendingPipeline(
@@ -128,7 +152,19 @@ public final class WriterCommands {
     OpenFile file = tables.leases.requireLease(caller, request.getHandle());
     Inode inode = tables.getEntry(file).inode();
     BlockCommit commit = request.getBlock();
-    BlockRecord block = request.hasBlock() ? prepareCommit(file, inode, commit) : null;
+    OpenBlocks open = OpenBlocks.load(tables, file);
+    BlockRecord pending = open.continuation();
+    if (pending != null && pending.getPendingStamp() == commit.getStamp() && request.hasBlock()) {
+      if (commit.getSeal() || request.getCloseFile()) {
+        throw new ChainFsException(
+            INVALID_ARGUMENT,
+            "the continuation with stamp=%d must be committed before it is sealed"
+                .formatted(commit.getStamp()));
+      }
+      continuations.commitPending(file, open, pending, commit);
+      return;
+    }
+    BlockRecord block = request.hasBlock() ? prepareCommit(open, commit) : null;
     // Closing drops an empty block, so no sealed block is ever empty.
     boolean seal = commit.getSeal() && commit.getLength() > 0;
     List<Long> remainingBlockIds =
@@ -151,9 +187,15 @@ public final class WriterCommands {
     if (request.getCloseFile()) {
       closeFile(file, remainingBlockIds, timeMillis);
     } else if (seal) {
-      tables.leases.updateFile(
-          file.toBuilder().clearBlockIds().addAllBlockIds(remainingBlockIds).build());
+      setOpenBlocks(
+          file, continuations.dropPending(file, open).getBlockIdsList().stream().skip(1).toList());
     }
+  }
+
+  OpenFile setOpenBlocks(OpenFile file, List<Long> blockIds) {
+    OpenFile updated = file.toBuilder().clearBlockIds().addAllBlockIds(blockIds).build();
+    tables.leases.updateFile(updated);
+    return updated;
   }
 
   /** Seals the file's first open block with the replicas, stamp and length of {@code block}. */
@@ -179,21 +221,21 @@ public final class WriterCommands {
         entry, entry.inode().toBuilder().setModificationTimeMillis(timeMillis).build());
     if (file.hasStaging()) {
       // The lease continues until the file is published.
-      tables.leases.updateFile(file.toBuilder().clearBlockIds().build());
+      setOpenBlocks(file, List.of());
     } else {
       tables.leases.removeFile(file.getFileId());
     }
   }
 
   /** Returns the block as the commit leaves it, without storing it. */
-  private BlockRecord prepareCommit(OpenFile file, Inode inode, BlockCommit commit)
+  private static BlockRecord prepareCommit(OpenBlocks open, BlockCommit commit)
       throws ChainFsException {
-    BlockRecord block = requireOpenBlock(file, inode, commit.getBlockIndex());
-    if (commit.getSeal() && block.getBlockIndex() != inode.getSealedBlockCount()) {
+    BlockRecord block = open.requireBlock(commit.getBlockIndex());
+    if (commit.getSeal() && commit.getBlockIndex() != open.firstIndex()) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
           "cannot seal blockIndex=%d before blockIndex=%d"
-              .formatted(block.getBlockIndex(), inode.getSealedBlockCount()));
+              .formatted(commit.getBlockIndex(), open.firstIndex()));
     }
     Arguments.checkRange("stamp", commit.getStamp(), 1, Long.MAX_VALUE);
     if (commit.getStamp() == block.getPendingStamp()) {
@@ -229,22 +271,6 @@ public final class WriterCommands {
     }
   }
 
-  private BlockRecord requireOpenBlock(OpenFile file, Inode inode, int blockIndex)
-      throws ChainFsException {
-    long openIndex = (long) blockIndex - inode.getSealedBlockCount();
-    if (openIndex < 0 || openIndex >= file.getBlockIdsCount()) {
-      throw new ChainFsException(
-          INVALID_ARGUMENT,
-          "blockIndex=%d of fileId=%d is not open: sealedBlockCount=%d openBlockCount=%d"
-              .formatted(
-                  blockIndex,
-                  file.getFileId(),
-                  inode.getSealedBlockCount(),
-                  file.getBlockIdsCount()));
-    }
-    return blocks.getBlock(file.getBlockIds((int) openIndex));
-  }
-
   private List<Long> requireChain(AllocatePipelineCommand command) throws ChainFsException {
     if (command.hasPlacementError()) {
       throw new ChainFsException(command.getPlacementError());
@@ -271,13 +297,13 @@ public final class WriterCommands {
   }
 
   /** Also shortens the previous block, which determines the new block's file offset. */
-  private Pipeline addNextBlock(OpenFile file, Inode inode, AllocatePipelineCommand command)
+  private Pipeline addNextBlock(OpenFile file, OpenBlocks open, AllocatePipelineCommand command)
       throws ChainFsException {
     AllocatePipelineRequest request = command.getRequest();
     BlockRecord shortened = null;
     long releasedBytes = 0;
     if (request.getPreviousCapacity() != 0 && file.getBlockIdsCount() > 0) {
-      BlockRecord previous = requireOpenBlock(file, inode, request.getBlockIndex() - 1);
+      BlockRecord previous = open.requireBlock(request.getBlockIndex() - 1);
       Arguments.checkRange(
           "previousCapacity",
           request.getPreviousCapacity(),
@@ -289,11 +315,13 @@ public final class WriterCommands {
               ? null
               : previous.toBuilder().setCapacity(request.getPreviousCapacity()).build();
     }
+    long capacity =
+        chooseCapacity(file, tables.getEntry(file).inode(), request.getCapacity(), releasedBytes);
     Pipeline pipeline =
         addBlock(
             file,
-            inode,
-            chooseCapacity(file, inode, request.getCapacity(), releasedBytes),
+            open.blocks().size(),
+            BlockRecord.newBuilder().setCapacity(capacity),
             requireChain(command));
     if (shortened != null) {
       blocks.updateBlock(shortened);
@@ -301,17 +329,18 @@ public final class WriterCommands {
     return pipeline;
   }
 
-  private Pipeline addBlock(OpenFile file, Inode inode, long capacity, List<Long> storageIds) {
-    BlockRecord empty =
-        BlockRecord.newBuilder()
-            .setBlockId(tables.counters.issueBlockId())
-            .setFileId(file.getFileId())
-            .setBlockIndex(inode.getSealedBlockCount() + file.getBlockIdsCount())
-            .setCapacity(capacity)
-            .build();
-    BlockRecord block = addPendingPipeline(empty, storageIds);
+  /** Inserts a block at {@code position} among the open ones. */
+  private Pipeline addBlock(
+      OpenFile file, int position, BlockRecord.Builder empty, List<Long> storageIds) {
+    empty
+        .setBlockId(empty.getBlockId() == 0 ? tables.counters.issueBlockId() : empty.getBlockId())
+        .setFileId(file.getFileId())
+        .setBlockIndex(tables.getEntry(file).inode().getSealedBlockCount() + position);
+    BlockRecord block = addPendingPipeline(empty.build(), storageIds);
     blocks.addBlock(block);
-    tables.leases.updateFile(file.toBuilder().addBlockIds(block.getBlockId()).build());
+    List<Long> blockIds = new ArrayList<>(file.getBlockIdsList());
+    blockIds.add(position, block.getBlockId());
+    setOpenBlocks(file, blockIds);
     return describePendingPipeline(block, List.of());
   }
 

@@ -240,7 +240,9 @@ public final class NamespaceReader {
     return Stream.concat(
             tables.fileBlocks.listExtents(file, offset, limit).stream()
                 .map(FileBlockIndex.Extent::block),
-            getOpenBlocks(file).stream().filter(block -> block.getBlockIndex() >= startBlockIndex))
+            getOpenBlocks(file).stream()
+                .filter(block -> !block.getPendingContinuation())
+                .filter(block -> block.getBlockIndex() >= startBlockIndex))
         .limit(limit)
         .toList();
   }
@@ -278,6 +280,7 @@ public final class NamespaceReader {
             .setSealed(block.getSealed())
             .setVisibleLength(block.getVisibleLength())
             .setRestartSettled(block.getRestartSettledStamp() == block.getStamp())
+            .setContinuationStamp(block.getContinuationStamp())
             .setStamp(block.getStamp());
     List<ReplicaLocation> trailingReplicas = new ArrayList<>();
     for (ReplicaRecord replica : Blocks.getValidReplicas(block)) {

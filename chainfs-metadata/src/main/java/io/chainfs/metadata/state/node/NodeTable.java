@@ -74,6 +74,7 @@ public final class NodeTable {
   public boolean isCounted(ReplicaRecord replica) {
     NodeRecord node = requireNonNull(nodes.get(replica.getStorageId()));
     return replica.getState() == REPLICA_VALID
+        && !replica.getSuspected()
         && !node.getDecommissioning()
         && !node.getReplaced()
         && !node.getUnverified()

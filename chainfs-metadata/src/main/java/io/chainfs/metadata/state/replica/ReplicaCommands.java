@@ -205,6 +205,8 @@ public final class ReplicaCommands {
       if (replica.getState() == REPLICA_COPY_TARGET
           && update.getCompletedReplicaIdsList().contains(replica.getReplicaId())) {
         updated.addReplicas(replica.toBuilder().setState(REPLICA_VALID));
+      } else if (update.getConfirmedReplicaIdsList().contains(replica.getReplicaId())) {
+        updated.addReplicas(replica.toBuilder().clearSuspected());
       } else if (replica.getState() == REPLICA_VALID
           || !update.getAbandonedReplicaIdsList().contains(replica.getReplicaId())) {
         updated.addReplicas(replica);

@@ -1,0 +1,54 @@
+package io.chainfs.client.internal.write;
+
+import io.chainfs.protocol.message.Pipeline;
+import java.time.Duration;
+
+/**
+ * How long one block's writer waits for a suspected member. A continuation costs one block record,
+ * so it follows a short timeout, within a rate limit. Every other change waits much longer.
+ */
+final class SuspicionTimeout {
+  private static final int LONG_TIMEOUT_FACTOR = 20;
+  private static final int BURST_COUNT = 4;
+  private static final long REFILL_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final WriteContext context;
+  private final WriteDemand demand;
+  private final FailureHistory failures;
+
+  /** Whether the last replacement needed a copy, as all do below feature level 3. */
+  private boolean copyExpected;
+
+  /** The time at which the whole burst is available again. */
+  private long refillEndNanos;
+
+  SuspicionTimeout(WriteContext context, WriteDemand demand, FailureHistory failures) {
+    this.context = context;
+    this.demand = demand;
+    this.failures = failures;
+    refillEndNanos = context.loop().nanoTime();
+  }
+
+  /** {@code ackedBytes} is what a rebuild of the block would copy. */
+  long getNanos(long ackedBytes) {
+    boolean early =
+        !demand.bulk
+            && (ackedBytes == 0 || (context.options().continuations() && !copyExpected))
+            && refillEndNanos - context.loop().nanoTime() <= (BURST_COUNT - 1) * REFILL_NANOS;
+    return context.options().ackTimeout().toNanos() * (early ? 1 : LONG_TIMEOUT_FACTOR)
+        + failures.getBackoffMillis() * 4_000_000L;
+  }
+
+  void recordReplacement(Pipeline pipeline, long ackedBytes) {
+    copyExpected = ackedBytes > 0 && pipeline.getContinuedBlockId() == 0;
+  }
+
+  /** Takes a suspicion of the committed chain, whether or not that was changed. */
+  void recordSuspicion() {
+    long nowNanos = context.loop().nanoTime();
+    refillEndNanos =
+        nowNanos
+            + Math.min(
+                BURST_COUNT * REFILL_NANOS, Math.max(0, refillEndNanos - nowNanos) + REFILL_NANOS);
+  }
+}

@@ -1,0 +1,51 @@
+package io.chainfs.metadata.state.lease;
+
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.state.Tables;
+import io.chainfs.protocol.ChainFsException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open blocks of a file, under the indexes by which its writer names them.
+ *
+ * @param firstIndex the writer's index of the first of {@code blocks}
+ * @param continuation the pending continuation of the first of {@code blocks}, if any
+ */
+public record OpenBlocks(
+    long fileId, int firstIndex, List<BlockRecord> blocks, @Nullable BlockRecord continuation) {
+  public static OpenBlocks load(Tables tables, OpenFile file) {
+    List<BlockRecord> blocks = tables.blocks.getOpenBlocks(file);
+    int firstIndex =
+        tables.getEntry(file).inode().getSealedBlockCount() - file.getContinuationCount();
+    int lastPosition = blocks.size() - 1;
+    return lastPosition >= 0 && blocks.get(lastPosition).getPendingContinuation()
+        ? new OpenBlocks(
+            file.getFileId(), firstIndex, blocks.subList(0, lastPosition), blocks.get(lastPosition))
+        : new OpenBlocks(file.getFileId(), firstIndex, blocks, null);
+  }
+
+  public @Nullable BlockRecord findBlock(int blockIndex) {
+    return blockIndex < firstIndex || blockIndex >= getNextIndex()
+        ? null
+        : blocks.get(blockIndex - firstIndex);
+  }
+
+  BlockRecord requireBlock(int blockIndex) throws ChainFsException {
+    BlockRecord block = findBlock(blockIndex);
+    if (block == null) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT,
+          "blockIndex=%d of fileId=%d is not open: sealedBlockCount=%d openBlockCount=%d"
+              .formatted(blockIndex, fileId, firstIndex, blocks.size()));
+    }
+    return block;
+  }
+
+  int getNextIndex() {
+    return firstIndex + blocks.size();
+  }
+}
