@@ -143,3 +143,33 @@ cluster keeps a node whose delay is below 0.5 s.
 These are few runs. The remaining exclusion was of a link with 10 s of delay against a median of 2.9 s.
 Links are also still excluded at delays of 20 to 60 ms when logs do not wait for credit: in two of six runs beside a greedy
 client, and in one of three with limited disks.
+
+# Two slow nodes, rare pauses and data disks
+
+Three cases were not found. Each became a test that failed first (`SlowNodeTest`, `SlowNodeScenarioTest`).
+
+| Case | Cause | Change |
+|---|---|---|
+| Two of eight nodes are slow | 20% of eight is one | The limit is at least two |
+| A node pauses for 700 ms every 3 s | A pause is one sample, the window holds two of them, and the two largest are dropped | The queue delay fades instead of vanishing, so a long pause lasts for several samples |
+| A data disk takes 400 ms per bulk write | Only journal syncs were reported | A fifth delay, judged by the same rule |
+
+Early heartbeats used to follow only a queue delay, only on a node that was not excluded, and only below a threshold. Now any severe
+delay gets them. They come at half the interval instead of a third, so that the third sample is one whole interval after the first.
+By then every peer has reported a stall that they share, and the median is recomputed for each severe sample instead of on the tick.
+In virtual time, two nodes with 30 times the sync latency are excluded within 510 ms.
+
+The number of rules did not fall: two conditions on early heartbeats went, and the fading and the fifth delay came.
+
+## Rejected by calculation
+
+- **No limit on exclusions.** Excluded nodes are idle and fast. Once they are the majority, they set the median and every loaded node is an outlier.
+- **Drop only the largest sample, or none.** With spikes in 1% of all samples, two meet in one window about 50 times in ten minutes on 12 nodes.
+- **Weigh samples by their duration,** so that a 700 ms pause counts as three. After a pause of all nodes, the first to report would be excluded
+  before the others have reported.
+- **Early heartbeats at a third of the interval for syncs.** The third sample comes when two thirds of the peers have reported, and with 11 peers
+  the median misses a common stall in 12% of the cases.
+- **Fade by a half per sample.** One pause of 200 ms would exclude a node, and nodes with early heartbeats would fade faster than their peers.
+- **A bulk sample of 0 from nodes without bulk streams.** The median would be 0, and all members of a stream on hard disks outliers.
+
+One slow data disk excludes its whole node while a bulk stream uses it. Moving only that stream would need a second kind of request.

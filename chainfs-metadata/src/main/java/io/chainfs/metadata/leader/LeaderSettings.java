@@ -57,7 +57,7 @@ public final class LeaderSettings {
       Setting.ofInt(
               "slow.node.max.percent",
               "20",
-              "The most nodes that are excluded as slow, in percent and at least one. 0 excludes none.")
+              "The most nodes that are excluded as slow, in percent and at least two. 0 excludes none.")
           .withRange("0", "49");
   public static final Setting<Duration> REPAIR_DELAY =
       Setting.ofDuration(

@@ -147,15 +147,42 @@ class SlowNodeTest {
   }
 
   @Test
+  void excludesTwoOfEightNodesWithinHalfASecond() {
+    LeaderFixture cluster = startCluster(8, 8);
+    List<FakeStorageNode> slowNodes = List.of(cluster.nodes.get(0), cluster.nodes.get(4));
+    slowNodes.forEach(node -> node.syncLatencyMicros = () -> 30 * NORMAL_MICROS);
+    cluster.simulation.runFor(Duration.ofMillis(510));
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).hasSameElementsAs(slowNodes);
+  }
+
+  @Test
+  void excludesNobodyAfterStallsOfAllNodes() {
+    LeaderFixture cluster = startCluster(12, 12);
+    for (int round = 0; round < 40; round++) {
+      cluster.nodes.forEach(node -> node.syncLatencyMicros = () -> 100_000);
+      cluster.simulation.runFor(Duration.ofMillis(100 + 23 * round));
+      cluster.nodes.forEach(node -> node.syncLatencyMicros = () -> NORMAL_MICROS);
+      cluster.runForSeconds(60);
+      for (FakeStorageNode node : cluster.nodes) {
+        AtomicLong pauseMicros = new AtomicLong(10_000L * (round + 1));
+        node.queueMicros = () -> pauseMicros.getAndSet(0);
+      }
+      assertNoEviction(cluster);
+    }
+  }
+
+  @Test
   void muchSlowerNodeDisplacesExcludedNodeAtCap() {
     LeaderFixture cluster = startCluster(6, 6);
     cluster.nodes.get(0).syncLatencyMicros = () -> 10 * NORMAL_MICROS;
+    cluster.nodes.get(1).syncLatencyMicros = () -> 20 * NORMAL_MICROS;
     cluster.runForSeconds(5);
     cluster.nodes.get(3).networkDelayMicros = 200_000;
     cluster.runForSeconds(2);
-    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(cluster.nodes.get(3));
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW))
+        .containsExactlyInAnyOrder(cluster.nodes.get(1), cluster.nodes.get(3));
     cluster.runForSeconds(60);
-    assertThat(cluster.getSummary().getSlowNodeEvictionCount()).isEqualTo(2);
+    assertThat(cluster.getSummary().getSlowNodeEvictionCount()).isEqualTo(3);
   }
 
   @Test

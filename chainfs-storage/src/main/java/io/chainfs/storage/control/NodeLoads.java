@@ -24,6 +24,7 @@ final class NodeLoads {
           .setWrittenBytes(total.getWrittenBytes() + load.getWrittenBytes())
           .setSyncCount(total.getSyncCount() + load.getSyncCount())
           .setSyncLatencyMicros(Math.max(total.getSyncLatencyMicros(), load.getSyncLatencyMicros()))
+          .setBulkWriteMicros(Math.max(total.getBulkWriteMicros(), load.getBulkWriteMicros()))
           .setQueueMicros(Math.max(total.getQueueMicros(), load.getQueueMicros()))
           .setFlushP50Micros(Math.max(total.getFlushP50Micros(), load.getFlushP50Micros()))
           .setFlushP99Micros(Math.max(total.getFlushP99Micros(), load.getFlushP99Micros()))

@@ -43,6 +43,8 @@ final class FileWriteQueue {
   private final Set<WorkClass> requestedClasses = EnumSet.noneOf(WorkClass.class);
   private int runningRewriteCount;
   private boolean paused;
+  private int bulkWriteCount;
+  private long bulkWriteNanos;
 
   FileWriteQueue(
       EventLoop loop,
@@ -70,6 +72,14 @@ final class FileWriteQueue {
 
   boolean hasRewrites() {
     return runningRewriteCount > 0 || !getWriters(WorkClass.REWRITE).isEmpty();
+  }
+
+  /** Returns the mean duration of the bulk writes since the previous call, or 0. */
+  long collectBulkWriteNanos() {
+    long meanNanos = bulkWriteNanos / Math.max(1, bulkWriteCount);
+    bulkWriteCount = 0;
+    bulkWriteNanos = 0;
+    return meanNanos;
   }
 
   private Set<ReplicaWriter> getWriters(WorkClass workClass) {
@@ -120,7 +130,7 @@ final class FileWriteQueue {
       rewrittenByteCounter.increment(byteCount);
     }
     requestTask(workClass);
-    return new WriteTask(writes, rewrite);
+    return new WriteTask(writes, workClass);
   }
 
   /** The syncs of direct appends fail, so that their writers move to a node with space. */
@@ -143,13 +153,13 @@ final class FileWriteQueue {
 
   private final class WriteTask implements Disk.Task {
     private final List<ReplicaWrite> writes;
-    private final boolean rewrite;
+    private final WorkClass workClass;
     private final WriteLatencyMeter.Sample sample;
     private @Nullable ResourceExhaustedException exhaustion;
 
-    WriteTask(List<ReplicaWrite> writes, boolean rewrite) {
+    WriteTask(List<ReplicaWrite> writes, WorkClass workClass) {
       this.writes = writes;
-      this.rewrite = rewrite;
+      this.workClass = workClass;
       sample =
           volume
               .getLatencyMeter()
@@ -174,7 +184,11 @@ final class FileWriteQueue {
     @Override
     public void complete(@Nullable IOException error) {
       volume.getLatencyMeter().finishSample(sample);
-      runningRewriteCount -= rewrite ? 1 : 0;
+      runningRewriteCount -= workClass == WorkClass.REWRITE ? 1 : 0;
+      if (workClass == WorkClass.BULK) {
+        bulkWriteCount++;
+        bulkWriteNanos += loop.nanoTime() - sample.startNanos();
+      }
       if (error != null) {
         volume.fail(error);
       }

@@ -480,6 +480,11 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     load.setFailedDiskCount((int) all.stream().filter(Volume::isFailed).count());
     load.setRestorationCount(unavailableReplicas.getRestorationCount());
     log.collectLoad(load);
+    load.setBulkWriteMicros(
+        index.getPartitions().stream()
+            .mapToLong(partition -> partition.getWriteQueue().collectBulkWriteNanos() / 1000)
+            .max()
+            .orElse(0));
     // A node whose data disks are all blocked counts as slow, so that its chains leave.
     long blockedNanos = volumes.checkBlockedWrites();
     load.setSyncLatencyMicros(Math.max(load.getSyncLatencyMicros(), blockedNanos / 1000));

@@ -28,6 +28,16 @@ public final class HealthMonitor {
    */
   private static final double SYNC_UNIT_BYTES = 1 << 20;
 
+  /** A pause is measured once, so its delay fades by this factor per heartbeat interval. */
+  private static final double PAUSE_DECAY = 1.0 / 16;
+
+  // Bulk writes are fewer than syncs, and their duration varies with their size and a disk's load.
+  private static final long BULK_SAMPLE_AGE_MILLIS = 10_000;
+  private static final double BULK_TOLERANCE_MICROS = 100_000;
+
+  /** Two slow nodes are likelier than a cluster that cannot spare them. */
+  private static final int MIN_EXCLUSION_LIMIT = 2;
+
   // Per tick. The typical flush latency follows a rising load within about a second, but not one
   // stall. It falls over several seconds, because nodes clear their backlogs at different times.
   private static final double FLUSH_GROWTH = 1.2;
@@ -40,6 +50,7 @@ public final class HealthMonitor {
   private final double floorMicros;
   private final int maxExcludedPercent;
   private final OutlierRule<Node> diskRule = new OutlierRule<>("sync latency");
+  private final OutlierRule<Node> bulkRule = new OutlierRule<>("bulk write latency");
   private final OutlierRule<Node> queueRule = new OutlierRule<>("queue delay");
   private final OutlierRule<Node> networkRule = new OutlierRule<>("shortest round trip");
   private final OutlierRule<Link> linkRule = new OutlierRule<>("additional round trip");
@@ -68,23 +79,31 @@ public final class HealthMonitor {
   void recordHeartbeat(Node node, HeartbeatResponse.Builder response) {
     NodeLoad load = node.load;
     List<Link> sampledLinks = graph.recordHeartbeat(node);
+    node.samplesRequested = false;
     if (load.getSyncLatencyMicros() > 0) {
       double unitsPerSync =
           load.getWrittenBytes() / SYNC_UNIT_BYTES / Math.max(1, load.getSyncCount());
-      addSample(
-          diskRule,
-          slowNodes,
-          node,
-          (long) (load.getSyncLatencyMicros() / Math.max(1, unitsPerSync)));
+      addNodeSample(
+          diskRule, node, (long) (load.getSyncLatencyMicros() / Math.max(1, unitsPerSync)));
     }
-    if (node.hasTraffic() || !sampledLinks.isEmpty()) {
-      addSample(queueRule, slowNodes, node, load.getQueueMicros());
+    if (load.getBulkWriteMicros() > 0) {
+      addNodeSample(bulkRule, node, load.getBulkWriteMicros());
     }
-    node.samplesRequested = !node.isSlow() && queueRule.isSevere(load.getQueueMicros());
+    double intervalCount =
+        load.getIntervalMicros()
+            / 1e3
+            / registry.heartbeatIntervals.getActiveMillis(registry.getNodes().size());
+    node.queueMicros =
+        Math.max(
+            load.getQueueMicros(),
+            (long) (node.queueMicros * Math.pow(PAUSE_DECAY, intervalCount)));
+    if (node.hasTraffic() || !sampledLinks.isEmpty() || queueRule.isOutlier(node.queueMicros)) {
+      addNodeSample(queueRule, node, node.queueMicros);
+    }
     // One link does not show which of its ends is slow.
     LongSummaryStatistics roundTrips = summarizeRoundTrips(node);
     if (roundTrips.getCount() > 1) {
-      addSample(networkRule, slowNodes, node, roundTrips.getMin());
+      addNodeSample(networkRule, node, roundTrips.getMin());
     }
     sampledLinks.forEach(this::addLinkSample);
     if (node.isSlow()
@@ -128,6 +147,11 @@ public final class HealthMonitor {
         .summaryStatistics();
   }
 
+  private void addNodeSample(OutlierRule<Node> rule, Node node, long delayMicros) {
+    addSample(rule, slowNodes, node, delayMicros);
+    node.samplesRequested |= rule.isSevere(delayMicros);
+  }
+
   private <K> void addSample(
       OutlierRule<K> rule, Exclusions<K> exclusions, K subject, long delayMicros) {
     if (rule.addSample(subject, delayMicros, runtime.getTimeMillis())) {
@@ -158,6 +182,9 @@ public final class HealthMonitor {
       rule.updateBaseline(
           registry.getCurrentSampleStartMillis(), Math.max(floorMicros, typicalFlushMicros / 2));
     }
+    bulkRule.updateBaseline(
+        runtime.getTimeMillis() - BULK_SAMPLE_AGE_MILLIS,
+        Math.max(floorMicros, BULK_TOLERANCE_MICROS));
     probes.removeExpiredAssignments();
     if (busyNodes.size() < MIN_BUSY_NODE_COUNT
         && (!busyNodes.isEmpty() || registry.getNodes().stream().anyMatch(Node::isSlow))) {
@@ -170,7 +197,7 @@ public final class HealthMonitor {
     int maxCount =
         maxExcludedPercent == 0
             ? 0
-            : Math.max(1, registry.getNodes().size() * maxExcludedPercent / 100);
+            : Math.max(MIN_EXCLUSION_LIMIT, registry.getNodes().size() * maxExcludedPercent / 100);
     Map<Node, String> reasons = new HashMap<>();
     for (Exclusion<Node> exclusion : slowNodes.listCurrent(runtime.getTimeMillis())) {
       Node node = exclusion.subject();

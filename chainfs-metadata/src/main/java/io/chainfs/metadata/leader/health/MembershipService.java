@@ -173,7 +173,7 @@ public final class MembershipService {
             : registry.heartbeatIntervals.getIdleMillis(nodeCount);
     liveness.recordHeartbeat(node, intervalMillis);
     return response
-        .setIntervalMillis(node.samplesRequested ? intervalMillis / 3 : intervalMillis)
+        .setIntervalMillis(node.samplesRequested ? intervalMillis / 2 : intervalMillis)
         .setLeavePipelines(
             (node.isSlow() || node.isLeaving()) && registry.canFormChain(this::isSpare));
   }

@@ -41,8 +41,11 @@ public final class Node {
   boolean draining;
   boolean inMaintenance;
 
-  /** The node has reported a long pause, and an early heartbeat shows whether more follow. */
+  /** The node has reported a severe delay, and an early heartbeat shows whether it lasts. */
   boolean samplesRequested;
+
+  /** The latest queue delay, or what remains of an earlier one. */
+  long queueMicros;
 
   private long uncomparedReplicaCount;
 

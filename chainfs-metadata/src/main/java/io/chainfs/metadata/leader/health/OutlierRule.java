@@ -20,7 +20,7 @@ final class OutlierRule<K> {
   private static final int MIN_PEER_COUNT = 3;
   private static final int WINDOW_SAMPLE_COUNT = 20;
 
-  /** A single pause, however long, appears in at most two samples. */
+  /** Until the third sample, a stall of all nodes may look like a stall of the first to report. */
   private static final int DISCARDED_SAMPLE_COUNT = 2;
 
   private static final double MIN_THRESHOLD = 10;
@@ -46,6 +46,8 @@ final class OutlierRule<K> {
 
   private final String delayName;
   private final Map<K, Series> seriesBySubject = new HashMap<>();
+  private long startMillis;
+  private double minToleranceMicros;
   private long medianMicros;
   private double toleranceMicros = Double.POSITIVE_INFINITY;
   private double threshold = MIN_THRESHOLD;
@@ -59,6 +61,8 @@ final class OutlierRule<K> {
    * startMillis}.
    */
   void updateBaseline(long startMillis, double minToleranceMicros) {
+    this.startMillis = startMillis;
+    this.minToleranceMicros = minToleranceMicros;
     seriesBySubject
         .values()
         .removeIf(series -> series.latestMillis < startMillis - RETENTION_MILLIS);
@@ -79,29 +83,29 @@ final class OutlierRule<K> {
     return delayMicros - medianMicros >= toleranceMicros;
   }
 
-  /** Returns whether three such samples would make a subject slow. */
+  /** Returns whether four such samples would make a subject slow. */
   boolean isSevere(long delayMicros) {
-    return (delayMicros - medianMicros) / toleranceMicros >= threshold && threshold <= MAX_WEIGHT;
+    return 2 * getWeight(delayMicros) >= threshold;
   }
 
   /** Returns whether the sample is an outlier and its subject is slow. */
   boolean addSample(K subject, long delayMicros, long nowMillis) {
     Series series = seriesBySubject.computeIfAbsent(subject, unused -> new Series());
-    double weight = Math.min(MAX_WEIGHT, (delayMicros - medianMicros) / toleranceMicros);
     series.latestMicros = delayMicros;
     series.latestMillis = nowMillis;
-    series.weights[series.nextIndex] = isOutlier(delayMicros) ? weight : 0;
+    if (isSevere(delayMicros)) {
+      // The peers may have reported the same stall since the last update.
+      updateBaseline(startMillis, minToleranceMicros);
+    }
+    series.weights[series.nextIndex] = getWeight(delayMicros);
     series.nextIndex = (series.nextIndex + 1) % WINDOW_SAMPLE_COUNT;
     series.peakSum = Math.max(series.peakSum * PEAK_DECAY, Arrays.stream(series.weights).sum());
-    if (!isOutlier(delayMicros)) {
-      return false;
-    }
-    double score =
-        Arrays.stream(series.weights)
-            .sorted()
-            .limit(WINDOW_SAMPLE_COUNT - DISCARDED_SAMPLE_COUNT)
-            .sum();
-    return score >= threshold;
+    return isOutlier(delayMicros)
+        && Arrays.stream(series.weights)
+                .sorted()
+                .limit(WINDOW_SAMPLE_COUNT - DISCARDED_SAMPLE_COUNT)
+                .sum()
+            >= threshold;
   }
 
   String describeDelay(long delayMicros) {
@@ -111,6 +115,12 @@ final class OutlierRule<K> {
         delayName,
         delayMicros / 1e3,
         medianMicros / 1e3);
+  }
+
+  private double getWeight(long delayMicros) {
+    return isOutlier(delayMicros)
+        ? Math.min(MAX_WEIGHT, (delayMicros - medianMicros) / toleranceMicros)
+        : 0;
   }
 
   private static double getMedian(List<Series> peers, ToDoubleFunction<Series> value) {
