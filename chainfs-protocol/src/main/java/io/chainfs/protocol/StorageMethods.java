@@ -13,6 +13,7 @@ import io.chainfs.protocol.message.ListStallsResponse;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaResponse;
 import io.chainfs.protocol.message.ReplicaLength;
+import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
 
 /** Calls that storage nodes serve. */
@@ -73,6 +74,10 @@ public final class StorageMethods {
           Role.ADMIN,
           ReadReplicaRequest.parser(),
           ReadReplicaResponse.parser());
+
+  /** Fails unless the node at the location answers this node's ping within a short timeout. */
+  public static final RpcMethod<ReplicaLocation, Empty> PING_PEER =
+      new RpcMethod<>(560, "PingPeer", Role.NODE, ReplicaLocation.parser(), Empty.parser());
 
   private StorageMethods() {}
 }

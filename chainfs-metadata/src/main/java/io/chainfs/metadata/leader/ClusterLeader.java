@@ -16,6 +16,7 @@ import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.lease.DeletedBlockFencer;
 import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
+import io.chainfs.metadata.leader.lease.PeerProber;
 import io.chainfs.metadata.leader.lease.RecoveryContext;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
 import io.chainfs.metadata.leader.placement.NodeSelector;
@@ -62,7 +63,9 @@ final class ClusterLeader implements Leader {
     NodeSelector selector = new NodeSelector(runtime.getRandom(), registry);
     LinkGraph graph = new LinkGraph(runtime, registry, liveness);
     planner = new ChainPlanner(runtime, registry, liveness, graph, selector, settings);
-    recoveryContext = new RecoveryContext(runtime, registry, liveness, nodeClient, planner);
+    recoveryContext =
+        new RecoveryContext(
+            runtime, registry, liveness, nodeClient, planner, new PeerProber(runtime, registry));
     leases = new LeaseMonitor(runtime, leaseTimeout);
     recoveries = new LeaseRecoveryService(recoveryContext);
     updateSender = new ReplicaUpdateSender(runtime, registry, nodeClient);

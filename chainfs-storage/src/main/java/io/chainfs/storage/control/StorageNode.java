@@ -4,6 +4,8 @@ import com.google.protobuf.MessageLite;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.Empty;
 import io.chainfs.storage.chain.AccessControl;
 import io.chainfs.storage.chain.RepairPacer;
 import io.chainfs.storage.replica.ReplicaStore;
@@ -18,6 +20,7 @@ import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * event loop of its first shard.
  */
 public final class StorageNode {
+  private static final Duration PEER_PING_TIMEOUT = Duration.ofMillis(200);
+
   private final Network network;
   private final Settings settings;
   private final Consumer<ChainFsException> fatalErrorHandler;
@@ -78,6 +83,14 @@ public final class StorageNode {
             .toList();
     shardList.forEach(shard -> addAcceptor(shard, shardList, access));
     shards = new ShardSet(loop, shardList);
+    registerHandler(
+        StorageMethods.PING_PEER,
+        (peer, location) ->
+            rpcClient.call(
+                location.getAddress(),
+                StorageMethods.PING,
+                Empty.getDefaultInstance(),
+                PEER_PING_TIMEOUT));
     var registration = new Registration(metadata, firstStore, shards, access, settings);
     membership =
         new Membership(loop, metadata, registration, firstStore, shards, access, this::fail);

@@ -11,6 +11,8 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FenceReplicaRequest;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -149,6 +151,30 @@ final class BlockFence {
   /** Returns the answers in chain order. */
   List<FencedReplica> listAnswers() {
     return members.stream().map(member -> member.answer).filter(Objects::nonNull).toList();
+  }
+
+  /**
+   * Returns the answered lengths that cover every flushed byte, longest first. A restarted member
+   * may have silently lost bytes, so a shorter length needs a member that has not restarted.
+   */
+  List<Long> listSafeLengths() {
+    List<FencedReplica> answers = listAnswers();
+    // A member is sealed only if a history that a restore discarded has decided the length already.
+    FencedReplica longest =
+        Collections.max(
+            answers,
+            Comparator.comparing(FencedReplica::sealed).thenComparingLong(FencedReplica::length));
+    long minLength =
+        answers.stream()
+            .filter(answer -> !longest.sealed() && !answer.restarted())
+            .mapToLong(FencedReplica::length)
+            .reduce(longest.length(), Math::min);
+    return answers.stream()
+        .map(FencedReplica::length)
+        .filter(length -> length >= minLength && length <= longest.length())
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .toList();
   }
 
   List<Node> listUnansweredNodes() {

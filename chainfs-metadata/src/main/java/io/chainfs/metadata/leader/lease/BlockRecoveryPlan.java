@@ -35,35 +35,34 @@ final class BlockRecoveryPlan {
   private final List<ReplicaLocation> sources;
   private final List<Node> members;
 
-  /**
-   * Plans the recovery of a block whose fence is decided.
-   *
-   * @throws ChainFsException if fewer than three nodes can hold the block
-   */
-  BlockRecoveryPlan(
-      RecoveryContext context, BlockFence fence, long recoveryStamp, List<Node> suspects)
+  private BlockRecoveryPlan(
+      RecoveryContext context,
+      BlockFence fence,
+      long recoveryStamp,
+      List<Node> suspects,
+      long length,
+      PeerProber.@Nullable Reachability reachability)
       throws ChainFsException {
     this.context = context;
     this.recoveryStamp = recoveryStamp;
     runtime = context.runtime();
     this.fence = fence;
+    this.length = length;
     block = fence.getBlock();
     answers = fence.listAnswers();
-    // A member is sealed only if a history that a restore discarded has decided the length already.
-    length =
-        answers.stream()
-            .max(
-                Comparator.comparing(BlockFence.FencedReplica::sealed)
-                    .thenComparingLong(BlockFence.FencedReplica::length))
-            .orElseThrow()
-            .length();
     // A shorter member can supply the ranges that it holds if the longest one has a corrupt chunk.
     sources =
         answers.stream()
             .sorted(Comparator.comparingLong(BlockFence.FencedReplica::length).reversed())
             .map(answer -> context.runtime().getView().getLocation(answer.replica()))
             .toList();
-    List<Node> holders = answers.stream().map(BlockFence.FencedReplica::node).toList();
+    List<Node> completeHolders = listCompleteHolders();
+    List<Node> excludedNodes = new ArrayList<>(fence.listUnansweredNodes());
+    if (reachability != null) {
+      context.registry().getNodes().stream()
+          .filter(node -> !reachability.isReached(node, completeHolders))
+          .forEach(excludedNodes::add);
+    }
     members =
         length == 0
             ? List.of()
@@ -71,8 +70,47 @@ final class BlockRecoveryPlan {
                 .planner()
                 .chooseRecoveryNodes(
                     new ChainPlanner.Constraints(
-                        holders, fence.listUnansweredNodes(), suspects, this::hasSpace),
-                    listCompleteHolders());
+                        listHolders(), excludedNodes, suspects, this::hasSpace),
+                    completeHolders);
+  }
+
+  /**
+   * Plans the recovery of a block whose fence is decided, at the longest answer.
+   *
+   * @param reachability if not null, selects the longest length that three nodes can obtain
+   * @throws ChainFsException if fewer than three nodes can hold the block
+   */
+  static BlockRecoveryPlan create(
+      RecoveryContext context,
+      BlockFence fence,
+      long recoveryStamp,
+      List<Node> suspects,
+      PeerProber.@Nullable Reachability reachability)
+      throws ChainFsException {
+    List<Long> lengths = fence.listSafeLengths();
+    for (long length : reachability == null ? List.<Long>of() : lengths) {
+      try {
+        return new BlockRecoveryPlan(context, fence, recoveryStamp, suspects, length, reachability);
+      } catch (ChainFsException e) {
+        // A shorter length has more holders. The probes are only a sample, and may be outdated.
+      }
+    }
+    return new BlockRecoveryPlan(context, fence, recoveryStamp, suspects, lengths.get(0), null);
+  }
+
+  List<Node> listHolders() {
+    return answers.stream().map(BlockFence.FencedReplica::node).toList();
+  }
+
+  /** Returns the members that have to copy bytes. */
+  List<Node> listTargets() {
+    List<Node> completeHolders = listCompleteHolders();
+    return members.stream().filter(node -> !completeHolders.contains(node)).toList();
+  }
+
+  boolean isFeasible(PeerProber.Reachability reachability) {
+    List<Node> completeHolders = listCompleteHolders();
+    return members.stream().allMatch(node -> reachability.isReached(node, completeHolders));
   }
 
   private boolean hasSpace(Node node) {

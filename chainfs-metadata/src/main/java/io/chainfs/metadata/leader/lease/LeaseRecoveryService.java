@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ public final class LeaseRecoveryService {
     final Set<Runnable> waiters = new LinkedHashSet<>();
     final CompletableFuture<Void> fenced = new CompletableFuture<>();
     Supplier<String> pendingReason = () -> "a new leader is restarting the recovery";
+    PeerProber.@Nullable Reachability partition;
     int failureCount;
 
     Recovery(long startMillis) {
@@ -89,7 +91,7 @@ public final class LeaseRecoveryService {
   public void startAttempt(OpenFile file) {
     Recovery recovery = getOrAddRecovery(file);
     RecoveryAttempt attempt =
-        new RecoveryAttempt(context, file, recovery.suspects, recovery.fenced);
+        new RecoveryAttempt(context, file, recovery.suspects, recovery.fenced, recovery.partition);
     recovery.pendingReason = attempt::getPendingReason;
     runtime.handleResult(
         attempt.start(),
@@ -102,7 +104,10 @@ public final class LeaseRecoveryService {
               recovery.failureCount + 1,
               runtime.getTimeMillis() - recovery.startMillis);
         },
-        error -> handleFailure(file, recovery, error));
+        error -> {
+          recovery.partition = attempt.getPartition();
+          handleFailure(file, recovery, error);
+        });
   }
 
   /** Answers the waiters of a file that was closed or deleted. */

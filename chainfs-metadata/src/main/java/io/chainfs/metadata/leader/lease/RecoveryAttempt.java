@@ -11,6 +11,7 @@ import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.service.RequestClass;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,9 @@ final class RecoveryAttempt {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
   private static final long MIN_POLL_MILLIS = 50;
 
+  /** Copies that take longer may be between nodes that do not reach each other. */
+  private static final Duration PROBE_DELAY = Duration.ofMillis(100);
+
   private final RecoveryContext context;
   private final LeaderRuntime runtime;
   private final OpenFile file;
@@ -37,15 +41,23 @@ final class RecoveryAttempt {
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private Supplier<String> pendingReason = () -> "fencing the replicas";
   private boolean planned;
+  private final PeerProber.@Nullable Reachability reachability;
+  private PeerProber.@Nullable Reachability partition;
 
   /**
    * Creates an attempt.
    *
    * @param suspects the nodes on which copies have failed, oldest first; the attempt adds to it
    * @param fenced completed once the writer can complete no further flush
+   * @param reachability the previous attempt's {@link #getPartition}
    */
   RecoveryAttempt(
-      RecoveryContext context, OpenFile file, Set<Node> suspects, CompletableFuture<Void> fenced) {
+      RecoveryContext context,
+      OpenFile file,
+      Set<Node> suspects,
+      CompletableFuture<Void> fenced,
+      PeerProber.@Nullable Reachability reachability) {
+    this.reachability = reachability;
     this.fenced = fenced;
     this.context = context;
     this.file = file;
@@ -72,6 +84,11 @@ final class RecoveryAttempt {
           }
         });
     return result;
+  }
+
+  /** Returns the probes that ended this attempt, if any did. */
+  PeerProber.@Nullable Reachability getPartition() {
+    return partition;
   }
 
   String getPendingReason() {
@@ -129,6 +146,31 @@ final class RecoveryAttempt {
         .forEach(fence -> fence.listUnansweredNodes().forEach(context.liveness()::suspectNode));
     runtime.handleResult(
         executePlans(plans), closed -> result.complete(null), result::completeExceptionally);
+    if (reachability == null && plans.stream().anyMatch(plan -> !plan.listTargets().isEmpty())) {
+      runtime.schedule(PROBE_DELAY, () -> probeTargets(plans));
+    }
+  }
+
+  /** Ends the attempt if a copy cannot succeed, long before that copy times out. */
+  private void probeTargets(List<BlockRecoveryPlan> plans) {
+    if (!isCurrent()) {
+      return;
+    }
+    List<Node> holders =
+        plans.stream().flatMap(plan -> plan.listHolders().stream()).distinct().toList();
+    List<Node> targets = plans.stream().flatMap(plan -> plan.listTargets().stream()).toList();
+    runtime.handleResult(
+        context.prober().probePeers(holders, targets),
+        probed -> {
+          if (!plans.stream().allMatch(plan -> plan.isFeasible(probed))) {
+            partition = probed;
+            result.completeExceptionally(
+                new ChainFsException(
+                    ErrorCode.UNAVAILABLE,
+                    "holders=%s do not reach all of targets=%s".formatted(holders, targets)));
+          }
+        },
+        result::completeExceptionally);
   }
 
   private @Nullable BlockRecoveryPlan planBlock(BlockFence fence) {
@@ -137,7 +179,8 @@ final class RecoveryAttempt {
       return null;
     }
     try {
-      return new BlockRecoveryPlan(context, fence, file.getRecoveryStamp(), List.copyOf(suspects));
+      return BlockRecoveryPlan.create(
+          context, fence, file.getRecoveryStamp(), List.copyOf(suspects), reachability);
     } catch (ChainFsException e) {
       pendingReason = e.toResponse()::getMessage;
       return null;

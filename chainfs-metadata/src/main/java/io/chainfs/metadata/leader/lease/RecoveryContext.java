@@ -12,4 +12,5 @@ public record RecoveryContext(
     NodeRegistry registry,
     LivenessMonitor liveness,
     NodeClient nodeClient,
-    ChainPlanner planner) {}
+    ChainPlanner planner,
+    PeerProber prober) {}
