@@ -18,6 +18,7 @@
     <module>spark-3</module>
     <module>spark-4</module>
     <module>spring-boot</module>
+    <module>webhdfs</module>
   </modules>
 
   <properties>

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +47,9 @@ public final class ChainFsClient implements Closeable {
   private final AsyncClient client;
   private final Duration metadataTimeout;
 
-  private ChainFsClient(ClusterLocator cluster, Settings settings) {
-    ClientRuntime runtime = ClientRuntime.getInstance();
-    Network network = runtime.createNetwork(settings);
+  private ChainFsClient(PinnedNetwork network, Settings settings) {
     loop = network.getEventLoop();
-
-    client = runtime.createClient(new PinnedNetwork(network, cluster), settings);
+    client = ClientRuntime.getInstance().createClient(network, settings);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
   }
 
@@ -77,7 +75,26 @@ public final class ChainFsClient implements Closeable {
   public static ChainFsClient connect(String uri, Map<String, String> settings) throws IOException {
     try {
       Settings parsedSettings = ClientSettings.parseSettings(settings);
-      return new ChainFsClient(ClientSettings.locateCluster(uri, parsedSettings), parsedSettings);
+      ClusterLocator cluster = ClientSettings.locateCluster(uri, parsedSettings);
+      Network network = ClientRuntime.getInstance().createNetwork(parsedSettings);
+      return new ChainFsClient(new PinnedNetwork(network, cluster), parsedSettings);
+    } catch (ConfigurationException e) {
+      throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, requireNonNull(e.getMessage()), e);
+    }
+  }
+
+  /**
+   * Creates an independent client of the same cluster, which starts with the metadata members that
+   * this one has discovered.
+   */
+  public ChainFsClient createSibling(Map<String, String> settings) throws IOException {
+    try {
+      Settings parsedSettings = ClientSettings.parseSettings(settings);
+      Network network = ClientRuntime.getInstance().createNetwork(parsedSettings);
+      return new ChainFsClient(
+          LoopCalls.call(
+              loop, () -> CompletableFuture.completedFuture(client.confineNetwork(network))),
+          parsedSettings);
     } catch (ConfigurationException e) {
       throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, requireNonNull(e.getMessage()), e);
     }

@@ -205,6 +205,11 @@ public final class ChainFsInputStream extends InputStream {
     return reader.getLength();
   }
 
+  /** Returns the ID of the file, which the stream keeps reading after a rename. */
+  public long getFileId() {
+    return reader.getFile().getFileId();
+  }
+
   /** Returns whether the file had a lease when this stream last read its metadata. */
   public boolean isFileOpen() {
     return reader.getFile().getOpen();

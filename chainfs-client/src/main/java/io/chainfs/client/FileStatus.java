@@ -1,6 +1,7 @@
 package io.chainfs.client;
 
 import java.time.Instant;
+import java.util.List;
 
 /**
  * The attributes of a file or directory.
@@ -26,6 +27,12 @@ public record FileStatus(
     String owner,
     String group,
     int mode) {
+  /** Returns whether the mode gives an ordinary user all bits of {@code access}: 4, 2 and 1. */
+  public boolean grantsAccess(String user, List<String> groups, int access) {
+    int shift = owner.equals(user) ? 6 : groups.contains(group) ? 3 : 0;
+    return (access & ~(mode >> shift)) == 0;
+  }
+
   /** Returns the last component of the path, which is empty for the root. */
   public String getName() {
     return path.substring(path.lastIndexOf('/') + 1);

@@ -2,66 +2,91 @@ package io.chainfs.gateway;
 
 import io.chainfs.config.Settings;
 import io.chainfs.gateway.stream.StreamEndpoint;
+import io.chainfs.gateway.support.Admission;
 import io.chainfs.gateway.support.ClientPool;
+import io.chainfs.gateway.support.GatewayContext;
+import io.chainfs.gateway.support.GatewayLimits;
 import io.chainfs.transport.netty.Addresses;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
-import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
-import org.eclipse.jetty.server.NetworkConnector;
+import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Server;
-import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.GracefulHandler;
 import org.eclipse.jetty.util.component.LifeCycle;
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /** Serves WebHDFS and the streaming endpoint on one port. It stores nothing. */
 public final class GatewayServer implements Closeable {
-  /** Each WebHDFS request holds a thread. Further requests wait. */
-  private static final int MAX_THREAD_COUNT = 512;
+  public static final Duration DEFAULT_PING_INTERVAL = Duration.ofSeconds(10);
 
-  private static final int MAX_CONNECTION_COUNT = 16_384;
-
-  /** Holds a percent-encoded source and destination of the maximum path length. */
-  private static final int MAX_HEADER_BYTES = 64 * 1024;
-
-  private static final int SOCKET_BUFFER_BYTES = 256 * 1024;
-  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
+  private static final int BUFFER_POOL_STEP_BYTES = 4096;
 
-  private final Server server =
-      new Server(
-          new QueuedThreadPool(MAX_THREAD_COUNT),
-          null,
-          new ArrayByteBufferPool(0, 4096, SOCKET_BUFFER_BYTES));
   private final GracefulHandler runningRequests = new GracefulHandler();
+  private final Server server;
+  private final BoundedConnector connector;
   private final ClientPool clients;
   private final StreamEndpoint streams;
 
-  private GatewayServer(ClientPool clients) {
+  private GatewayServer(
+      ClientPool clients,
+      Authenticator authenticator,
+      GatewayLimits limits,
+      Duration pingInterval) {
     this.clients = clients;
-    streams = new StreamEndpoint(server, clients);
+    long pooledBytes = limits.getPooledBufferBytes();
+    server =
+        new Server(
+            null,
+            null,
+            new ArrayByteBufferPool(
+                0,
+                BUFFER_POOL_STEP_BYTES,
+                GatewayLimits.LARGE_BUFFER_BYTES,
+                Integer.MAX_VALUE,
+                pooledBytes,
+                pooledBytes));
+    connector = new BoundedConnector(server, authenticator.getSslContextFactory(), limits);
+    server.addConnector(connector);
+    PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    GatewayContext context =
+        new GatewayContext(server, limits, new Admission(limits), clients, meters);
+    streams = new StreamEndpoint(context, pingInterval);
+    RequestRouter router = new RequestRouter(context, authenticator, streams);
+    runningRequests.setHandler(router);
+    server.setHandler(
+        new Handler.Sequence(new MonitoringHandler(context, meters, connector), runningRequests));
+    server.setErrorHandler(router::handleServerError);
+  }
+
+  public static GatewayServer start(String uri, String listenAddress, Settings settings)
+      throws IOException {
+    return start(uri, listenAddress, settings, DEFAULT_PING_INTERVAL);
   }
 
   /**
    * Starts a gateway to the cluster at {@code uri}.
    *
    * @param settings client settings and {@code security.insecure}
+   * @param pingInterval the time between the pings of a stream
    */
-  public static GatewayServer start(String uri, String listenAddress, Settings settings)
+  public static GatewayServer start(
+      String uri, String listenAddress, Settings settings, Duration pingInterval)
       throws IOException {
     InetSocketAddress address = Addresses.resolveListenAddress(listenAddress, settings);
     Authenticator authenticator = new Authenticator(settings);
-    GatewayServer gateway = new GatewayServer(new ClientPool(uri, settings));
-    gateway.configureServer(address, authenticator);
+    GatewayLimits limits =
+        GatewayLimits.createForRuntime(authenticator.getSslContextFactory() != null);
+    GatewayServer gateway =
+        new GatewayServer(new ClientPool(uri, settings), authenticator, limits, pingInterval);
+    gateway.connector.setHost(address.getAddress().getHostAddress());
+    gateway.connector.setPort(address.getPort());
     try {
       gateway.server.start();
       return gateway;
@@ -78,41 +103,19 @@ public final class GatewayServer implements Closeable {
   /** Refuses new requests and ends the streams, but lets running requests finish. */
   @Override
   public void close() {
-    try (clients) {
-      Stream.of(server.getConnectors())
-          .forEach(connector -> ((NetworkConnector) connector).close());
+    try {
+      connector.close();
       CompletableFuture<Void> drained = runningRequests.shutdown();
       streams.closeStreams();
       drained
           .copy()
           .completeOnTimeout(null, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .join();
+      // Transfers need the server's threads to close their files once their connections have ended.
+      LifeCycle.stop(connector);
+    } finally {
+      clients.close();
       LifeCycle.stop(server);
     }
-  }
-
-  private void configureServer(InetSocketAddress address, Authenticator authenticator) {
-    HttpConfiguration http = new HttpConfiguration();
-    http.setSendServerVersion(false);
-    http.setRequestHeaderSize(MAX_HEADER_BYTES);
-    http.setMaxResponseHeaderSize(2 * MAX_HEADER_BYTES);
-    http.setInputBufferSize(SOCKET_BUFFER_BYTES);
-    // A file name may contain any character. Paths are decoded once, and metadata validates them.
-    http.setUriCompliance(UriCompliance.UNSAFE);
-    ServerConnector connector =
-        new ServerConnector(
-            server, authenticator.getSslContextFactory(), new HttpConnectionFactory(http));
-    if (authenticator.getSslContextFactory() != null) {
-      connector.addBean(authenticator.getSslContextFactory());
-    }
-    connector.setHost(address.getAddress().getHostAddress());
-    connector.setPort(address.getPort());
-    connector.setAcceptQueueSize(MAX_CONNECTION_COUNT);
-    connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
-    server.addConnector(connector);
-    server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, connector));
-    runningRequests.setHandler(new RequestRouter(authenticator, clients, streams));
-    server.setHandler(runningRequests);
-    server.setErrorHandler(RequestRouter::handleServerError);
   }
 }

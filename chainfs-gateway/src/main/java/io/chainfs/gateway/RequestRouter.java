@@ -1,8 +1,8 @@
 package io.chainfs.gateway;
 
 import io.chainfs.gateway.stream.StreamEndpoint;
-import io.chainfs.gateway.support.ClientPool;
 import io.chainfs.gateway.support.Exchange;
+import io.chainfs.gateway.support.GatewayContext;
 import io.chainfs.gateway.support.RemoteError;
 import io.chainfs.gateway.webhdfs.WebHdfsEndpoint;
 import io.chainfs.protocol.ChainFsException;
@@ -15,16 +15,21 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 
-/** Passes each authenticated request to its endpoint, and converts failures to responses. */
+/**
+ * Passes each authenticated request to its endpoint, and converts failures to responses. Never
+ * blocks.
+ */
 final class RequestRouter extends Handler.Abstract {
+  private final GatewayContext context;
   private final Authenticator authenticator;
-  private final ClientPool clients;
   private final StreamEndpoint streams;
+  private final WebHdfsEndpoint webHdfs;
 
-  RequestRouter(Authenticator authenticator, ClientPool clients, StreamEndpoint streams) {
+  RequestRouter(GatewayContext context, Authenticator authenticator, StreamEndpoint streams) {
+    this.context = context;
     this.authenticator = authenticator;
-    this.clients = clients;
     this.streams = streams;
+    webHdfs = new WebHdfsEndpoint(context);
   }
 
   @Override
@@ -38,9 +43,10 @@ final class RequestRouter extends Handler.Abstract {
   }
 
   /** Answers a request that the server has refused before it was routed. */
-  static boolean handleServerError(Request request, Response response, Callback callback) {
-    RemoteError.convertStatus(
-            response.getStatus(), String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE)))
+  boolean handleServerError(Request request, Response response, Callback callback) {
+    String message = String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE));
+    context
+        .recordError(RemoteError.convertStatus(response.getStatus(), message))
         .sendResponse(response, callback);
     return true;
   }
@@ -57,19 +63,26 @@ final class RequestRouter extends Handler.Abstract {
       streams.upgradeConnection(exchange, user, callback);
       return;
     }
-    try (ClientPool.Reference client = clients.acquireClient(user)) {
-      new WebHdfsEndpoint(exchange, client.getClient(), user.name()).handleRequest();
-    }
-    callback.succeeded();
+    webHdfs
+        .submitRequest(exchange, user)
+        .whenComplete(
+            (result, error) -> {
+              if (error == null) {
+                callback.succeeded();
+              } else {
+                sendError(exchange.getResponse(), error, callback);
+              }
+            });
   }
 
-  private static void sendError(Response response, Exception cause, Callback callback) {
+  private void sendError(Response response, Throwable cause, Callback callback) {
+    RemoteError error = context.recordError(cause);
     if (response.isCommitted()) {
       // Resets the connection, so that a partial body cannot pass for a complete one.
       callback.failed(cause);
       return;
     }
     response.reset();
-    RemoteError.convertException(cause).sendResponse(response, callback);
+    error.sendResponse(response, callback);
   }
 }

@@ -65,14 +65,8 @@ final class ClientIdentity {
     if (!identity.authenticated() || identity.role().includes(Role.ADMIN)) {
       return;
     }
-    FsPermission permission = new FsPermission((short) status.mode());
-    FsAction granted = permission.getOtherAction();
-    if (status.owner().equals(getName())) {
-      granted = permission.getUserAction();
-    } else if (identity.groups().contains(status.group())) {
-      granted = permission.getGroupAction();
-    }
-    if (!granted.implies(action)) {
+    int access = new FsPermission(FsAction.NONE, FsAction.NONE, action).toShort();
+    if (!status.grantsAccess(getName(), identity.groups(), access)) {
       throw new AccessControlException(
           "permission denied for %s: user=%s needs access=%s with owner=%s group=%s mode=%04o"
               .formatted(

@@ -3,23 +3,28 @@ package io.chainfs.hadoop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainfs.client.ChainFsClient;
 import io.chainfs.config.Settings;
 import io.chainfs.gateway.GatewayServer;
 import io.chainfs.transport.netty.PortReservations;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.reflect.Field;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FsShell;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.web.WebHdfsFileSystem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -29,7 +34,7 @@ class WebHdfsClientIT {
   private static final int BLOCK_BYTES = 1 << 20;
 
   @Test
-  void hadoopClientUsesGateway() throws IOException {
+  void hadoopClientUsesGateway() throws Exception {
     try (PortReservations ports = new PortReservations()) {
       String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
       try (GatewayServer unused =
@@ -40,7 +45,9 @@ class WebHdfsClientIT {
         Path directory = new Path("/webhdfs client");
         Path file = new Path(directory, "a+b;c=d%e");
         verifyContentOperations(fileSystem, file);
+        verifyLegacyBlockLocations(fileSystem, file);
         verifyNamespaceOperations(fileSystem, directory, file);
+        verifyShell(fileSystem);
       }
     }
   }
@@ -72,6 +79,36 @@ class WebHdfsClientIT {
         .isEqualTo(content.length);
     assertThatThrownBy(() -> fileSystem.create(file, false))
         .isInstanceOf(FileAlreadyExistsException.class);
+  }
+
+  /** Hadoop sends GET_BLOCK_LOCATIONS before 3.4, and later only as a fallback. */
+  private static void verifyLegacyBlockLocations(FileSystem fileSystem, Path file)
+      throws Exception {
+    BlockLocation[] expected = fileSystem.getFileBlockLocations(file, 0, Long.MAX_VALUE);
+    Field usesCurrentOperation = WebHdfsFileSystem.class.getDeclaredField("isServerHCFSCompatible");
+    usesCurrentOperation.setAccessible(true);
+    usesCurrentOperation.set(fileSystem, false);
+    assertThat(fileSystem.listFiles(file, false).next().getBlockLocations())
+        .hasSameSizeAs(expected)
+        .allSatisfy(
+            block ->
+                assertThat(block)
+                    .extracting(BlockLocation::getLength)
+                    .isEqualTo((long) BLOCK_BYTES))
+        .allSatisfy(block -> assertThat(block.toString().split(",")).hasSize(5));
+  }
+
+  private static void verifyShell(FileSystem fileSystem) throws Exception {
+    Path file = fileSystem.makeQualified(new Path("/webhdfs-shell"));
+    fileSystem.createNewFile(file);
+    FsShell shell = new FsShell(new Configuration());
+    assertThat(shell.run(new String[] {"-test", "-r", file.toString()})).isZero();
+    assertThat(shell.run(new String[] {"-rm", file.toString()})).isZero();
+    assertThat(fileSystem.exists(file)).isFalse();
+    try (ChainFsClient client = ChainFsClient.connect(SharedCluster.CLUSTER.getUri())) {
+      client.getTrash().restore("/webhdfs-shell");
+    }
+    assertThat(fileSystem.delete(file, false)).isTrue();
   }
 
   private static void verifyNamespaceOperations(FileSystem fileSystem, Path directory, Path file)

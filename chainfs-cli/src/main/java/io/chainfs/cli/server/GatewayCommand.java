@@ -3,10 +3,12 @@ package io.chainfs.cli.server;
 import io.chainfs.bench.support.Cleanup;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.support.Logging;
+import io.chainfs.config.Setting;
 import io.chainfs.config.Settings;
 import io.chainfs.gateway.GatewayServer;
 import io.chainfs.transport.TransportSettings;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -16,6 +18,11 @@ import picocli.CommandLine.Option;
     description = "Serve WebHDFS at /webhdfs/v1 and WebSocket streams at /stream/v1.",
     footer = "  chainfs gateway --uri chainfs://127.0.0.1:7400 --listen 127.0.0.1:9870")
 public final class GatewayCommand extends ClientCommand {
+  private static final Setting<Duration> PING_INTERVAL =
+      Setting.ofDuration(
+              "--ping-interval", GatewayServer.DEFAULT_PING_INTERVAL.toSeconds() + "s", "")
+          .withRange("100ms", "1h");
+
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
@@ -25,13 +32,22 @@ public final class GatewayCommand extends ClientCommand {
   @Option(names = "--insecure", description = "Allow a non-loopback address without TLS.")
   boolean insecure;
 
+  @Option(
+      names = "--ping-interval",
+      paramLabel = "DURATION",
+      description =
+          "A stream's writer is disconnected after three unanswered pings. Default: ${DEFAULT-VALUE}.")
+  String pingInterval = PING_INTERVAL.defaultText();
+
   @Override
   protected void runCommand() throws IOException {
     Settings settings =
         loadSettings()
             .withOverrides(Map.of(TransportSettings.INSECURE.key(), Boolean.toString(insecure)));
     Logging.configureServer(null);
-    GatewayServer server = GatewayServer.start(getDefaultUri(), listenAddress, settings);
+    GatewayServer server =
+        GatewayServer.start(
+            getDefaultUri(), listenAddress, settings, PING_INTERVAL.parse(pingInterval));
     try (Cleanup unused = Cleanup.register(server)) {
       LoggerFactory.getLogger(GatewayCommand.class)
           .info("The gateway listens on {}", listenAddress);

@@ -1,8 +1,11 @@
 package io.chainfs.cli.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.URI;
@@ -13,6 +16,7 @@ import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -25,14 +29,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes and reads one log through gateways, as docs/gateway.md prescribes. A lost connection is
- * resumed at any gateway, so the history has one writer, whose bytes must be stored exactly once.
+ * One writer of a log, through gateways, as docs/gateway.md prescribes. It resumes at any gateway
+ * after a lost connection or lease, until a resume is refused.
  */
 final class GatewayLog {
   private static final HttpClient HTTP_CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private static final Pattern ACK = Pattern.compile("\"durable_length\":(\\d+)");
-  private static final int WRITER_ID = 1;
+  private static final Pattern ERROR_CODE = Pattern.compile("\"code\":\"(\\w+)\"");
   private static final long TIMEOUT_SECONDS = 60;
 
   private interface Attempt {
@@ -70,49 +74,96 @@ final class GatewayLog {
   private final Recorder recorder;
   private final String path;
   private final List<String> gateways;
+  private final int writerId;
   private final Content content;
+  private UUID writerUuid = UUID.randomUUID();
   private Receiver receiver = new Receiver();
   private @Nullable WebSocket socket;
   private long writtenLength;
   private long ackedLength;
 
-  GatewayLog(Recorder recorder, String path, List<String> gateways) {
+  GatewayLog(Recorder recorder, String path, List<String> gateways, int writerId) {
+    this.writerId = writerId;
     this.recorder = recorder;
     this.path = path;
     this.gateways = gateways;
     content = Content.forSubject(path);
   }
 
-  void writeLog(BooleanSupplier shouldContinue) {
+  /**
+   * Takes the file over, as a retry after a lost connection must.
+   *
+   * @param competing records the takeover as a lease recovery, which excuses a lost lease
+   */
+  boolean openFile(boolean competing) {
+    Call call =
+        recordCall(
+            Operation.OPEN_WRITER,
+            writerId,
+            invocation -> {
+              writerUuid = UUID.randomUUID();
+              try {
+                connect("recover=true");
+              } catch (ChainFsException e) {
+                throw e.getCode() == ErrorCode.LEASE_HELD && competing
+                    ? new IOException("another takeover came first", e)
+                    : e;
+              }
+              writtenLength = ackedLength;
+              invocation.length = ackedLength;
+            });
+    if (competing) {
+      recorder.writeCall(
+          new Call(
+              Operation.RECOVER_LEASE,
+              path,
+              0,
+              call.startNanos(),
+              call.endNanos(),
+              call.outcome(),
+              0,
+              ""));
+    }
+    return call.isSuccessful();
+  }
+
+  void writeRecords(int maxCount, BooleanSupplier shouldContinue) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
-    boolean successful = recordCall(Operation.OPEN_WRITER, WRITER_ID, this::flushBytes);
-    for (int count = 0; count < 500 && successful && shouldContinue.getAsBoolean(); count++) {
+    boolean successful = true;
+    for (int count = 0; count < maxCount && successful && shouldContinue.getAsBoolean(); count++) {
+      long nowNanos = recorder.getTimeNanos();
+      recorder.writeCall(
+          new Call(
+              Operation.WRITTEN, path, writerId, nowNanos, nowNanos, Call.OK, writtenLength, ""));
       writtenLength += random.nextInt(1, 1 << random.nextInt(1, 16));
-      successful = recordCall(Operation.FLUSH, WRITER_ID, this::flushBytes);
+      successful = recordCall(Operation.FLUSH, writerId, this::flushBytes).isSuccessful();
+      recorder.flushCount.add(successful ? 1 : 0);
       if (random.nextInt(50) == 0) {
         recordCall(Operation.READ, 0, this::readTail);
       }
       LockSupport.parkNanos(random.nextLong(20_000_000));
     }
-    recordCall(Operation.CLOSE, WRITER_ID, this::closeFile);
+    if (successful) {
+      recordCall(Operation.CLOSE, writerId, this::closeFile);
+    }
     disconnect();
-    recorder.writeFinalLength(path, WRITER_ID, writtenLength);
+    recorder.writeFinalLength(path, writerId, writtenLength);
   }
 
   private WebSocket flushBytes(Recorder.Invocation invocation)
       throws IOException, InterruptedException {
     invocation.length = writtenLength;
-    WebSocket current = socket == null ? connect() : socket;
+    WebSocket current = socket == null ? connect("recover=true&offset=" + ackedLength) : socket;
     if (ackedLength < writtenLength) {
       byte[] bytes =
-          content.generateBytes(WRITER_ID, ackedLength, (int) (writtenLength - ackedLength));
+          content.generateBytes(writerId, ackedLength, (int) (writtenLength - ackedLength));
       current.sendBinary(ByteBuffer.wrap(bytes), true).join();
-      if (ThreadLocalRandom.current().nextInt(100) == 0) {
+      if (ThreadLocalRandom.current().nextInt(30) == 0) {
         throw new IOException("the workload drops the connection before the ack");
       }
     }
     while (ackedLength < writtenLength) {
-      receiveAck();
+      receiveStreamAck();
     }
     invocation.length = ackedLength;
     return current;
@@ -122,7 +173,7 @@ final class GatewayLog {
     flushBytes(invocation).sendText("close", true).join();
     String ack;
     do {
-      ack = receiveAck();
+      ack = receiveStreamAck();
     } while (!ack.contains("\"closed\":true"));
   }
 
@@ -135,7 +186,7 @@ final class GatewayLog {
         HTTP_CLIENT.send(
             HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofByteArray());
     if (response.statusCode() != 200) {
-      throw new ProtocolException("statusCode=" + response.statusCode() + " for uri=" + uri);
+      throw parseError(new String(response.body(), UTF_8));
     }
     List<Run> runs = new ArrayList<>();
     content.decodeBytes(response.body(), offset, response.body().length, runs);
@@ -143,16 +194,38 @@ final class GatewayLog {
     invocation.detail = runs.stream().map(Run::toString).collect(joining(" "));
   }
 
-  private WebSocket connect() throws IOException, InterruptedException {
+  /** A gateway of 0.2.0 ignores {@code writer}, and needs {@code recover} for a resume. */
+  private WebSocket connect(String parameters) throws IOException, InterruptedException {
     URI uri =
         URI.create(
-            "ws://%s/stream/v1%s?op=APPEND&offset=%d&recover=true"
-                .formatted(chooseGateway(), path, ackedLength));
+            "ws://%s/stream/v1%s?op=APPEND&writer=%s&%s"
+                .formatted(chooseGateway(), path, writerUuid, parameters));
     receiver = new Receiver();
     WebSocket current = HTTP_CLIENT.newWebSocketBuilder().buildAsync(uri, receiver).join();
     socket = current;
     receiveAck();
     return current;
+  }
+
+  /** Only the refusal of a resume ends the writer. */
+  private String receiveStreamAck() throws IOException, InterruptedException {
+    try {
+      return receiveAck();
+    } catch (ChainFsException e) {
+      throw e.getCode() == ErrorCode.LEASE_LOST ? new IOException("the stream was fenced", e) : e;
+    }
+  }
+
+  private static IOException parseError(String message) {
+    Matcher matcher = ERROR_CODE.matcher(message);
+    if (!matcher.find()) {
+      return new ProtocolException(message);
+    }
+    ErrorCode code = ErrorCode.valueOf(matcher.group(1));
+    // A stopping gateway refuses requests.
+    return code == ErrorCode.UNAVAILABLE
+        ? new IOException(message)
+        : new ChainFsException(code, message);
   }
 
   private String receiveAck() throws IOException, InterruptedException {
@@ -165,20 +238,20 @@ final class GatewayLog {
     }
     Matcher matcher = ACK.matcher(message);
     if (!matcher.find()) {
-      throw new ProtocolException(message);
+      throw parseError(message);
     }
     ackedLength = Long.parseLong(matcher.group(1));
     return message;
   }
 
   /** Repeats the attempt after a lost connection, but not after an error from a gateway. */
-  private boolean recordCall(Operation operation, int writerId, Attempt attempt) {
+  private Call recordCall(Operation operation, int callerId, Attempt attempt) {
     long deadlineNanos = recorder.getTimeNanos() + SECONDS.toNanos(TIMEOUT_SECONDS);
     Call call =
         recorder.runCall(
             operation,
             path,
-            writerId,
+            callerId,
             invocation -> {
               while (true) {
                 try {
@@ -188,7 +261,9 @@ final class GatewayLog {
                   throw new IllegalStateException("a workload thread was interrupted", e);
                 } catch (IOException | CompletionException e) {
                   disconnect();
-                  if (e instanceof ProtocolException || recorder.getTimeNanos() > deadlineNanos) {
+                  if (e instanceof ProtocolException
+                      || e instanceof ChainFsException
+                      || recorder.getTimeNanos() > deadlineNanos) {
                     throw e;
                   }
                   LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(20_000_000));
@@ -196,7 +271,7 @@ final class GatewayLog {
               }
             });
     recorder.writeCall(call);
-    return call.isSuccessful();
+    return call;
   }
 
   private void disconnect() {

@@ -232,11 +232,13 @@ final class Workload {
   }
 
   private void writeThroughGateways(ChainFsClient client) {
-    String subject = createPath("gateway");
-    new GatewayLog(recorder, subject, List.of(GATEWAYS.split(","))).writeLog(this::isRunning);
-    RecordedFile file = new RecordedFile(recorder, subject, false, 1);
-    file.readFinalContent(client);
-    permanentFiles.add(file);
+    GatewayWorkload workload =
+        new GatewayWorkload(recorder, List.of(GATEWAYS.split(",")), executor, this::isRunning);
+    String path = createPath("gateway");
+    permanentFiles.add(
+        drawInteger(0, 2) == 0
+            ? workload.writeLog(path, client)
+            : workload.contendForLog(path, client));
   }
 
   /** Three clients take the lease from each other, while one follows and one observes the file. */

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.cli.cluster.LocalNode;
+import io.chainfs.cli.server.ServerRole;
+import io.chainfs.cli.testing.GatewayProcess;
 import java.io.BufferedReader;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -14,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Needs curl, and Python with fsspec, requests, pyarrow and websockets. */
+/** Needs the programs and packages that docs/gateway.md lists. */
 @EnabledIfSystemProperty(
     named = "chainfs.python",
     matches = ".+",
@@ -40,6 +43,34 @@ class OutsideProgramsIT extends GatewayTestBase {
   @Test
   void fsspecReadsParquet() throws Exception {
     runProgram(PYTHON, "src/test/python/check_fsspec.py", Integer.toString(gateway.getPort()));
+  }
+
+  @Test
+  void hdfsPackageUploadsAndUsesTrash() throws Exception {
+    runProgram(PYTHON, "src/test/python/check_hdfs.py", Integer.toString(gateway.getPort()));
+    client.getTrash().restore("/hdfs-package/file");
+    assertThat(readText("/hdfs-package/file")).isEqualTo("first,second");
+  }
+
+  @Test
+  void npmPackageReportsSuccessAndUnavailability() throws Exception {
+    String script = "src/test/javascript/write-and-read.js";
+    assertThat(runProgram("node", "--no-deprecation", script, Integer.toString(gateway.getPort())))
+        .isEqualTo("written\ncontent\n");
+    try (GatewayProcess failing =
+        new GatewayProcess(
+            CLUSTER.getUri(),
+            "--set",
+            "client.write.timeout=2s",
+            "--set",
+            "client.read.timeout=2s")) {
+      for (LocalNode node : CLUSTER.getCluster().getNodes(ServerRole.STORAGE)) {
+        node.kill();
+      }
+      assertThat(
+              runProgram("node", "--no-deprecation", script, Integer.toString(failing.getPort())))
+          .isEqualTo("write failed\nread failed\n");
+    }
   }
 
   @Test

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.testing.StreamClient;
+import io.chainfs.client.CreateOptions;
+import io.chainfs.client.StagedFile;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +89,12 @@ class StreamEndpointIT extends GatewayTestBase {
     expectRefusal(target + "&offset=5", "FILE_NOT_FOUND");
     writeText("/rotated", "head,");
     expectRefusal(target + "&offset=5", "LEASE_LOST");
+    try (StagedFile replacement =
+        client.createStaged("/rotated", CreateOptions.DEFAULT.withOverwrite(true))) {
+      replacement.getOutput().write(new byte[5]);
+      replacement.publish();
+    }
+    expectRefusal(target + "&offset=5", "LEASE_LOST");
     assertThat(readText("/rotated.1")).isEqualTo("head,");
   }
 
@@ -128,6 +137,40 @@ class StreamEndpointIT extends GatewayTestBase {
             .atMost(TIMEOUT)
             .untilAsserted(() -> assertThat(follower.getReceivedText()).isEqualTo(",b,c,d"));
       }
+    }
+  }
+
+  @Test
+  void tellsFollowersOfCloseAndRotation() throws Exception {
+    try (StreamClient writer = connectStream("/rotating?op=APPEND")) {
+      writer.awaitAck(0);
+      long fileId = client.getStatus("/rotating").fileId();
+      try (StreamClient plain = connectStream("/rotating?op=FOLLOW");
+          StreamClient informed = connectStream("/rotating?op=FOLLOW&events=true")) {
+        assertThat(informed.receiveMessage().get("file_id").asLong()).isEqualTo(fileId);
+        writer.sendRecord("old");
+        writer.sendText("close");
+        assertThat(informed.receiveMessage().toString())
+            .isEqualTo("{\"length\":3,\"closed\":true}");
+        await().atMost(TIMEOUT).until(() -> plain.getReceivedText().equals("old"));
+        client.rename("/rotating", "/rotating.1");
+        writeText("/rotating", "new content");
+        for (StreamClient follower : List.of(plain, informed)) {
+          follower.expectError("FILE_NOT_FOUND");
+          assertThat(follower.getReceivedText()).isEqualTo("old");
+        }
+      }
+      expectRefusal("/rotating?op=FOLLOW&offset=3&fileid=" + fileId, "FILE_NOT_FOUND");
+    }
+  }
+
+  @Test
+  void acknowledgesLastOfManyPipelinedMessages() throws Exception {
+    try (StreamClient writer = connectStream("/pipelined?op=APPEND")) {
+      for (int count = 0; count < 20_000; count++) {
+        writer.sendRecord("x");
+      }
+      writer.awaitAck(20_000);
     }
   }
 

@@ -80,7 +80,7 @@ class WebHdfsIT extends GatewayTestBase {
   @CsvSource({
     "offset=2&length=3, , 200, 234",
     "offset=10, , 200, ''",
-    "length=99, , 200, 0123456789",
+    "length=9223372036854775807, , 200, 0123456789",
     "offset=0, bytes=4-5, 206, 45",
     "offset=0, bytes=-3, 206, 789",
     "offset=2&length=5, bytes=3-, 206, 56",
@@ -101,7 +101,9 @@ class WebHdfsIT extends GatewayTestBase {
   @ParameterizedTest
   @CsvSource({
     "GET, /absent?op=OPEN, 404, FileNotFoundException",
-    "GET, /kept/file?op=OPEN&offset=5, 400, offset=5",
+    "GET, /absent?op=LISTSTATUS, 404, File does not exist: /absent",
+    "GET, /kept/file?op=OPEN&length=9223372036854775808, 400, length=9223372036854775808",
+    "GET, /kept/file?op=OPEN&offset=5, 403, offset=5",
     "GET, /kept/file?op=OPEN&length=-1, 400, length=-1",
     "GET, /kept/file, 400, required",
     "GET, /kept/file?op=DELETE, 400, UnsupportedOperationException",
@@ -204,6 +206,17 @@ class WebHdfsIT extends GatewayTestBase {
       gateway.start();
     }
     assertThat(readText("/drained")).isEqualTo("old,first,second");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"User-Agent: Ruby, 307", "User-Agent: curl/8, 200"})
+  void redirectsReadOnlyForClientThatNeedsIt(String header, int expectedStatus) throws Exception {
+    sendRequest("PUT", "/redirected?op=CREATE", "content");
+    try (Socket socket =
+        sendRawRequest("GET /webhdfs/v1/redirected?op=OPEN", "Host: localhost\r\n" + header)) {
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 " + expectedStatus);
+    }
   }
 
   @Test

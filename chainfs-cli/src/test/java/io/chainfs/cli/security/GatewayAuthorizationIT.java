@@ -2,6 +2,7 @@ package io.chainfs.cli.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.certs.CertificateRequest;
 import io.chainfs.cli.testing.CommandRunner;
@@ -11,6 +12,7 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.protocol.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +43,14 @@ class GatewayAuthorizationIT extends SecureClusterTestBase {
       assertThatThrownBy(
               () -> new TlsClients(gatewayIdentity, Optional.empty()).fetchPage(address, open))
           .isInstanceOf(IOException.class);
+
+      String check = "/webhdfs/v1" + directory + "/file?op=CHECKACCESS&fsaction=";
+      assertThat(member.fetchPage(address, check + "r--").statusCode()).isEqualTo(200);
+      assertThat(member.fetchPage(address, check + "rw-").statusCode()).isEqualTo(403);
+      assertThat(owner.fetchPage(address, check + "rw-").statusCode()).isEqualTo(200);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> member.fetchPage(address, "/ready").statusCode() == 200);
 
       String append = "wss://" + address + "/stream/v1" + directory + "/log?op=APPEND";
       try (StreamClient writer = StreamClient.connect(member.createHttpClient(), append)) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -15,11 +16,19 @@ import java.util.stream.Stream;
 /** A {@code chainfs gateway} process on a reserved loopback port. */
 public final class GatewayProcess implements AutoCloseable {
   private final PortReservations ports = new PortReservations();
+  private final CommandRunner runner;
   private final int port;
   private final Object[] arguments;
   private CommandRunner.Execution execution;
 
   public GatewayProcess(URI clusterUri, String... options) throws IOException {
+    // The small heap makes a transfer that is buffered whole fail.
+    this(List.of("-Xmx96m"), clusterUri, options);
+  }
+
+  public GatewayProcess(List<String> jvmOptions, URI clusterUri, String... options)
+      throws IOException {
+    runner = new CommandRunner(Map.of("CHAINFS_OPTS", String.join(" ", jvmOptions)));
     port = ports.reserveNonEphemeralPorts(1);
     arguments =
         Stream.concat(
@@ -38,8 +47,7 @@ public final class GatewayProcess implements AutoCloseable {
   }
 
   public void start() throws IOException {
-    // The small heap makes a transfer that is buffered whole fail.
-    execution = new CommandRunner(Map.of("CHAINFS_OPTS", "-Xmx96m")).startCommand(arguments);
+    execution = runner.startCommand(arguments);
     await()
         .atMost(Duration.ofMinutes(1))
         .untilAsserted(

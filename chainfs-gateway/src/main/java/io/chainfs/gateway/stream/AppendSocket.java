@@ -1,33 +1,38 @@
 package io.chainfs.gateway.stream;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.gateway.support.Admission;
+import io.chainfs.gateway.support.Outputs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.websocket.api.Callback;
 import org.eclipse.jetty.websocket.api.StatusCode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends and flushes each binary message, and acknowledges the durable length. It reads from the
- * socket only while the stream's window has space, and has at most one unsent ack.
+ * Appends and flushes each binary message. It reads from the socket only while the stream's window
+ * has space, and holds no thread while it waits.
  */
 public final class AppendSocket extends StreamSocket {
-  private record OpenFile(ChainFsOutputStream output, ResentBytes resentBytes) {}
+  private record OpenFile(ChainFsOutputStream output, ResentBytes resentBytes, AckSender acks) {}
+
+  private static final int MAX_UNANSWERED_PING_COUNT = 3;
+
+  /** The gateway is not reading, so it cannot see a pong. */
+  private static final int NOT_READING = -1;
 
   private final AppendTarget target;
+  private final AtomicInteger unansweredPingCount = new AtomicInteger(NOT_READING);
   private volatile @Nullable OpenFile file;
 
-  // Guarded by this.
-  private long durableLength;
-  private long ackedLength = -1;
-  private boolean ackInFlight;
-
   AppendSocket(StreamRequest request, AppendTarget target) {
-    super(request);
+    super(request, Admission.Kind.APPENDER);
     this.target = target;
   }
 
@@ -38,35 +43,67 @@ public final class AppendSocket extends StreamSocket {
     ResentBytes resentBytes;
     try {
       resentBytes =
-          new ResentBytes(client, request.path(), request.offset().orElse(length), length);
+          new ResentBytes(
+              client, target.path(), requireNonNullElse(target.offset(), length), length);
     } catch (IOException | RuntimeException e) {
       try (output) {
         throw e;
       }
     }
-    file = new OpenFile(output, resentBytes);
-    acknowledgeLength(resentBytes.getOffset());
-    return disconnection.thenComposeAsync(
-        unused -> {
-          resentBytes.close();
-          return output.closeAsync();
-        });
+    AckSender acks = new AckSender(this, output);
+    file = new OpenFile(output, resentBytes, acks);
+    CompletableFuture<Long> closed =
+        disconnection.thenComposeAsync(
+            unused -> {
+              resentBytes.close();
+              return output.closeAsync();
+            },
+            request.executor());
+    acks.acknowledgeLength(resentBytes.getOffset());
+    readFrame();
+    return closed;
+  }
+
+  /** Ends the connection of a silent writer, which would otherwise keep its file open. */
+  @Override
+  void checkPeer() {
+    if (unansweredPingCount.updateAndGet(count -> count == NOT_READING ? count : count + 1)
+        > MAX_UNANSWERED_PING_COUNT) {
+      getSession().disconnect();
+    }
+  }
+
+  @Override
+  public void onWebSocketPong(ByteBuffer payload) {
+    readFrame();
   }
 
   @Override
   public void onWebSocketPartialBinary(ByteBuffer payload, boolean last, Callback callback) {
-    ResentBytes resentBytes = requireNonNull(file).resentBytes();
-    try {
-      if (resentBytes.hasRemaining()) {
-        resentBytes.skipEqualBytes(payload);
-        acknowledgeLength(resentBytes.getOffset());
-      }
-    } catch (IOException e) {
-      callback.succeed();
-      failStream(e);
-      return;
-    }
-    writePayload(payload, last && !resentBytes.hasRemaining(), callback);
+    unansweredPingCount.set(NOT_READING);
+    OpenFile current = requireNonNull(file);
+    CompletableFuture<Void> written =
+        current.resentBytes().hasRemaining()
+            ? current
+                .resentBytes()
+                .skipEqualBytes(payload)
+                .thenAccept(current.acks()::acknowledgeLength)
+                .thenCompose(skipped -> writePayload(current, payload))
+            : writePayload(current, payload);
+    written.whenComplete(
+        (result, error) -> {
+          callback.succeed();
+          if (error != null) {
+            // A peer that reads nothing would never receive the error.
+            unansweredPingCount.set(0);
+            failStream(error);
+            return;
+          }
+          if (last && !current.resentBytes().hasRemaining()) {
+            current.acks().requestFlush();
+          }
+          readFrame();
+        });
   }
 
   @Override
@@ -84,57 +121,17 @@ public final class AppendSocket extends StreamSocket {
             length ->
                 sendLastMessage(
                     "{\"durable_length\":" + length + ",\"closed\":true}", StatusCode.NORMAL, ""))
-        .exceptionally(this::handleFailure);
+        .exceptionally(this::failStream);
+    readFrame();
+  }
+
+  private CompletableFuture<Void> writePayload(OpenFile current, ByteBuffer payload) {
+    return Outputs.writeFully(
+        current.output(), payload, request.context().server().getThreadPool());
+  }
+
+  private void readFrame() {
+    unansweredPingCount.set(0);
     getSession().demand();
-  }
-
-  /** Never blocks, so it can continue on the client's event loop. */
-  private void writePayload(ByteBuffer payload, boolean flush, Callback callback) {
-    ChainFsOutputStream output = requireNonNull(file).output();
-    try {
-      output.tryWrite(payload);
-    } catch (IOException e) {
-      callback.succeed();
-      failStream(e);
-      return;
-    }
-    if (payload.hasRemaining()) {
-      output.whenWritable().whenComplete((result, error) -> writePayload(payload, flush, callback));
-      return;
-    }
-    if (flush) {
-      output.flushAsync().thenAccept(this::acknowledgeLength).exceptionally(this::handleFailure);
-    }
-    callback.succeed();
-    getSession().demand();
-  }
-
-  private void acknowledgeLength(long length) {
-    long ackLength;
-    synchronized (this) {
-      durableLength = Math.max(durableLength, length);
-      if (ackInFlight || durableLength == ackedLength) {
-        return;
-      }
-      ackInFlight = true;
-      ackedLength = durableLength;
-      ackLength = durableLength;
-    }
-    getSession()
-        .sendText(
-            "{\"durable_length\":" + ackLength + "}",
-            Callback.from(this::completeAck, this::failStream));
-  }
-
-  private void completeAck() {
-    synchronized (this) {
-      ackInFlight = false;
-    }
-    acknowledgeLength(0);
-  }
-
-  private @Nullable Void handleFailure(Throwable error) {
-    failStream(error);
-    return null;
   }
 }

@@ -8,6 +8,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,19 +38,33 @@ final class ResentBytes implements AutoCloseable {
     return offset < endOffset;
   }
 
-  /** Consumes the part of {@code payload} that the file already holds. Blocks while it reads. */
-  void skipEqualBytes(ByteBuffer payload) throws IOException {
-    int length = (int) Math.min(payload.remaining(), endOffset - offset);
-    ByteBuffer stored = ByteBuffer.allocate(length);
-    Objects.requireNonNull(input).readFully(offset, stored);
-    int mismatchIndex = stored.flip().mismatch(payload.slice(payload.position(), length));
+  /**
+   * Consumes the part of {@code payload} that the file already holds. Completes with the offset.
+   */
+  CompletableFuture<Long> skipEqualBytes(ByteBuffer payload) {
+    ByteBuffer stored =
+        ByteBuffer.allocate((int) Math.min(payload.remaining(), endOffset - offset));
+    try {
+      return Objects.requireNonNull(input)
+          .readFullyAsync(offset, stored)
+          .thenCompose(read -> compareBytes(stored.flip(), payload));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private CompletableFuture<Long> compareBytes(ByteBuffer stored, ByteBuffer payload) {
+    int length = stored.remaining();
+    int mismatchIndex = stored.mismatch(payload.slice(payload.position(), length));
     if (mismatchIndex >= 0) {
-      throw new ChainFsException(
-          ErrorCode.INVALID_ARGUMENT,
-          "%s already holds other bytes at offset=%d".formatted(path, offset + mismatchIndex));
+      return CompletableFuture.failedFuture(
+          new ChainFsException(
+              ErrorCode.INVALID_ARGUMENT,
+              "%s already holds other bytes at offset=%d".formatted(path, offset + mismatchIndex)));
     }
     payload.position(payload.position() + length);
     offset += length;
+    return CompletableFuture.completedFuture(offset);
   }
 
   @Override

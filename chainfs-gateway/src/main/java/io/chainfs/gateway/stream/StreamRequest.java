@@ -1,14 +1,14 @@
 package io.chainfs.gateway.stream;
 
-import io.chainfs.gateway.support.ClientPool;
+import io.chainfs.gateway.support.GatewayContext;
 import io.chainfs.transport.PeerIdentity;
-import java.util.Optional;
-import org.eclipse.jetty.util.thread.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.Executor;
 
-/** What a socket needs to open its file once the handshake is complete. */
+/**
+ * What a socket needs to open its file once the handshake is complete.
+ *
+ * @param executor runs the stream's blocking calls
+ */
 record StreamRequest(
-    ClientPool clients,
-    PeerIdentity user,
-    Scheduler scheduler,
-    String path,
-    Optional<Long> offset) {}
+    GatewayContext context, PeerIdentity user, Executor executor, Duration pingInterval) {}

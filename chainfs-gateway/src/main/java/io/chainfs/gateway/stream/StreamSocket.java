@@ -3,11 +3,11 @@ package io.chainfs.gateway.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.client.ChainFsClient;
-import io.chainfs.gateway.support.ClientPool;
+import io.chainfs.gateway.support.Admission;
+import io.chainfs.gateway.support.GatewayContext;
 import io.chainfs.gateway.support.RemoteError;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.eclipse.jetty.websocket.api.Callback;
@@ -17,36 +17,50 @@ import org.jspecify.annotations.Nullable;
 
 /** The life cycle of a WebSocket with an open file. Public because Jetty uses reflection. */
 public abstract class StreamSocket implements Session.Listener {
-  /** A ping makes TCP detect a vanished peer, whose file would otherwise stay open. */
-  private static final Duration PING_INTERVAL = Duration.ofSeconds(20);
-
   final StreamRequest request;
 
   /** Completes when the connection has ended for any reason. */
   final CompletableFuture<Void> disconnection = new CompletableFuture<>();
 
-  private final AtomicBoolean failed = new AtomicBoolean();
+  private final Admission.Kind kind;
+  private final AtomicBoolean lastMessageSent = new AtomicBoolean();
+  private final AtomicBoolean pingInFlight = new AtomicBoolean();
   private volatile @Nullable Session session;
 
-  StreamSocket(StreamRequest request) {
+  StreamSocket(StreamRequest request, Admission.Kind kind) {
     this.request = request;
+    this.kind = kind;
   }
 
-  /** Opens the file. The result completes when the stream no longer needs {@code client}. */
+  static void closeForShutdown(Session session) {
+    session.close(StatusCode.SHUTDOWN, "the gateway is stopping", Callback.NOOP);
+  }
+
+  /**
+   * Opens the file and starts reading frames. May block. The result completes when the stream no
+   * longer needs {@code client}.
+   */
   abstract CompletableFuture<?> startStream(ChainFsClient client) throws IOException;
+
+  /** Runs once per ping interval. */
+  void checkPeer() {}
 
   @Override
   public final void onWebSocketOpen(Session openedSession) {
     session = openedSession;
-    schedulePing();
-    try (ClientPool.Reference client = request.clients().acquireClient(request.user())) {
-      CompletableFuture<?> completion = startStream(client.getClient());
-      ClientPool.Reference retained = client.retain();
-      completion.whenComplete((result, error) -> retained.close());
-      openedSession.demand();
-    } catch (IOException | RuntimeException e) {
+    GatewayContext context = request.context();
+    try {
+      context.admission().acquirePermit(kind);
+    } catch (IOException e) {
       failStream(e);
+      return;
     }
+    schedulePing();
+    context
+        .clients()
+        .startWithClient(request.user(), this::startStream, request.executor())
+        .exceptionally(this::failStream)
+        .thenRun(() -> context.admission().releasePermit(kind));
   }
 
   @Override
@@ -65,30 +79,37 @@ public abstract class StreamSocket implements Session.Listener {
   }
 
   /** Sends the first error as a text message, and closes the connection. */
-  final void failStream(Throwable cause) {
-    if (!disconnection.isDone() && failed.compareAndSet(false, true)) {
-      RemoteError error = RemoteError.convertException(cause);
+  final @Nullable Void failStream(Throwable cause) {
+    if (!disconnection.isDone() && !lastMessageSent.get()) {
+      RemoteError error = request.context().recordError(cause);
       sendLastMessage(error.json(), StatusCode.POLICY_VIOLATION, error.code().name());
     }
+    return null;
   }
 
   final void sendLastMessage(String text, int statusCode, String reason) {
-    getSession()
-        .sendText(
-            text,
-            Callback.from(
-                () -> getSession().close(statusCode, reason, Callback.NOOP),
-                error -> getSession().disconnect()));
+    if (lastMessageSent.compareAndSet(false, true)) {
+      getSession().sendText(text, Callback.NOOP);
+      getSession().close(statusCode, reason, Callback.NOOP);
+    }
   }
 
   private void schedulePing() {
-    request.scheduler().schedule(this::sendPing, PING_INTERVAL);
+    request.context().server().getScheduler().schedule(this::sendPing, request.pingInterval());
   }
 
+  /** A ping also makes TCP detect a vanished peer. */
   private void sendPing() {
-    if (!disconnection.isDone()) {
+    if (disconnection.isDone()) {
+      return;
+    }
+    schedulePing();
+    checkPeer();
+    if (!lastMessageSent.get() && pingInFlight.compareAndSet(false, true)) {
       getSession()
-          .sendPing(ByteBuffer.allocate(0), Callback.from(this::schedulePing, this::failStream));
+          .sendPing(
+              ByteBuffer.allocate(0),
+              Callback.from(() -> pingInFlight.set(false), this::failStream));
     }
   }
 }

@@ -11,7 +11,10 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One client per user, so that the cluster checks that user's permissions. Thread-safe. */
 public final class ClientPool implements AutoCloseable {
@@ -20,62 +23,62 @@ public final class ClientPool implements AutoCloseable {
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-  private final String uri;
+  private final ChainFsClient ownClient;
   private final Map<String, String> settings;
   private final Map<PeerIdentity, Reference> referencesByUser =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-  /** A counted reference. Each {@code acquireClient} and {@code retain} needs one {@code close}. */
-  public final class Reference implements AutoCloseable {
-    private final ChainFsClient client;
-    private int useCount;
+  /** May block. Its result completes when it no longer needs the client. */
+  public interface ClientTask {
+    CompletableFuture<?> start(ChainFsClient client) throws IOException;
+  }
 
-    private Reference(ChainFsClient client) {
+  private static final class Reference {
+    final ChainFsClient client;
+    int useCount;
+
+    Reference(ChainFsClient client) {
       this.client = client;
-    }
-
-    public ChainFsClient getClient() {
-      return client;
-    }
-
-    public Reference retain() {
-      synchronized (ClientPool.this) {
-        useCount++;
-        return this;
-      }
-    }
-
-    @Override
-    public void close() {
-      synchronized (ClientPool.this) {
-        useCount--;
-        ClientPool.this.notifyAll();
-      }
     }
   }
 
   /** Throws if {@code uri} or a client setting is invalid. */
   public ClientPool(String uri, Settings settings) throws IOException {
-    this.uri = uri;
     this.settings = new HashMap<>(settings.asMap());
     this.settings.remove(TransportSettings.INSECURE.key());
-    ChainFsClient.connect(uri, this.settings).close();
+    ownClient = ChainFsClient.connect(uri, this.settings);
   }
 
-  public synchronized Reference acquireClient(PeerIdentity user) throws IOException {
-    Reference reference = referencesByUser.get(user);
-    if (reference == null) {
-      evictIdleClients();
-      Map<String, String> userSettings = new HashMap<>(settings);
-      if (user.authenticated()) {
-        userSettings.put(TransportSettings.DELEGATED_SUBJECT.key(), TlsContext.formatSubject(user));
-      } else {
-        userSettings.put(TransportSettings.USER_NAME.key(), user.name());
-      }
-      reference = new Reference(ChainFsClient.connect(uri, userSettings));
-      referencesByUser.put(user, reference);
+  /** Returns the client with the gateway's identity. Users' clients start with its members. */
+  public ChainFsClient getOwnClient() {
+    return ownClient;
+  }
+
+  /** Starts {@code task} on {@code executor}, with the client of {@code user}. */
+  public CompletableFuture<Void> startWithClient(
+      PeerIdentity user, ClientTask task, Executor executor) {
+    return Tasks.startAsync(
+        () -> {
+          Reference reference = acquireClient(user);
+          return Tasks.startAsync(() -> task.start(reference.client), Runnable::run)
+              .whenComplete((result, error) -> releaseClient(reference));
+        },
+        executor);
+  }
+
+  private Reference acquireClient(PeerIdentity user) throws IOException {
+    Reference reference = retainClient(user);
+    if (reference != null) {
+      return reference;
     }
-    return reference.retain();
+    Map<String, String> userSettings = new HashMap<>(settings);
+    if (user.authenticated()) {
+      userSettings.put(TransportSettings.DELEGATED_SUBJECT.key(), TlsContext.formatSubject(user));
+    } else {
+      userSettings.put(TransportSettings.USER_NAME.key(), user.name());
+    }
+    // This waits for an event loop, which may need the monitor to release a client.
+    return addClient(user, ownClient.createSibling(userSettings));
   }
 
   /** Waits for the streams that are closing their files, so that no lease outlives the gateway. */
@@ -91,6 +94,30 @@ public final class ClientPool implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     referencesByUser.values().forEach(reference -> reference.client.close());
+    ownClient.close();
+  }
+
+  private synchronized @Nullable Reference retainClient(PeerIdentity user) {
+    Reference reference = referencesByUser.get(user);
+    if (reference != null) {
+      reference.useCount++;
+    }
+    return reference;
+  }
+
+  private synchronized void releaseClient(Reference reference) {
+    reference.useCount--;
+    notifyAll();
+  }
+
+  private synchronized Reference addClient(PeerIdentity user, ChainFsClient client) {
+    evictIdleClients();
+    Reference reference = referencesByUser.computeIfAbsent(user, unused -> new Reference(client));
+    if (reference.client != client) {
+      client.close();
+    }
+    reference.useCount++;
+    return reference;
   }
 
   private void evictIdleClients() {

@@ -83,7 +83,13 @@ public final class Exchange {
   }
 
   public Optional<Long> findLong(String name) {
-    return findMatchingParameter(name, "\\d{1,18}", "a non-negative integer").map(Long::valueOf);
+    String expected = "an integer from 0 to " + Long.MAX_VALUE;
+    Optional<String> value = findMatchingParameter(name, "\\d{1,19}", expected);
+    try {
+      return value.map(Long::valueOf);
+    } catch (NumberFormatException e) {
+      throw createInvalidValueError(name, value.orElseThrow(), expected);
+    }
   }
 
   public long getLong(String name) {
@@ -96,11 +102,11 @@ public final class Exchange {
         .orElse(defaultValue);
   }
 
+  /** For values other than text, "null" counts as absent too. */
   public Optional<String> findMatchingParameter(String name, String regex, String expected) {
-    Optional<String> value = findParameter(name);
+    Optional<String> value = findParameter(name).filter(text -> !text.equals("null"));
     if (value.isPresent() && !value.get().matches(regex)) {
-      throw new IllegalArgumentException(
-          "invalid %s=%s: expected %s".formatted(name, value.get(), expected));
+      throw createInvalidValueError(name, value.get(), expected);
     }
     return value;
   }
@@ -133,6 +139,12 @@ public final class Exchange {
   private OutputStream openJsonBody() {
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, JSON_TYPE);
     return Response.asBufferedOutputStream(request, response);
+  }
+
+  private static IllegalArgumentException createInvalidValueError(
+      String name, String value, String expected) {
+    return new IllegalArgumentException(
+        "invalid %s=%s: expected %s".formatted(name, value, expected));
   }
 
   private static IllegalArgumentException createMissingParameterError(String name) {

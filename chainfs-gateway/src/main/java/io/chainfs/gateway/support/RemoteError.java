@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -25,30 +27,36 @@ public record RemoteError(int status, ErrorCode code, String json) {
       return convertException(cause);
     }
     ErrorCode code = selectCode(error);
-    String className =
-        error instanceof UnsupportedOperationException
-            ? error.getClass().getName()
-            : selectClassName(code);
+    String className = selectClassName(code);
+    int status = selectStatus(code);
+    if (error instanceof UnsupportedOperationException) {
+      className = error.getClass().getName();
+    } else if (error instanceof EOFException) {
+      // After an EOFException, Hadoop's client can report an early EOF for valid offsets too.
+      className = IOException.class.getName();
+      status = HttpStatus.FORBIDDEN_403;
+    }
     ObjectNode body = JsonNodeFactory.instance.objectNode();
     body.putObject("RemoteException")
         .put("exception", className.substring(className.lastIndexOf('.') + 1))
         .put("javaClassName", className)
-        .put("message", String.valueOf(error.getMessage()))
+        .put("message", formatMessage(code, String.valueOf(error.getMessage())))
         .put("code", code.name());
-    return new RemoteError(selectStatus(code), code, body.toString());
+    return new RemoteError(status, code, body.toString());
   }
 
   /** Converts an error that the HTTP server has raised itself. */
-  public static RemoteError convertStatus(int status, String message) {
+  public static ChainFsException convertStatus(int status, String message) {
     ErrorCode code =
         switch (status) {
           case HttpStatus.URI_TOO_LONG_414, HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431 ->
               ErrorCode.LIMIT_EXCEEDED;
+          case HttpStatus.TOO_MANY_REQUESTS_429 -> ErrorCode.OVERLOADED;
           case HttpStatus.SERVICE_UNAVAILABLE_503 -> ErrorCode.UNAVAILABLE;
           case HttpStatus.INTERNAL_SERVER_ERROR_500 -> ErrorCode.INTERNAL;
           default -> ErrorCode.INVALID_ARGUMENT;
         };
-    return convertException(new ChainFsException(code, message));
+    return new ChainFsException(code, message);
   }
 
   public void sendResponse(Response response, Callback callback) {
@@ -57,16 +65,24 @@ public record RemoteError(int status, ErrorCode code, String json) {
     Content.Sink.write(response, true, json, callback);
   }
 
+  /** Clients recognize an absent path by the words of HDFS. */
+  private static String formatMessage(ErrorCode code, String message) {
+    return code == ErrorCode.FILE_NOT_FOUND
+        ? message.replaceFirst("^no such file( or directory)?", "File does not exist")
+        : message;
+  }
+
   private static ErrorCode selectCode(Throwable error) {
     if (error instanceof ChainFsException exception) {
       return exception.getCode();
     }
     if (error instanceof IllegalArgumentException
         || error instanceof UnsupportedOperationException
+        || error instanceof EOFException
         || error instanceof HttpException) {
       return ErrorCode.INVALID_ARGUMENT;
     }
-    if (error instanceof IOException) {
+    if (error instanceof IOException || error instanceof TimeoutException) {
       return ErrorCode.UNAVAILABLE;
     }
     LOG.error("A request failed unexpectedly", error);
@@ -92,6 +108,7 @@ public record RemoteError(int status, ErrorCode code, String json) {
       case FILE_ALREADY_EXISTS -> "org.apache.hadoop.fs.FileAlreadyExistsException";
       case NOT_A_DIRECTORY -> "org.apache.hadoop.fs.ParentNotDirectoryException";
       case DIRECTORY_NOT_EMPTY -> "org.apache.hadoop.fs.PathIsNotEmptyDirectoryException";
+      case QUOTA_EXCEEDED -> "org.apache.hadoop.hdfs.protocol.QuotaExceededException";
       case LEASE_HELD -> "org.apache.hadoop.hdfs.protocol.AlreadyBeingCreatedException";
       default -> "java.io.IOException";
     };

@@ -6,15 +6,20 @@ import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathExistsException;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Exchange;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ErrorCode;
+import java.io.File;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The WebHDFS operations that change the namespace. */
 record Mutations(Exchange exchange, ChainFsClient client, String path) {
   private static final int DEFAULT_DIRECTORY_MODE = 0755;
+  private static final int MAX_RENAME_ATTEMPT_COUNT = 8;
 
   static int parseMode(Exchange exchange, int defaultMode) {
     return exchange
@@ -31,18 +36,37 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
   /** With {@code renameoptions}, this is {@code FileContext.rename}, which reports its errors. */
   void renamePath() throws IOException {
     String destination = exchange.getParameter("destination");
-    String options = exchange.findParameter("renameoptions").orElse("");
+    Optional<String> options =
+        exchange.findMatchingParameter(
+            "renameoptions",
+            "(?i)((none|overwrite|to_trash)(,|$))+",
+            "NONE, OVERWRITE or TO_TRASH");
     if (options.isEmpty()) {
       sendResult(moveToPathOrDirectory(destination));
-    } else {
-      client.rename(path, destination, options.matches("(?i).*\\boverwrite\\b.*"));
+      return;
+    }
+    try {
+      client.rename(path, destination, options.get().matches("(?i).*overwrite.*"));
+    } catch (ChainFsException e) {
+      // Elsewhere this code means that no such file exists.
+      throw e.getCode() == ErrorCode.IS_A_DIRECTORY
+          ? new ChainFsException(ErrorCode.FILE_ALREADY_EXISTS, String.valueOf(e.getMessage()), e)
+          : e;
     }
   }
 
   void deletePath() throws IOException {
+    boolean recursive = exchange.getFlag("recursive", false);
+    if (path.equals("/")) {
+      if (!recursive && !client.listDirectory(path, "", 1, LengthMode.SEALED).entries().isEmpty()) {
+        throw new ChainFsException(ErrorCode.DIRECTORY_NOT_EMPTY, "directory is not empty: /");
+      }
+      sendResult(false);
+      return;
+    }
     boolean deleted = true;
     try {
-      client.delete(path, exchange.getFlag("recursive", false));
+      client.delete(path, recursive);
     } catch (PathNotFoundException e) {
       deleted = false;
     }
@@ -70,7 +94,7 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
   void setReplication() throws IOException {
     long replicaCount = exchange.findLong("replication").orElse((long) Limits.REPLICA_COUNT);
     sendResult(
-        !client.getStatus(path, LengthMode.SEALED).directory()
+        findStatus(path).filter(status -> !status.directory()).isPresent()
             && replicaCount == Limits.REPLICA_COUNT);
   }
 
@@ -83,22 +107,51 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
     sendResult(true);
   }
 
+  /**
+   * Starts again if the destination changes between the steps, so that no call fails spuriously.
+   */
   private boolean moveToPathOrDirectory(String destination) throws IOException {
-    try {
+    if (addSeparator(destination).startsWith(addSeparator(path))) {
+      return addSeparator(destination).equals(addSeparator(path))
+          && findStatus(path).filter(status -> !status.directory()).isPresent();
+    }
+    for (int attempt = 0; attempt < MAX_RENAME_ATTEMPT_COUNT; attempt++) {
       try {
         client.rename(path, destination);
+        return true;
+      } catch (PathNotFoundException e) {
+        return false;
       } catch (PathExistsException e) {
-        FileStatus existing = client.getStatus(destination, LengthMode.SEALED);
-        if (!existing.directory()) {
+        Optional<FileStatus> existing = findStatus(destination);
+        if (existing.isPresent() && !existing.get().directory()) {
           return false;
         }
-        String name = client.getStatus(path, LengthMode.SEALED).getName();
-        client.rename(path, existing.path().replaceFirst("/$", "") + "/" + name);
       }
-      return true;
-    } catch (PathNotFoundException | PathExistsException e) {
-      return false;
+      try {
+        client.rename(path, addSeparator(destination) + new File(path).getName());
+        return true;
+      } catch (PathExistsException e) {
+        return false;
+      } catch (ChainFsException e) {
+        if (e.getCode() != ErrorCode.FILE_NOT_FOUND && e.getCode() != ErrorCode.NOT_A_DIRECTORY) {
+          throw e;
+        }
+      }
     }
+    throw new ChainFsException(
+        ErrorCode.OVERLOADED, "destination=" + destination + " keeps changing");
+  }
+
+  private Optional<FileStatus> findStatus(String statusPath) throws IOException {
+    try {
+      return Optional.of(client.getStatus(statusPath, LengthMode.SEALED));
+    } catch (PathNotFoundException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static String addSeparator(String text) {
+    return text.endsWith("/") ? text : text + "/";
   }
 
   /** The value -1 keeps the current time. */

@@ -1,10 +1,8 @@
 package io.chainfs.gateway.webhdfs;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.chainfs.client.BlockLocation;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.DirectoryPage;
 import io.chainfs.client.DirectoryUsage;
@@ -12,16 +10,22 @@ import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Exchange;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ClusterSummary;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.PeerIdentity;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 
 /** The WebHDFS operations that describe files, in the JSON schemas of that protocol. */
 record Queries(Exchange exchange, ChainFsClient client, String path) {
+  private static final int STICKY_BIT = 01000;
+  private static final int HADOOP_CRC32C_TYPE = 2;
+
   void sendStatus() throws IOException {
     exchange.sendJson("FileStatus", convertStatus(client.getStatus(path), ""));
   }
@@ -67,6 +71,7 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
     exchange.sendJson(
         fieldName,
         createObject()
+            .<ObjectNode>set("typeQuota", createObject())
             .put("length", usage.length())
             .put("fileCount", usage.fileCount())
             .put("directoryCount", usage.directoryCount())
@@ -77,6 +82,9 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
   }
 
   void sendChecksum() throws IOException {
+    if (Redirects.sendReadLocation(exchange, client)) {
+      return;
+    }
     exchange.sendJson(
         "FileChecksum",
         createObject()
@@ -85,15 +93,50 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
             .put("length", Integer.BYTES));
   }
 
-  void sendBlockLocations() throws IOException {
-    List<BlockLocation> blocks =
-        client.getBlockLocations(
-            path,
-            exchange.findLong("offset").orElse(0L),
-            exchange.findLong("length").orElse(Long.MAX_VALUE));
+  /** The permission bits are the whole access control list. */
+  void sendAclStatus() throws IOException {
+    FileStatus status = client.getStatus(path, LengthMode.SEALED);
+    ObjectNode json =
+        createObject()
+            .put("owner", status.owner())
+            .put("group", status.group())
+            .put("permission", Integer.toOctalString(status.mode()))
+            .put("stickyBit", (status.mode() & STICKY_BIT) != 0);
+    json.putArray("entries");
+    exchange.sendJson("AclStatus", json);
+  }
+
+  void checkAccess(PeerIdentity user) throws IOException {
+    String action =
+        exchange
+            .findMatchingParameter("fsaction", "[r-][w-][x-]", "three characters such as r-x")
+            .orElseGet(() -> exchange.getParameter("fsaction"));
+    int access = Integer.parseInt(action.replaceAll("[rwx]", "1").replace('-', '0'), 2);
+    FileStatus status = client.getStatus(path, LengthMode.SEALED);
+    if (user.authenticated()
+        && !user.role().includes(Role.ADMIN)
+        && !status.grantsAccess(user.name(), user.groups(), access)) {
+      throw new ChainFsException(
+          ErrorCode.PERMISSION_DENIED,
+          "permission denied for %s: user=%s needs access=%s".formatted(path, user.name(), action));
+    }
+  }
+
+  /** Hadoop's shell uses the trash if {@code trashInterval} is positive. */
+  void sendServerDefaults() throws IOException {
     exchange.sendJson(
-        "BlockLocations",
-        Map.of("BlockLocation", blocks.stream().map(Queries::convertBlock).toList()));
+        "FsServerDefaults",
+        createObject()
+            .put("blockSize", client.getAdmin().getClusterSummary().getDefaultBlockSize())
+            .put("replication", Limits.REPLICA_COUNT)
+            .put("trashInterval", client.getTrash().getRetentionMinutes())
+            .put("checksumType", HADOOP_CRC32C_TYPE)
+            .put("bytesPerChecksum", 512)
+            .put("writePacketSize", 64 << 10)
+            .put("fileBufferSize", 4096)
+            .put("encryptDataTransfer", false)
+            .put("defaultStoragePolicyId", 0)
+            .put("keyProviderUri", ""));
   }
 
   void sendCapacity() throws IOException {
@@ -139,33 +182,12 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
         .put("open", status.open())
         .put("blockSize", status.blockSize())
         .put("replication", status.directory() ? 0 : Limits.REPLICA_COUNT)
+        .put("storagePolicy", 0)
         .put("modificationTime", status.modificationTime().toEpochMilli())
         .put("accessTime", status.accessTime().toEpochMilli())
         .put("owner", status.owner())
         .put("group", status.group())
         .put("permission", Integer.toOctalString(status.mode()));
-  }
-
-  private static ObjectNode convertBlock(BlockLocation block) {
-    ObjectNode json =
-        createObject()
-            .put("offset", block.offset())
-            .put("length", block.length())
-            .put("corrupt", false);
-    json.putArray("cachedHosts");
-    ArrayNode names = json.putArray("names");
-    ArrayNode hosts = json.putArray("hosts");
-    ArrayNode topologyPaths = json.putArray("topologyPaths");
-    ArrayNode storageTypes = json.putArray("storageTypes");
-    for (int index = 0; index < block.addresses().size(); index++) {
-      String address = block.addresses().get(index);
-      String rack = block.racks().get(index);
-      names.add(address);
-      hosts.add(address.substring(0, address.lastIndexOf(':')));
-      topologyPaths.add("/" + (rack.isEmpty() ? "default-rack" : rack) + "/" + address);
-      storageTypes.add("DISK");
-    }
-    return json;
   }
 
   private static ObjectNode createObject() {

@@ -1,6 +1,10 @@
 package io.chainfs.gateway.webhdfs;
 
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.LengthMode;
 import io.chainfs.gateway.support.Exchange;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -9,9 +13,24 @@ import org.eclipse.jetty.http.HttpStatus;
 final class Redirects {
   private Redirects() {}
 
-  /** Answers a first step that asks for the location in the body. Returns whether it did. */
-  static boolean sendRequestedLocation(Exchange exchange) throws IOException {
-    return exchange.getFlag("noredirect", false) && sendLocation(exchange);
+  /**
+   * Answers the first step of a read for a client that needs one, and returns whether it did.
+   * Others get the content at once: they may not follow a redirect, and would take its body for the
+   * file.
+   */
+  static boolean sendReadLocation(Exchange exchange, ChainFsClient client) throws IOException {
+    // Ruby's webhdfs gem refuses any other answer than a redirect.
+    boolean needsLocation =
+        exchange.getFlag("noredirect", false)
+            || "Ruby".equals(exchange.getRequest().getHeaders().get(HttpHeader.USER_AGENT));
+    if (!needsLocation || exchange.getFlag("data", false)) {
+      return false;
+    }
+    if (client.getStatus(exchange.getPath(), LengthMode.SEALED).directory()) {
+      throw new ChainFsException(
+          ErrorCode.IS_A_DIRECTORY, "Path is not a file: " + exchange.getPath());
+    }
+    return sendLocation(exchange);
   }
 
   /** Answers any first step. Returns whether it did. */

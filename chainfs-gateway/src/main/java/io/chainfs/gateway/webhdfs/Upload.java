@@ -8,44 +8,58 @@ import io.chainfs.client.LengthMode;
 import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Exchange;
+import io.chainfs.gateway.support.Tasks;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.io.Content;
-import org.eclipse.jetty.util.Blocker;
 
 /** {@code CREATE} and {@code APPEND}. Both respond after the file is closed, and thus durable. */
-record Upload(Exchange exchange, ChainFsClient client, String path) {
+record Upload(Exchange exchange, ChainFsClient client, String path, Executor executor) {
   /**
    * An interrupted upload replaces nothing. A replacement keeps the old mode unless one is named.
    */
-  void createFile() throws IOException {
+  CompletableFuture<?> createFile() throws IOException {
     CreateOptions options =
         CreateOptions.DEFAULT
             .withOverwrite(exchange.getFlag("overwrite", false) || hasOverwriteCreateFlag())
             .withCreateParents(exchange.getFlag("createparent", true))
-            .withBlockSize(exchange.findLong("blocksize").orElse(0L))
+            .withBlockSize(
+                exchange
+                    .findLong("blocksize")
+                    .filter(size -> size > 0)
+                    .map(size -> Math.max(size, Limits.MIN_BLOCK_BYTES))
+                    .orElse(0L))
             .withMode(Mutations.parseMode(exchange, CreateOptions.DEFAULT.mode()));
     checkDestination(options.overwrite());
     if (Redirects.sendLocation(exchange)) {
-      return;
+      return CompletableFuture.completedFuture(null);
     }
-    try (StagedFile file = client.createStaged(path, options)) {
-      copyBody(file.getOutput());
-      file.publish(/* keepAttributes= */ exchange.findParameter("permission").isEmpty());
-    }
-    exchange.getResponse().setStatus(HttpStatus.CREATED_201);
+    StagedFile file = client.createStaged(path, options);
+    return Tasks.finishAsync(
+        copyBody(file.getOutput()),
+        () -> {
+          file.publish(/* keepAttributes= */ exchange.findParameter("permission").isEmpty());
+          exchange.getResponse().setStatus(HttpStatus.CREATED_201);
+        },
+        file,
+        executor);
   }
 
-  /** An interrupted request leaves a prefix of its body in the closed file. */
-  void appendToFile() throws IOException {
-    client.getStatus(path, LengthMode.SEALED);
-    if (!Redirects.sendLocation(exchange)) {
-      try (ChainFsOutputStream output = client.append(path)) {
-        copyBody(output);
-      }
+  /** An interrupted request gets no success, and leaves a prefix of its body in the closed file. */
+  CompletableFuture<?> appendToFile() throws IOException {
+    if (client.getStatus(path, LengthMode.SEALED).directory()) {
+      throw new ChainFsException(
+          ErrorCode.FILE_ALREADY_EXISTS, path + " already exists as a directory");
     }
+    if (Redirects.sendLocation(exchange)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ChainFsOutputStream output = client.append(path);
+    return Tasks.finishAsync(copyBody(output), output::close, output, executor);
   }
 
   private boolean hasOverwriteCreateFlag() {
@@ -71,27 +85,8 @@ record Upload(Exchange exchange, ChainFsClient client, String path) {
     }
   }
 
-  /** Reads the socket's buffers themselves, because an {@code InputStream} would add a copy. */
-  private void copyBody(ChainFsOutputStream output) throws IOException {
-    Content.Source body = exchange.getRequest();
-    boolean complete = false;
-    while (!complete) {
-      Content.Chunk chunk = body.read();
-      if (chunk == null) {
-        try (Blocker.Runnable readable = Blocker.runnable()) {
-          body.demand(readable);
-          readable.block();
-        }
-      } else if (Content.Chunk.isFailure(chunk)) {
-        throw new IOException("the request body is incomplete", chunk.getFailure());
-      } else {
-        try {
-          output.write(chunk.getByteBuffer());
-          complete = chunk.isLast();
-        } finally {
-          chunk.release();
-        }
-      }
-    }
+  private CompletableFuture<Void> copyBody(ChainFsOutputStream output) {
+    return RequestBody.copyToFile(
+        exchange.getRequest(), output, exchange.getRequest().getComponents().getExecutor());
   }
 }

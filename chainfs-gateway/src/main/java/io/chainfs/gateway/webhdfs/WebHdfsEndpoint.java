@@ -1,16 +1,30 @@
 package io.chainfs.gateway.webhdfs;
 
+import com.fasterxml.jackson.databind.node.NullNode;
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsTrash;
 import io.chainfs.client.LengthMode;
+import io.chainfs.gateway.support.Admission;
 import io.chainfs.gateway.support.Exchange;
+import io.chainfs.gateway.support.GatewayContext;
+import io.chainfs.transport.PeerIdentity;
+import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpMethod;
 
-/** Executes one WebHDFS request on the calling thread. */
+/**
+ * Executes WebHDFS requests on its own threads. A transfer holds none while it waits for its peer.
+ */
 public final class WebHdfsEndpoint {
+  private static final int MAX_THREAD_COUNT = 512;
+
   /** Ignoring one of these would change bytes or files that the client means to keep. */
   private static final List<HttpHeader> RESTRICTING_HEADERS =
       List.of(
@@ -20,40 +34,83 @@ public final class WebHdfsEndpoint {
           HttpHeader.IF_NONE_MATCH,
           HttpHeader.IF_UNMODIFIED_SINCE);
 
-  private final Exchange exchange;
-  private final String userName;
-  private final Queries queries;
-  private final Mutations mutations;
-  private final Download download;
-  private final Upload upload;
+  private static final Set<String> LISTING_OPERATIONS =
+      Set.of("LISTSTATUS", "LISTSTATUS_BATCH", "GETFILEBLOCKLOCATIONS", "GET_BLOCK_LOCATIONS");
 
-  public WebHdfsEndpoint(Exchange exchange, ChainFsClient client, String userName) {
-    this.exchange = exchange;
-    this.userName = userName;
-    queries = new Queries(exchange, client, exchange.getPath());
-    mutations = new Mutations(exchange, client, exchange.getPath());
-    download = new Download(exchange, client);
-    upload = new Upload(exchange, client, exchange.getPath());
+  private final GatewayContext context;
+  private final Executor requestExecutor;
+  private final Executor listingExecutor;
+  private final Semaphore largeBuffers;
+  private final Timer requestTimer;
+
+  public WebHdfsEndpoint(GatewayContext context) {
+    this.context = context;
+    requestExecutor = context.createExecutor("webhdfs", MAX_THREAD_COUNT);
+    listingExecutor = context.createExecutor("listing", context.limits().getListingCount());
+    largeBuffers = new Semaphore(context.limits().getLargeBufferCount());
+    requestTimer = context.meters().timer("chainfs.gateway.request");
   }
 
-  public void handleRequest() throws IOException {
+  /** Never blocks. The result completes when the response is written or the request has failed. */
+  public CompletableFuture<Void> submitRequest(Exchange exchange, PeerIdentity user)
+      throws IOException {
+    Executor executor =
+        LISTING_OPERATIONS.contains(exchange.getOperation()) ? listingExecutor : requestExecutor;
     String method = exchange.getRequest().getMethod();
     if (!HttpMethod.GET.is(method) && !HttpMethod.HEAD.is(method)) {
       checkUnconditional(exchange.getRequest().getHeaders());
     }
-    switch (method + " " + exchange.getOperation()) {
-      case "GET OPEN", "HEAD OPEN" -> download.sendFile();
-      case "GET GETFILESTATUS" -> queries.sendStatus();
+    context.admission().acquirePermit(Admission.Kind.REQUEST);
+    Timer.Sample sample = Timer.start();
+    return context
+        .clients()
+        .startWithClient(user, client -> startRequest(exchange, user, client), executor)
+        .whenComplete(
+            (result, error) -> {
+              sample.stop(requestTimer);
+              context.admission().releasePermit(Admission.Kind.REQUEST);
+            });
+  }
+
+  private CompletableFuture<?> startRequest(
+      Exchange exchange, PeerIdentity user, ChainFsClient client) throws IOException {
+    String route = exchange.getRequest().getMethod() + " " + exchange.getOperation();
+    Upload upload = new Upload(exchange, client, exchange.getPath(), requestExecutor);
+    return switch (route) {
+      case "GET OPEN", "HEAD OPEN" ->
+          new Download(exchange, client, requestExecutor, largeBuffers).sendFile();
+      case "PUT CREATE" -> upload.createFile();
+      case "POST APPEND" -> upload.appendToFile();
+      default -> {
+        runOperation(route, exchange, user, client);
+        yield CompletableFuture.completedFuture(null);
+      }
+    };
+  }
+
+  private static void runOperation(
+      String route, Exchange exchange, PeerIdentity user, ChainFsClient client) throws IOException {
+    Queries queries = new Queries(exchange, client, exchange.getPath());
+    BlockQueries blocks = new BlockQueries(exchange, client, exchange.getPath());
+    Mutations mutations = new Mutations(exchange, client, exchange.getPath());
+    switch (route) {
+      case "GET GETFILESTATUS", "GET GETFILELINKSTATUS" -> queries.sendStatus();
       case "GET LISTSTATUS" -> queries.sendListing();
       case "GET LISTSTATUS_BATCH" -> queries.sendListingPage();
       case "GET GETCONTENTSUMMARY" -> queries.sendUsage("ContentSummary", LengthMode.FLUSHED);
       case "GET GETQUOTAUSAGE" -> queries.sendUsage("QuotaUsage", LengthMode.SEALED);
       case "GET GETFILECHECKSUM" -> queries.sendChecksum();
-      case "GET GETFILEBLOCKLOCATIONS" -> queries.sendBlockLocations();
+      case "GET GETFILEBLOCKLOCATIONS" -> blocks.sendBlockLocations();
+      case "GET GET_BLOCK_LOCATIONS" -> blocks.sendLocatedBlocks();
+      case "GET GETACLSTATUS" -> queries.sendAclStatus();
+      case "GET CHECKACCESS" -> queries.checkAccess(user);
+      case "GET GETSERVERDEFAULTS" -> queries.sendServerDefaults();
+      case "GET GETTRASHROOT" -> exchange.sendJson("Path", ChainFsTrash.ROOT_PATH);
+      // The trash empties itself, and no token is needed.
+      case "GET GETTRASHROOTS" -> exchange.sendJson("Paths", List.of());
+      case "GET GETDELEGATIONTOKEN" -> exchange.sendJson("Token", NullNode.getInstance());
       case "GET GETSTATUS" -> queries.sendCapacity();
-      case "GET GETHOMEDIRECTORY" -> exchange.sendJson("Path", "/user/" + userName);
-      case "PUT CREATE" -> upload.createFile();
-      case "POST APPEND" -> upload.appendToFile();
+      case "GET GETHOMEDIRECTORY" -> exchange.sendJson("Path", "/user/" + user.name());
       case "PUT MKDIRS" -> mutations.createDirectories();
       case "PUT RENAME" -> mutations.renamePath();
       case "PUT SETPERMISSION" -> mutations.setMode();
@@ -65,7 +122,8 @@ public final class WebHdfsEndpoint {
       case "DELETE DELETE" -> mutations.deletePath();
       default ->
           throw new UnsupportedOperationException(
-              "op=%s is not supported with %s".formatted(exchange.getOperation(), method));
+              "op=%s is not supported with %s"
+                  .formatted(exchange.getOperation(), exchange.getRequest().getMethod()));
     }
   }
 

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyTransport implements AutoCloseable {
   private static final long MAX_BUFFER_CACHE_BYTES = 256 << 20;
+
+  /** Each arena keeps partly used chunks of 4 MiB, which no budget counts. */
+  private static final long MEMORY_BYTES_PER_ARENA = 128 << 20;
+
   private static final Duration BUFFER_TRIM_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_HANDSHAKE_LOOP_COUNT = 4;
   private static final int RESOLVER_THREAD_COUNT = 4;
@@ -79,9 +84,13 @@ public final class NettyTransport implements AutoCloseable {
     backend = IoBackend.select(settings);
     // The maximum heap size is also the default limit of direct memory.
     long cacheBytes = Math.min(MAX_BUFFER_CACHE_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    long arenaCount =
+        Math.min(
+            Runtime.getRuntime().availableProcessors() / 4,
+            PlatformDependent.maxDirectMemory() / MEMORY_BYTES_PER_ARENA);
     allocator =
         new BufferAllocator(
-            Math.min(loopCount, Math.max(1, Runtime.getRuntime().availableProcessors() / 4)),
+            (int) Math.min(loopCount, Math.max(1, arenaCount)),
             cacheBytes,
             this::scheduleBufferTrim);
     this.loopCount = loopCount;

@@ -66,9 +66,12 @@ public final class PinnedNetwork implements Network {
     return network;
   }
 
-  /** Confines {@code otherNetwork} to the same cluster, which must have been identified. */
+  /**
+   * Confines {@code otherNetwork} to the same cluster, or to the same locator if none is pinned.
+   */
   public PinnedNetwork createSibling(Network otherNetwork, List<String> memberAddresses) {
-    PinnedNetwork sibling = new PinnedNetwork(otherNetwork, ClusterLocator.of(memberAddresses));
+    PinnedNetwork sibling =
+        new PinnedNetwork(otherNetwork, isPinned() ? ClusterLocator.of(memberAddresses) : locator);
     sibling.clusterUuid = clusterUuid;
     sibling.elapsedMillis = elapsedMillis;
     return sibling;

@@ -52,6 +52,7 @@ import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.protocol.message.TruncateRequest;
 import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.PinnedNetwork;
 import io.chainfs.transport.rpc.RpcClient;
@@ -70,6 +71,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AsyncClient {
   private final EventLoop loop;
+  private final PinnedNetwork network;
   private final RpcClient rpc;
   private final RpcClient unpinnedRpc;
   private final MetadataChannel metadata;
@@ -83,6 +85,7 @@ public final class AsyncClient {
       Settings settings,
       WriteResources writeResources,
       ReadResources readResources) {
+    this.network = network;
     loop = network.getEventLoop();
     rpc = new RpcClient(network);
     unpinnedRpc = new RpcClient(network.getUnpinnedNetwork());
@@ -284,6 +287,11 @@ public final class AsyncClient {
   public CompletableFuture<MemberStatus> getMemberStatus(String address, Duration timeout) {
     return unpinnedRpc.call(
         address, GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), timeout);
+  }
+
+  /** Confines {@code otherNetwork} to this client's cluster and the members that it knows. */
+  public PinnedNetwork confineNetwork(Network otherNetwork) {
+    return network.createSibling(otherNetwork, metadata.listMemberAddresses());
   }
 
   public RpcClient getRpcClient() {

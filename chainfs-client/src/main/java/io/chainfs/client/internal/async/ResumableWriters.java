@@ -34,7 +34,7 @@ public record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
         .getStatus(path, LengthMode.FLUSHED)
         .thenCompose(
             status ->
-                status.directory() || offset <= status.length()
+                status.directory() || status.lengthIsLowerBound() || offset <= status.length()
                     ? resumeFile(path, claim, 1)
                     : failedFuture(
                         new ChainFsException(

@@ -108,7 +108,9 @@ public final class RecoveryCommands {
       Caller caller, StartRecoveryCommand command, ResolvedPath resolved) {
     List<OpenFile> files =
         tables.leases.listStagedFiles(resolved).stream()
-            .filter(file -> !command.hasClaim() && Permissions.mayUseLease(caller, file))
+            .filter(
+                file ->
+                    !command.getClaim().hasResumeOffset() && Permissions.mayUseLease(caller, file))
             .toList();
     files.forEach(reclaimer::releaseStagedFile);
     return !files.isEmpty();
