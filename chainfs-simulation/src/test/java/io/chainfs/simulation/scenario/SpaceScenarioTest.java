@@ -8,6 +8,7 @@ import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.transport.simulation.SimulatedFrame;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +59,22 @@ class SpaceScenarioTest extends Scenario {
         .isLessThan(Duration.ofSeconds(1));
     file.closeAndVerify();
     rolled.closeAndVerify();
+  }
+
+  @Test
+  void leaseRecoveryExtendsAShorterMemberOnFullDisks() {
+    file.writeAndFlush(1000);
+    interceptOnce(matchDataPacketTo(file.locateChain().get(2)), SimulatedFrame::hold);
+    file.startFlush(1000);
+    simulation.runFor(Duration.ofMillis(20));
+    file.getClient().crash();
+    for (StorageHost host : cluster.getStorageHosts()) {
+      host.getJournalDisk().setCapacityBytes(host.getJournalDisk().getUsedBytes() + 200_000);
+    }
+    simulation.runFor(Duration.ofSeconds(15));
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(2000);
   }
 
   /** Returns false if the writer still waits for space after 30 s. It then keeps waiting. */

@@ -59,6 +59,10 @@ public record LogLayout(int shardIndex, int segmentBytes, long minBytes) {
     return "log-" + shardIndex + "-" + segmentNumber;
   }
 
+  String getZeroedSegmentName() {
+    return "zeros-" + shardIndex;
+  }
+
   NavigableSet<Integer> parseSegmentNumbers(List<String> fileNames) {
     NavigableSet<Integer> numbers = new TreeSet<>();
     for (String fileName : fileNames) {

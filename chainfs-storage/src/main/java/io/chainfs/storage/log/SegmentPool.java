@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ public final class SegmentPool {
     void onSegmentPrepared();
 
     void onError(IOException error);
+
+    /** Returns whether the recent batches were shorter than a page. */
+    boolean hasSmallBatches();
   }
 
   private static final int SPARE_SEGMENT_COUNT = 2;
@@ -60,6 +64,8 @@ public final class SegmentPool {
   private final LogLayout layout;
   private final Listener listener;
   private final Counter readCounter;
+  private final Counter sparseSegmentCounter;
+  private final ZeroedSegment zeroedSegment;
 
   /** The segments that are not free. */
   private final NavigableMap<Integer, Segment> segments = new TreeMap<>();
@@ -91,6 +97,8 @@ public final class SegmentPool {
     this.layout = layout;
     this.listener = listener;
     readCounter = meters.counter("chainfs.storage.journal.reads");
+    sparseSegmentCounter = meters.counter("chainfs.storage.journal.sparse.segments");
+    zeroedSegment = new ZeroedSegment(loop, volume, layout);
     existingNumbers.forEach(number -> segments.put(number, new Segment()));
     preparedNumber = firstNumber - 1;
   }
@@ -106,6 +114,7 @@ public final class SegmentPool {
       NavigableSet<Integer> numbers,
       int firstNumber)
       throws IOException {
+    directory.delete(layout.getZeroedSegmentName());
     if (numbers.size() >= layout.getMinSegmentCount()) {
       return;
     }
@@ -140,28 +149,22 @@ public final class SegmentPool {
         .orElse(replayNumber - 1);
   }
 
-  /** Returns whether the log should shrink to its preallocated size. */
-  public boolean isShortOfSpace() {
-    return volume.getAvailableBytes() < layout.minBytes();
-  }
-
-  /** Returns whether the next segment would have to come from the volume's reserve. */
-  public boolean isGrowingIntoReserve() {
-    return freeSegments.isEmpty() && volume.getAvailableBytes() == 0;
+  public boolean hasFreeSegment() {
+    return !freeSegments.isEmpty();
   }
 
   public long getAllocatedBytes() {
     return (long) (segments.size() + freeSegments.size()) * layout.segmentBytes();
   }
 
-  /** Deletes a free segment that the log has not needed recently, or all that the volume needs. */
-  public void deleteSurplus() {
+  /** Deletes a free segment that the log has not needed recently, or all beyond its room. */
+  public void deleteSurplus(LongSupplier roomBytes) {
     FreeSegment oldest = freeSegments.peekFirst();
     if (oldest == null
         || deleting
         || stopped
         || getAllocatedBytes() <= layout.minBytes()
-        || (!isShortOfSpace()
+        || (getAllocatedBytes() <= roomBytes.getAsLong()
             && loop.nanoTime() - oldest.releaseNanos < FREE_SEGMENT_RETENTION.toNanos())) {
       return;
     }
@@ -183,8 +186,8 @@ public final class SegmentPool {
               freeSegments.addFirst(oldest);
             } else if (error != null) {
               listener.onError(error);
-            } else if (isShortOfSpace()) {
-              deleteSurplus();
+            } else if (getAllocatedBytes() > roomBytes.getAsLong()) {
+              deleteSurplus(roomBytes);
             }
           }
         };
@@ -259,6 +262,7 @@ public final class SegmentPool {
   /** No write may be running. */
   void stop() {
     stopped = true;
+    zeroedSegment.stop();
     openSegments.forEach(segment -> closeFile(segment.file));
     openSegments.clear();
   }
@@ -284,6 +288,21 @@ public final class SegmentPool {
     volume.getDisk().submit(loop, Disk.Queue.WRITE, new Preparation(preparedNumber + 1));
   }
 
+  /**
+   * A synchronous write to a sparse file also commits an allocation, which prolongs a small batch
+   * most. Large batches use sparse segments, because zeros would double the writes of a log that
+   * may need all of the disk's bandwidth. See journal/journal-space.md.
+   */
+  private void anticipateGrowth() {
+    if (!preparing
+        && freeSegments.isEmpty()
+        && segments.higherKey(preparedNumber) == null
+        && listener.hasSmallBatches()
+        && volume.getAvailableBytes() > layout.minBytes()) {
+      zeroedSegment.startWriting();
+    }
+  }
+
   /** Gives a segment its durable name and size, so that replay can tell loss from the log's end. */
   private final class Preparation implements Disk.Task {
     private final int number;
@@ -291,17 +310,22 @@ public final class SegmentPool {
     /** The latest one, so that a surplus stays unused and expires. Null once it is renamed. */
     private @Nullable FreeSegment recycled = freeSegments.pollLast();
 
+    private final boolean usesZeroedSegment;
     private @Nullable DiskFile file;
 
     Preparation(int number) {
       this.number = number;
+      usesZeroedSegment = recycled == null && !segments.containsKey(number) && zeroedSegment.take();
     }
 
     @Override
     public void run(Directory directory) throws IOException {
       String name = layout.getSegmentName(number);
-      if (recycled != null && !exists(directory, name)) {
-        String oldName = layout.getSegmentName(recycled.number);
+      if ((recycled != null || usesZeroedSegment) && !exists(directory, name)) {
+        String oldName =
+            recycled == null
+                ? layout.getZeroedSegmentName()
+                : layout.getSegmentName(recycled.number);
         if (exists(directory, oldName)) {
           directory.rename(oldName, name);
         }
@@ -309,7 +333,7 @@ public final class SegmentPool {
       }
       try (DiskFile resized = directory.open(name, Directory.Mode.WRITE)) {
         if (resized.getSize() < layout.segmentBytes()) {
-          // The file stays sparse: zeros would double the writes of a growing log.
+          sparseSegmentCounter.increment();
           resized.write(layout.segmentBytes() - 1L, ByteBuffer.allocate(1));
         }
         resized.sync();
@@ -347,6 +371,7 @@ public final class SegmentPool {
         openSegments.add(new OpenSegment(number, Objects.requireNonNull(file)));
         preparedNumber = number;
         prepareNextSegment();
+        anticipateGrowth();
         listener.onSegmentPrepared();
       }
     }

@@ -72,6 +72,10 @@ public final class SegmentedLog {
   private boolean writeOutOfSpace;
   private long endAddress;
   private long closedBytes;
+
+  /** A moving average, without the padding. */
+  private int meanBatchBytes;
+
   private long closedSequence;
   private volatile long durableSequence;
   private boolean sequenceRunning;
@@ -113,6 +117,12 @@ public final class SegmentedLog {
           @Override
           public void onError(IOException error) {
             listener.onLogError(error);
+          }
+
+          @Override
+          public boolean hasSmallBatches() {
+            String mode = System.getProperty("chainfs.zeroing", "");
+            return mode.isEmpty() ? meanBatchBytes < Disk.PAGE_BYTES : mode.equals("always");
           }
         };
     segments =
@@ -326,6 +336,7 @@ public final class SegmentedLog {
       closedSequence += sequenceRunning ? 1 : 0;
       openBatch.close(closedSequence);
       closedBytes += openBatch.getPaddedBytes();
+      meanBatchBytes += (openBatch.getContent().writerIndex() - meanBatchBytes) / 32;
       endAddress = getEndAddress(openBatch);
       (stopCause == null ? closedBatches : spareBatches).add(openBatch);
       openBatch = null;

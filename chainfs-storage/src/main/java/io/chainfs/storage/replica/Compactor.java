@@ -13,9 +13,6 @@ import java.util.Map;
  * that are deleted first are never written again.
  */
 final class Compactor {
-  /** A log with less live data is cheaper to rewrite than to grow. */
-  private static final int MAX_SPACE_AMPLIFICATION = 4;
-
   /** Bounds the memory and checkpoint size that small files take. */
   private static final int MAX_SEALED_COUNT = 4096;
 
@@ -24,7 +21,7 @@ final class Compactor {
   private final SegmentPool segments;
   private final LogResidents residents;
   private final Relocator relocator;
-  private final long maxLogBytes;
+  private final JournalBudget budget;
   private final long rewriteDelayNanos;
   private long nextRunBytes;
   private boolean urgent;
@@ -35,13 +32,13 @@ final class Compactor {
       SegmentedLog log,
       LogResidents residents,
       Relocator relocator,
-      long maxLogBytes,
+      JournalBudget budget,
       Duration rewriteDelay) {
     this.loop = loop;
     this.log = log;
     this.residents = residents;
     this.relocator = relocator;
-    this.maxLogBytes = Math.max(maxLogBytes, log.getLayout().minBytes());
+    this.budget = budget;
     segments = log.getSegments();
     rewriteDelayNanos = rewriteDelay.toNanos();
   }
@@ -86,7 +83,7 @@ final class Compactor {
   }
 
   private void freeOldSegments() {
-    long excessBytes = segments.getPinnedBytes() - computeTargetBytes();
+    long excessBytes = segments.getPinnedBytes() - budget.getTargetBytes();
     if (excessBytes <= 0) {
       return;
     }
@@ -102,22 +99,6 @@ final class Compactor {
         writer.requestRewrite(Math.min(writer.getLength(), end + CHUNK_BYTES - 1));
       }
     }
-  }
-
-  /** The other half of the preallocated log holds the segments that replay needs, and spares. */
-  private long computeTargetBytes() {
-    long liveBytes =
-        residents.getLoggedBytes() + (long) CHUNK_BYTES * residents.getWriters().size();
-    long maxBytes = segments.isShortOfSpace() ? 0 : maxLogBytes / 4 * 3;
-    return Math.max(
-        log.getLayout().minBytes() / 2,
-        Math.min(MAX_SPACE_AMPLIFICATION * liveBytes, maxBytes + getRelocationAllowance()));
-  }
-
-  /** Relocated bytes stay in the log, so without room for them relocation would never end. */
-  private long getRelocationAllowance() {
-    int openCount = residents.getWriters().size() - residents.getSealNanosByWriter().size();
-    return 2L * openCount * log.getLayout().getMaxRelocationBytes();
   }
 
   /** A disk that is too slow for the rewrites costs cache hits, and never delays a flush. */
@@ -158,9 +139,8 @@ final class Compactor {
   }
 
   private void updatePressure() {
-    long pinnedBytes = segments.getPinnedBytes() - getRelocationAllowance();
-    long limitBytes =
-        segments.isGrowingIntoReserve() ? log.getLayout().minBytes() / 2 : maxLogBytes;
+    long pinnedBytes = segments.getPinnedBytes();
+    long limitBytes = budget.getLimitBytes();
     int sealedCount = residents.getSealNanosByWriter().size();
     urgent = pinnedBytes > limitBytes / 8 * 7 || sealedCount > 2 * MAX_SEALED_COUNT;
     overLimit = pinnedBytes > limitBytes || sealedCount > 4 * MAX_SEALED_COUNT;

@@ -60,6 +60,10 @@ final class LogResidents {
     return sealNanosByWriter;
   }
 
+  int countOpenReplicas() {
+    return writers.size() - sealNanosByWriter.size();
+  }
+
   /** Returns the bytes in whole chunks that the log holds and no file does. */
   long getLoggedBytes() {
     return loggedBytes;

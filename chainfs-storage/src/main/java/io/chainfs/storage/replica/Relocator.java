@@ -22,12 +22,14 @@ final class Relocator {
   private final EventLoop loop;
   private final SegmentedLog log;
   private final Volume logVolume;
+  private final JournalBudget budget;
   private final Set<ReplicaWriter> loadingWriters = new HashSet<>();
 
-  Relocator(EventLoop loop, SegmentedLog log, Volume logVolume) {
+  Relocator(EventLoop loop, SegmentedLog log, Volume logVolume, JournalBudget budget) {
     this.loop = loop;
     this.log = log;
     this.logVolume = logVolume;
+    this.budget = budget;
   }
 
   /** Returns false if the replica has too many unwritten bytes. */
@@ -47,7 +49,7 @@ final class Relocator {
   }
 
   private boolean isSmall(ReplicaWriter writer) {
-    return writer.getUnwrittenBytes() <= log.getLayout().getMaxRelocationBytes();
+    return writer.getUnwrittenBytes() <= budget.getRelocationBytes();
   }
 
   private Disk.@Nullable Task createLoadTask(ReplicaWriter writer) {

@@ -65,6 +65,12 @@ public interface Replica {
   /** Writes the direct appends so far before those of other replicas, and without pacing. */
   void expediteWrites();
 
+  /**
+   * Lets appends use the volume's reserve. A fenced member lacks only the bytes that were in
+   * flight, and its file can be neither closed nor taken over without them.
+   */
+  void markAsFenced();
+
   /** Gives all direct appends the disk share of repair instead of that of bulk streams. */
   void markAsRepair();
 

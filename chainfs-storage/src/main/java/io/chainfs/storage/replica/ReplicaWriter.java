@@ -65,6 +65,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
   private boolean hasWaiters;
   private boolean hasFile;
   private boolean writing;
+  private boolean mayUseReserve;
 
   /** The file receives no more writes. */
   private boolean retired;
@@ -251,6 +252,14 @@ final class ReplicaWriter implements SegmentedLog.Observer {
       urgentEnd = directEnd;
       updateState();
     }
+  }
+
+  void setMayUseReserve() {
+    mayUseReserve = true;
+  }
+
+  boolean mayUseReserve() {
+    return mayUseReserve && !replica.getPartition().getVolume().isFailed();
   }
 
   void markAsRepair() {

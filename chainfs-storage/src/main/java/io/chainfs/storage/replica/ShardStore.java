@@ -57,6 +57,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private final NodeStateRecorder nodeState;
   private final LogResidents residents;
   private final PagePool pages;
+  private final JournalBudget journalBudget;
   private final Compactor compactor;
   private final ReplicaReader reader;
   private final ReplicaIndex index;
@@ -101,13 +102,16 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     long cacheBytes = StoreSettings.getCacheBytes(settings) / shardCount;
     residents = new LogResidents(loop::nanoTime, cacheBytes);
     pages = new PagePool(loop, logVolume.getDisk(), cacheBytes);
+    journalBudget =
+        new JournalBudget(
+            logVolume, log, residents, settings.get(StoreSettings.JOURNAL_MAX_SIZE), shardCount);
     compactor =
         new Compactor(
             loop,
             log,
             residents,
-            new Relocator(loop, log, logVolume),
-            settings.get(StoreSettings.JOURNAL_MAX_SIZE) / shardCount,
+            new Relocator(loop, log, logVolume, journalBudget),
+            journalBudget,
             settings.get(StoreSettings.REWRITE_DELAY));
     reader = new ReplicaReader(loop, allocator, logVolume, storageId);
     index = new ReplicaIndex(loop, volumes, this::createPartition);
@@ -273,14 +277,16 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
         }
       }
     }
-    if (log.getSegments().isShortOfSpace()) {
+    if (log.getSegments().getAllocatedBytes() > log.getLayout().minBytes()
+        || log.isOutOfSpace()
+        || logVolume.getAvailableBytes() == 0) {
       logVolume.refreshSpace(loop);
     }
     compactor.runCompaction();
     if (compactor.isOverLimit()) {
       log.recordStall();
     }
-    log.getSegments().deleteSurplus();
+    log.getSegments().deleteSurplus(journalBudget::getRoomBytes);
     signal.checkBudgets();
     metrics.publishValues();
   }
@@ -509,7 +515,8 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   public void admitAppend(ReplicaWriter writer, VolumePartition partition, int byteCount)
       throws ChainFsException {
     requireLogSpace();
-    if (!partition.acceptsBytes(byteCount) && !index.tryMoveReplica(writer, byteCount)) {
+    if (!partition.acceptsBytes(writer.mayUseReserve() ? 0 : byteCount)
+        && !index.tryMoveReplica(writer, byteCount)) {
       partition.getVolume().refreshSpace(loop);
       throw partition.createRefusal();
     }

@@ -246,6 +246,13 @@ final class StoredReplica implements Replica {
   }
 
   @Override
+  public void markAsFenced() {
+    if (writer != null) {
+      writer.setMayUseReserve();
+    }
+  }
+
+  @Override
   public void markAsRepair() {
     if (writer != null) {
       writer.markAsRepair();

@@ -63,6 +63,7 @@ public final class CommandService {
       }
       response.setRestarted(replicas.activate(replica).isRestarted());
     }
+    replica.markAsFenced();
     replica.expediteWrites();
     return replica.sync().thenApply(synced -> response.build());
   }

@@ -119,7 +119,7 @@ class CompactionTest {
 
   @Test
   void partialChunksAreRelocatedWithoutAFileAndRelocationEnds() throws Exception {
-    startLargeStore("1MiB");
+    startLargeStore("1MiB", "4MiB");
     for (long replicaId = 1; replicaId <= 60; replicaId++) {
       fixture.createReplica(replicaId, 100, false);
       fixture.createReplica(100, 250_000, false);
@@ -184,12 +184,16 @@ class CompactionTest {
   }
 
   private void startLargeStore(String cacheSize) {
+    startLargeStore(cacheSize, "64MiB");
+  }
+
+  private void startLargeStore(String cacheSize, String maxJournalSize) {
     fixture.settings.putAll(
         Map.of(
             "storage.journal.size",
             "4MiB",
             "storage.journal.max.size",
-            "64MiB",
+            maxJournalSize,
             "storage.cache.size",
             cacheSize,
             "storage.rewrite.delay",
