@@ -4,15 +4,19 @@ import io.chainfs.storage.disk.Disk;
 import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * The memory of one shard's cache, which is allocated ahead on an I/O thread and never returned.
- * The first touch of new memory would otherwise stall the event loop for milliseconds.
+ * The first touch of new memory would otherwise stall the event loop for milliseconds. A page is an
+ * integer, because a collection would have to copy an object for each.
  */
 final class PagePool {
   static final int PAGE_BYTES = 32 << 10;
+  static final int NO_PAGE = -1;
 
   /**
    * One huge page, with the alignment and malloc's header. The JVM cannot reach a safepoint while
@@ -27,9 +31,14 @@ final class PagePool {
   private final int slabBytes;
   private final long capacityBytes;
 
-  /** The pool owns one reference to each page, so a page with no other reference is unused. */
-  private final ArrayDeque<ByteBuf> returnedPages = new ArrayDeque<>();
+  private final int pagesPerSlab;
+  private final List<ByteBuf> slabs = new ArrayList<>();
+  private int[] referenceCounts = {};
 
+  /** A stack. */
+  private int[] freePageIds = {};
+
+  private int freeCount;
   private long allocatedBytes;
   private boolean allocating;
 
@@ -38,29 +47,54 @@ final class PagePool {
     this.disk = disk;
     this.capacityBytes = capacityBytes;
     slabBytes = (int) Math.min(MAX_SLAB_BYTES, Math.max(PAGE_BYTES, capacityBytes / 16));
+    pagesPerSlab = slabBytes / PAGE_BYTES;
   }
 
-  /** Returns an empty page, or null if none is ready. */
-  @Nullable ByteBuf takePage() {
+  /** Returns the ID of a page with one reference, or {@link #NO_PAGE} if none is ready. */
+  int takePage() {
     allocateSparePages();
-    ByteBuf page = returnedPages.poll();
-    if (page != null && page.refCnt() > 1) {
-      returnedPages.add(page);
-      return null;
+    if (freeCount == 0) {
+      return NO_PAGE;
     }
-    return page == null ? null : page.clear();
+    int pageId = freePageIds[--freeCount];
+    referenceCounts[pageId] = 1;
+    return pageId;
   }
 
-  /** Slices of the page may still be in use. */
-  void returnPage(ByteBuf page) {
-    returnedPages.add(page);
+  ByteBuf getSlab(int pageId) {
+    return slabs.get(pageId / pagesPerSlab);
+  }
+
+  /** Returns the index of the page's first byte in its slab. */
+  int getSlabIndex(int pageId) {
+    return pageId % pagesPerSlab * PAGE_BYTES;
+  }
+
+  void retainPage(int pageId) {
+    referenceCounts[pageId]++;
+  }
+
+  void releasePage(int pageId) {
+    if (--referenceCounts[pageId] == 0) {
+      freePageIds[freeCount++] = pageId;
+    }
+  }
+
+  private void addSlab(ByteBuffer memory) {
+    int firstPageId = slabs.size() * pagesPerSlab;
+    slabs.add(Unpooled.wrappedBuffer(memory));
+    if (firstPageId == referenceCounts.length) {
+      referenceCounts = Arrays.copyOf(referenceCounts, Math.max(pagesPerSlab, 2 * firstPageId));
+      freePageIds = Arrays.copyOf(freePageIds, referenceCounts.length);
+    }
+    for (int index = 0; index < pagesPerSlab; index++) {
+      freePageIds[freeCount++] = firstPageId + index;
+    }
   }
 
   private void allocateSparePages() {
     long spareCount = Math.min(MAX_SPARE_PAGE_COUNT, allocatedBytes / PAGE_BYTES / 4);
-    if (allocating
-        || returnedPages.size() > spareCount
-        || allocatedBytes + slabBytes > capacityBytes) {
+    if (allocating || freeCount > spareCount || allocatedBytes + slabBytes > capacityBytes) {
       return;
     }
     allocating = true;
@@ -69,10 +103,7 @@ final class PagePool {
         .thenAccept(
             slab -> {
               allocating = false;
-              for (int index = 0; index < slabBytes / PAGE_BYTES; index++) {
-                returnedPages.add(
-                    Unpooled.wrappedBuffer(slab.slice(index * PAGE_BYTES, PAGE_BYTES)));
-              }
+              addSlab(slab);
               allocateSparePages();
             });
   }

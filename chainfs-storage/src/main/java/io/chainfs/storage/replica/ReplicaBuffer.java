@@ -1,14 +1,11 @@
 package io.chainfs.storage.replica;
 
 import static io.chainfs.protocol.Checksums.CHUNK_BYTES;
+import static io.chainfs.storage.replica.PagePool.NO_PAGE;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.List;
+import io.netty.buffer.Unpooled;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,19 +16,23 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaBuffer {
   private static final int MIN_PAGE_BYTES = 1024;
 
-  /** {@code start} is the block offset of index 0. */
-  private record Page(ByteBuf bytes, int start, boolean pooled) {
-    int getEnd() {
-      return start + bytes.writerIndex();
-    }
-  }
+  private static final int MIN_ARRAY_LENGTH = 2;
 
   private final ByteBufAllocator allocator;
-  private final ArrayDeque<Page> pages = new ArrayDeque<>(2);
   private @Nullable PagePool pool;
 
-  /** The last page, unless that is a retained slice of a caller's buffer. */
-  private @Nullable ByteBuf writablePage;
+  // The pages, from firstPageIndex to endPageIndex. Each ends where the next one starts. It belongs
+  // either to the pool or, as a buffer of its own, to this instance.
+  private int[] pageStarts = new int[MIN_ARRAY_LENGTH];
+  private int[] pageIds = new int[MIN_ARRAY_LENGTH];
+  private @Nullable ByteBuf[] ownedPages = new ByteBuf[MIN_ARRAY_LENGTH];
+  private int firstPageIndex;
+  private int endPageIndex;
+
+  // The unused part of the last page.
+  private ByteBuf writeTarget = Unpooled.EMPTY_BUFFER;
+  private int writeIndex;
+  private int writableBytes;
 
   private int start;
   private int end;
@@ -57,25 +58,33 @@ final class ReplicaBuffer {
   void appendCopy(ByteBuf data, int index, int byteCount) {
     for (int copiedBytes = 0; copiedBytes < byteCount; ) {
       int remainingBytes = byteCount - copiedBytes;
-      if (writablePage == null || !writablePage.isWritable()) {
-        writablePage = addPage(remainingBytes);
+      if (writableBytes == 0) {
+        addWritablePage(remainingBytes);
       }
-      int stepBytes = Math.min(remainingBytes, writablePage.writableBytes());
-      writablePage.writeBytes(data, index + copiedBytes, stepBytes);
+      int stepBytes = Math.min(remainingBytes, writableBytes);
+      writeTarget.setBytes(writeIndex, data, index + copiedBytes, stepBytes);
+      writeIndex += stepBytes;
+      writableBytes -= stepBytes;
       copiedBytes += stepBytes;
       end += stepBytes;
     }
   }
 
   /** Pages grow with the buffer, which keeps the unused fraction small. */
-  private ByteBuf addPage(int requiredBytes) {
+  private void addWritablePage(int requiredBytes) {
     int pageBytes = Math.max(2 * requiredBytes - 1, end - start);
-    pageBytes =
+    writableBytes =
         Integer.highestOneBit(Math.max(MIN_PAGE_BYTES, Math.min(PagePool.PAGE_BYTES, pageBytes)));
-    ByteBuf pooled = pageBytes == PagePool.PAGE_BYTES && pool != null ? pool.takePage() : null;
-    ByteBuf bytes = pooled == null ? allocator.buffer(pageBytes, pageBytes) : pooled;
-    pages.add(new Page(bytes, end, pooled != null));
-    return bytes;
+    int pageId = writableBytes == PagePool.PAGE_BYTES && pool != null ? pool.takePage() : NO_PAGE;
+    if (pageId == NO_PAGE) {
+      writeTarget = allocator.buffer(writableBytes, writableBytes);
+      writeIndex = 0;
+      addLastPage(NO_PAGE, writeTarget);
+    } else {
+      writeTarget = getPool().getSlab(pageId);
+      writeIndex = getPool().getSlabIndex(pageId);
+      addLastPage(pageId, null);
+    }
   }
 
   /** Retains the range, unless it is too short to justify keeping all of {@code data} alive. */
@@ -84,35 +93,73 @@ final class ReplicaBuffer {
       appendCopy(data, index, byteCount);
       return;
     }
-    pages.add(new Page(data.retainedSlice(index, byteCount), end, false));
-    writablePage = null;
+    addLastPage(NO_PAGE, data.retainedSlice(index, byteCount));
+    writableBytes = 0;
     end += byteCount;
   }
 
   /** Takes ownership of the bytes that precede {@link #getStart}. */
   void prependBytes(ByteBuf bytes) {
     start -= bytes.writerIndex();
-    pages.addFirst(new Page(bytes, start, false));
+    movePages(1);
+    setPage(--firstPageIndex, start, NO_PAGE, bytes);
+  }
+
+  private void addLastPage(int pageId, @Nullable ByteBuf ownedPage) {
+    if (endPageIndex == pageStarts.length) {
+      movePages(0);
+    }
+    setPage(endPageIndex++, end, pageId, ownedPage);
+  }
+
+  private void setPage(int pageIndex, int pageStart, int pageId, @Nullable ByteBuf ownedPage) {
+    pageStarts[pageIndex] = pageStart;
+    pageIds[pageIndex] = pageId;
+    ownedPages[pageIndex] = ownedPage;
+  }
+
+  /** Moves the pages to {@code newFirstIndex} in new arrays with room for as many more. */
+  private void movePages(int newFirstIndex) {
+    int count = endPageIndex - firstPageIndex;
+    int length = 2 * count + MIN_ARRAY_LENGTH;
+    int[] newStarts = new int[length];
+    int[] newIds = new int[length];
+    @Nullable ByteBuf[] newOwnedPages = new ByteBuf[length];
+    System.arraycopy(pageStarts, firstPageIndex, newStarts, newFirstIndex, count);
+    System.arraycopy(pageIds, firstPageIndex, newIds, newFirstIndex, count);
+    System.arraycopy(ownedPages, firstPageIndex, newOwnedPages, newFirstIndex, count);
+    pageStarts = newStarts;
+    pageIds = newIds;
+    ownedPages = newOwnedPages;
+    firstPageIndex = newFirstIndex;
+    endPageIndex = newFirstIndex + count;
+  }
+
+  private int getPageEnd(int pageIndex) {
+    return pageIndex + 1 < endPageIndex ? pageStarts[pageIndex + 1] : end;
   }
 
   /** Retains the buffered bytes between two block offsets, which may lie outside the buffer. */
   RetainedRange retainRange(int rangeStart, int rangeEnd) {
     int firstOffset = Math.max(rangeStart, start);
-    List<ByteBuf> slices = new ArrayList<>();
     // Followers read the end, so the search starts there.
-    for (Iterator<Page> iterator = pages.descendingIterator(); iterator.hasNext(); ) {
-      Page page = iterator.next();
-      if (page.start < rangeEnd) {
-        int from = Math.max(firstOffset, page.start);
-        int to = Math.min(rangeEnd, page.getEnd());
-        if (from >= to) {
-          break;
-        }
-        slices.add(page.bytes.retainedSlice(from - page.start, to - from));
-      }
+    int pageIndex = endPageIndex;
+    while (pageIndex > firstPageIndex && getPageEnd(pageIndex - 1) > firstOffset) {
+      pageIndex--;
     }
-    Collections.reverse(slices);
-    return new RetainedRange(firstOffset, slices);
+    RetainedRange range = new RetainedRange(firstOffset);
+    for (int offset = firstOffset; offset < Math.min(rangeEnd, end); pageIndex++) {
+      int index = offset - pageStarts[pageIndex];
+      int length = Math.min(rangeEnd, getPageEnd(pageIndex)) - offset;
+      ByteBuf ownedPage = ownedPages[pageIndex];
+      if (ownedPage == null) {
+        range.addPooledBytes(getPool(), pageIds[pageIndex], index, length);
+      } else {
+        range.addBytes(ownedPage, index, length);
+      }
+      offset += length;
+    }
+    return range;
   }
 
   /** Drops the bytes before {@code newStart}, which may exceed the end. */
@@ -129,26 +176,35 @@ final class ReplicaBuffer {
       tail.getSlices().forEach(slice -> appendCopy(slice, 0, slice.readableBytes()));
       tail.release();
     } else {
-      while (pages.element().getEnd() <= start) {
-        releasePage(pages.remove());
+      while (getPageEnd(firstPageIndex) <= start) {
+        releaseFirstPage();
       }
     }
   }
 
   /** Drops all bytes, and continues at block offset {@code offset}. */
   void reset(int offset) {
-    pages.forEach(this::releasePage);
-    pages.clear();
-    writablePage = null;
+    while (firstPageIndex < endPageIndex) {
+      releaseFirstPage();
+    }
+    firstPageIndex = 0;
+    endPageIndex = 0;
+    writableBytes = 0;
     start = offset;
     end = offset;
   }
 
-  private void releasePage(Page page) {
-    if (page.pooled) {
-      Objects.requireNonNull(pool).returnPage(page.bytes);
+  private void releaseFirstPage() {
+    ByteBuf ownedPage = ownedPages[firstPageIndex];
+    if (ownedPage == null) {
+      getPool().releasePage(pageIds[firstPageIndex]);
     } else {
-      page.bytes.release();
+      ownedPage.release();
     }
+    ownedPages[firstPageIndex++] = null;
+  }
+
+  private PagePool getPool() {
+    return Objects.requireNonNull(pool);
   }
 }

@@ -74,7 +74,7 @@ final class ReplicaRead implements Disk.Task {
       fileEnd = end;
       logged = null;
       pendingChecksums = ReplicaFile.NO_CHECKSUMS;
-      buffered = new RetainedRange(end, List.of());
+      buffered = new RetainedRange(end);
     } else {
       ReplicaContent content = writer.getContent();
       fileLength = content.fileLength;

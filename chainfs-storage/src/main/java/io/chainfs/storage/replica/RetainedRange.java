@@ -9,17 +9,32 @@ import java.util.List;
 /** Buffered bytes that the event loop retains and releases, and that an I/O thread may read. */
 final class RetainedRange {
   private final int start;
-  private final List<ByteBuf> slices;
-  private final List<ByteBuffer> views = new ArrayList<>();
+  private final List<ByteBuf> slices = new ArrayList<>(2);
+  private final List<ByteBuffer> views = new ArrayList<>(2);
+  private final List<Runnable> releaseActions = new ArrayList<>(2);
   private int length;
 
-  RetainedRange(int start, List<ByteBuf> slices) {
+  RetainedRange(int start) {
     this.start = start;
-    this.slices = slices;
-    for (ByteBuf slice : slices) {
-      Collections.addAll(views, slice.nioBuffers());
-      length += slice.readableBytes();
-    }
+  }
+
+  void addBytes(ByteBuf source, int index, int byteCount) {
+    ByteBuf slice = source.retainedSlice(index, byteCount);
+    addSlice(slice, slice::release);
+  }
+
+  void addPooledBytes(PagePool pool, int pageId, int index, int byteCount) {
+    pool.retainPage(pageId);
+    addSlice(
+        pool.getSlab(pageId).slice(pool.getSlabIndex(pageId) + index, byteCount),
+        () -> pool.releasePage(pageId));
+  }
+
+  private void addSlice(ByteBuf slice, Runnable releaseAction) {
+    slices.add(slice);
+    Collections.addAll(views, slice.nioBuffers());
+    releaseActions.add(releaseAction);
+    length += slice.readableBytes();
   }
 
   int getStart() {
@@ -40,6 +55,6 @@ final class RetainedRange {
   }
 
   void release() {
-    slices.forEach(ByteBuf::release);
+    releaseActions.forEach(Runnable::run);
   }
 }
