@@ -1,6 +1,7 @@
 package io.chainfs.storage.log;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.DiskFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -69,6 +70,20 @@ final class Batch {
     }
     observerValues[observers.size()] = value;
     observers.add(observer);
+  }
+
+  /** Returns the bytes that could be added to a batch of one page without prolonging its write. */
+  int getFirstPageFreeBytes() {
+    return Disk.PAGE_BYTES - content.writerIndex();
+  }
+
+  /** Lets the observers use the padding, for as long as half of the page is free. */
+  void fillPadding() {
+    for (int index = 0;
+        index < observers.size() && getFirstPageFreeBytes() > Disk.PAGE_BYTES / 2;
+        index++) {
+      observers.get(index).fillPadding();
+    }
   }
 
   CompletableFuture<Void> addFuture() {

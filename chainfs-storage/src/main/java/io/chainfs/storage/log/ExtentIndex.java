@@ -1,5 +1,6 @@
 package io.chainfs.storage.log;
 
+import io.chainfs.storage.disk.Disk;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,6 +25,11 @@ public final class ExtentIndex {
   private int endOffset;
   private int remainingRecordCount;
   private int maxEndOffset;
+
+  // The record of the last extent after which the next merged record would start.
+  private int anchorOffset;
+  private int anchorEndOffset;
+  private int anchorRemainingCount;
 
   public int getExtentCount() {
     return extentCount;
@@ -102,6 +108,42 @@ public final class ExtentIndex {
     lastAddress = address;
     endOffset = newEndOffset;
     remainingRecordCount--;
+    if (startsExtent || endOffset - anchorEndOffset > Disk.PAGE_BYTES) {
+      moveAnchor();
+    }
+  }
+
+  /**
+   * Returns the block offset from which a merged record of at most {@code maxBytes} would replace
+   * enough records, or -1. The last record must be in the batch at {@code batchAddress}.
+   */
+  int findMergeStart(long batchAddress, int maxBytes) {
+    int byteCount = endOffset - anchorEndOffset;
+    return extentCount > 0
+            && lastAddress > batchAddress
+            && byteCount <= maxBytes
+            && byteCount > maxBytes / 3 * 2
+        ? anchorEndOffset
+        : -1;
+  }
+
+  public int getEndOffset() {
+    return endOffset;
+  }
+
+  /** Replaces the records after {@link #findMergeStart} with one, and returns its predecessor. */
+  int addMergedRecord(long address) {
+    int previousOffset = anchorOffset;
+    lastAddress = address;
+    remainingRecordCount = anchorRemainingCount - 1;
+    moveAnchor();
+    return previousOffset;
+  }
+
+  private void moveAnchor() {
+    anchorOffset = LogLayout.getOffset(lastAddress);
+    anchorEndOffset = endOffset;
+    anchorRemainingCount = remainingRecordCount;
   }
 
   public void removeFirstExtents(int count) {

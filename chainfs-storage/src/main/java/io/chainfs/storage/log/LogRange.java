@@ -15,9 +15,6 @@ import java.util.zip.CRC32C;
  * I/O thread can read them while the replica changes.
  */
 public final class LogRange {
-  /** Holds a typical log record with its header. */
-  private static final int FIRST_READ_BYTES = 1024;
-
   private static final int PREFETCH_READ_BYTES = 512 << 10;
 
   private final Directory directory;
@@ -30,7 +27,7 @@ public final class LogRange {
   private final BitSet prefetchedExtents = new BitSet();
   private final int indexedEnd;
   private final CRC32C checksum = new CRC32C();
-  private ByteBuffer record = ByteBuffer.allocate(FIRST_READ_BYTES);
+  private ByteBuffer record = ByteBuffer.allocate(Disk.PAGE_BYTES);
   private int readCount;
 
   LogRange(
@@ -111,7 +108,7 @@ public final class LogRange {
 
   private boolean readRecord(DiskFile file, int offset, int expectedEnd) throws IOException {
     int pageBytes = Disk.PAGE_BYTES - offset % Disk.PAGE_BYTES;
-    int readBytes = Math.max(DataRecord.HEADER_BYTES, Math.min(FIRST_READ_BYTES, pageBytes));
+    int readBytes = Math.max(DataRecord.HEADER_BYTES, pageBytes);
     file.read(offset, record.clear().limit(readBytes));
     readCount++;
     int length = record.getInt(DataRecord.LENGTH_INDEX);

@@ -33,6 +33,9 @@ public final class SegmentedLog {
   public interface Observer {
     /** Called once for each {@link #notifyWhenDurable}, in order, with its value. */
     void onDurable(int value);
+
+    /** The observer's batch is mostly padding, which {@link #appendMergedData} may use now. */
+    default void fillPadding() {}
   }
 
   /** Receives the events of the whole log. */
@@ -173,6 +176,30 @@ public final class SegmentedLog {
     Batch batch = reserveBytes(DataRecord.HEADER_BYTES + length);
     releaseExtents(extents, Integer.MAX_VALUE);
     startDataRecord(batch, DataRecord.RELOCATION_TYPE, instanceId, extents, blockOffset, length);
+    data.forEach(part -> batch.getContent().writeBytes(part.duplicate()));
+  }
+
+  /** Returns the block offset for {@link #appendMergedData}, or -1 if no merge is due. */
+  public int findMergeStart(ExtentIndex extents) {
+    Batch batch = getOpenBatch();
+    return extents.findMergeStart(
+        batch.getAddress(), batch.getFirstPageFreeBytes() - DataRecord.HEADER_BYTES);
+  }
+
+  /**
+   * Repeats a replica's last bytes in one record, so that reads skip the many that first held them.
+   */
+  public void appendMergedData(
+      long instanceId, ExtentIndex extents, int blockOffset, List<ByteBuffer> data) {
+    Batch batch = getOpenBatch();
+    int previousOffset = extents.addMergedRecord(batch.startDataRecord());
+    DataRecord.writeHeader(
+        batch.getContent(),
+        DataRecord.APPEND_TYPE,
+        instanceId,
+        blockOffset,
+        extents.getEndOffset() - blockOffset,
+        previousOffset);
     data.forEach(part -> batch.getContent().writeBytes(part.duplicate()));
   }
 
@@ -358,7 +385,8 @@ public final class SegmentedLog {
 
   private void startWrite() {
     writeScheduled = false;
-    if (closedBatches.isEmpty()) {
+    if (closedBatches.isEmpty() && openBatch != null) {
+      openBatch.fillPadding();
       closeBatch();
     }
     Batch batch = closedBatches.peek();

@@ -84,7 +84,10 @@ final class ReplicaRead implements Disk.Task {
           Math.min(
               Math.min(end, fileLength),
               request.workClass == WorkClass.SCRUB ? end : firstCachedChunk);
-      logged = writer.retainLoggedRange(start, end);
+      logged =
+          request.workClass == WorkClass.SCRUB
+              ? writer.retainLoggedRangeForScrub(start, end)
+              : writer.retainLoggedRange(start, end);
       pendingChecksums = content.pendingChecksums;
       buffered = content.buffer.retainRange(Math.max(start, fileEnd), end);
     }

@@ -11,6 +11,7 @@ import io.chainfs.storage.volume.ReplicaFileName;
 import io.chainfs.storage.volume.WorkClass;
 import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,8 @@ final class ReplicaWriter implements SegmentedLog.Observer {
   /** With more bytes that only the log holds, a direct append would wait long for their rewrite. */
   private static final int MAX_LOGGED_BYTES_BEFORE_DIRECT_APPEND = 4 << 20;
 
+  private static final Duration MIN_LOG_SCRUB_AGE = Duration.ofHours(1);
+
   private record Waiter(int length, long notificationCount, CompletableFuture<Void> future) {}
 
   private final EventLoop loop;
@@ -34,6 +37,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
   private final LogResidents residents;
   private final StoredReplica replica;
   private final long instanceId;
+  private final long creationNanos;
   private final ReplicaContent content;
   private final ReplicaBuffer buffer;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(1);
@@ -88,6 +92,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
     this.hasFile = hasFile;
     suspended = replica.getHealth() == StoredReplica.Health.UNAVAILABLE;
     buffer = content.buffer;
+    creationNanos = loop.nanoTime();
     instanceId = replica.getName().instanceId();
     durableLength = content.recordedLength;
   }
@@ -217,6 +222,16 @@ final class ReplicaWriter implements SegmentedLog.Observer {
     }
   }
 
+  @Override
+  public void fillPadding() {
+    int start = log.findMergeStart(content.extents);
+    if (start >= buffer.getStart()) {
+      RetainedRange range = buffer.retainRange(start, content.extents.getEndOffset());
+      log.appendMergedData(instanceId, content.extents, start, range.getViews());
+      range.release();
+    }
+  }
+
   private boolean isSatisfied(Waiter waiter) {
     return durableLength >= waiter.length && receivedNotificationCount >= waiter.notificationCount;
   }
@@ -292,15 +307,17 @@ final class ReplicaWriter implements SegmentedLog.Observer {
 
   /** Drops the cached bytes that the file holds, and optionally those that the log holds. */
   void evictBytes(boolean includeLogged) {
-    boolean all =
-        includeLogged
-            && content.recordedLength == buffer.getEnd()
-            && receivedNotificationCount >= relocationNotificationCount;
+    boolean all = includeLogged && content.recordedLength == buffer.getEnd();
     buffer.discardBefore(
-        Math.max(
-            content.fileLength,
-            all ? roundDownToChunk(content.extents.closeDurableExtents(durableLength)) : 0));
+        Math.max(content.fileLength, all ? roundDownToChunk(closeDurableExtents()) : 0));
     updateState();
+  }
+
+  /** Returns the end of the bytes that the log can serve from now on, or 0. */
+  private int closeDurableExtents() {
+    return receivedNotificationCount >= relocationNotificationCount
+        ? content.extents.closeDurableExtents(durableLength)
+        : 0;
   }
 
   /** Logs again the recorded bytes that the file lacks, which must be in memory. */
@@ -389,8 +406,22 @@ final class ReplicaWriter implements SegmentedLog.Observer {
 
   /** Retains the part of a range that is neither in the file nor in memory, if there is one. */
   @Nullable LogRange retainLoggedRange(int start, int end) {
+    return retainLoggedRange(start, end, buffer.getStart());
+  }
+
+  /**
+   * Includes the cached bytes of an old replica. Those of a young one will be deleted or rewritten
+   * from memory long before the next pass, and reading them would take the disk from the logs.
+   */
+  @Nullable LogRange retainLoggedRangeForScrub(int start, int end) {
+    boolean old = loop.nanoTime() - creationNanos > MIN_LOG_SCRUB_AGE.toNanos();
+    return retainLoggedRange(
+        start, end, Math.max(buffer.getStart(), old ? closeDurableExtents() : 0));
+  }
+
+  private @Nullable LogRange retainLoggedRange(int start, int end, int loggedEnd) {
     int from = Math.max(start, content.fileLength);
-    int to = Math.min(end, buffer.getStart());
+    int to = Math.min(end, loggedEnd);
     return from < to ? log.retainRange(instanceId, content.extents, from, to) : null;
   }
 

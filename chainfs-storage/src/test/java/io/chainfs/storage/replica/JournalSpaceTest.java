@@ -46,6 +46,22 @@ class JournalSpaceTest {
   }
 
   @Test
+  void coldReadOfASparseLogSkipsMostRecordsAndCostsNoWrite() throws Exception {
+    fixture.settings.put("storage.journal.size", "64MiB");
+    fixture.startStore();
+    List<Replica> logs = createLogs(15);
+    long writtenBytes = fixture.getCount("chainfs.storage.journal.written.bytes");
+    appendSeparateBatches(logs, 500);
+    assertThat(fixture.getCount("chainfs.storage.journal.written.bytes") - writtenBytes)
+        .as("a page for each flush and checkpoint")
+        .isLessThan((15 * 500 + 10) * 4096);
+
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(7, 500 * RECORD_BYTES);
+    assertThat(fixture.getCount("chainfs.storage.journal.reads")).isLessThan(500 / 4);
+  }
+
+  @Test
   void journalOfSeveralShardsTakesAtMostHalfOfTheFreeSpace() throws Exception {
     fixture.shardCount = 4;
     fixture.journalDisk.setCapacityBytes(32 * MIB);

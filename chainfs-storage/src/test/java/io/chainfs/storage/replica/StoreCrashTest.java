@@ -29,6 +29,18 @@ class StoreCrashTest {
     runSeeds(StoreCrashTest::crashAndVerify);
   }
 
+  @Test
+  void mergedRecordsSurviveKillsAndPowerLosses() {
+    runSeeds(
+        (fixture, model) -> {
+          model.runLogOperations(fixture.simulation.getRandom().nextInt(200));
+          crashRepeatedly(fixture);
+          fixture.settings.put("storage.journal.size", "1MiB");
+          fixture.openStore();
+          model.verifyRecovery(false);
+        });
+  }
+
   static Stream<Named<UnaryOperator<Disk>>> listPlantedBugs() {
     return Stream.of(
         Named.of("log", DecoratedDisk::delayLogSyncs),

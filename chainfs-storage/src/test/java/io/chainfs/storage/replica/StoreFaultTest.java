@@ -272,6 +272,16 @@ class StoreFaultTest {
   }
 
   @Test
+  void scrubberVerifiesTheLogsCopyOfAnIdleCachedReplica() throws Exception {
+    fixture.createReplica(1, 300, false);
+    fixture.createReplica(2, 300, false);
+    fixture.flipBitOfLoggedBytes(1, 0);
+    simulation.runFor(Duration.ofMinutes(75));
+
+    assertOnlyUnavailable(List.of(1L));
+  }
+
+  @Test
   void scrubberKeepsItsRate() throws Exception {
     fixture.settings.put("storage.scrub.rate", "1MiB");
     fixture.restartAfterPowerLoss();

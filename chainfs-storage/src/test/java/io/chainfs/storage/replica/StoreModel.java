@@ -1,6 +1,7 @@
 package io.chainfs.storage.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** Issues random operations, and records what the store has acknowledged. */
@@ -40,10 +42,31 @@ final class StoreModel {
     random = fixture.simulation.getRandom();
   }
 
+  /** Mostly appends short records to two logs, one batch each, so that records are merged. */
+  void runLogOperations(int count) {
+    for (int index = 0; index < count; index++) {
+      long replicaId = 1L + random.nextInt(2);
+      Replica replica = fixture.getReplica(replicaId);
+      if (replica == null || replica.isSealed() || random.nextInt(10) == 0) {
+        runOperations(1, () -> replicaId);
+        continue;
+      }
+      int length = random.nextInt(1, 1300);
+      assertThatCode(() -> StoreFixture.appendContent(replica, length, false))
+          .doesNotThrowAnyException();
+      replicas.get(replicaId).length += length;
+      fixture.simulation.runFor(Duration.ofNanos(1000L * random.nextInt(1500)));
+    }
+  }
+
   void runOperations(int count) {
+    runOperations(count, () -> 1L + random.nextInt(REPLICA_ID_COUNT));
+  }
+
+  private void runOperations(int count, LongSupplier replicaIds) {
     for (int index = 0; index < count; index++) {
       try {
-        runOperation(1L + random.nextInt(REPLICA_ID_COUNT));
+        runOperation(replicaIds.getAsLong());
       } catch (ChainFsException refusal) {
         assertThat(refusal.getCode())
             .isIn(ErrorCode.NO_SPACE, ErrorCode.DISK_FAILED, ErrorCode.REPLICA_UNKNOWN);
