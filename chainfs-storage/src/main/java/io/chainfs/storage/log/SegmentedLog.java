@@ -124,8 +124,7 @@ public final class SegmentedLog {
 
           @Override
           public boolean hasSmallBatches() {
-            String mode = System.getProperty("chainfs.zeroing", "");
-            return mode.isEmpty() ? meanBatchBytes < Disk.PAGE_BYTES : mode.equals("always");
+            return meanBatchBytes < Disk.PAGE_BYTES;
           }
         };
     segments =
