@@ -3,7 +3,6 @@ package io.chainfs.storage.replica;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.log.LogRange;
-import io.chainfs.storage.log.SegmentedLog;
 import io.chainfs.storage.volume.Volume;
 import io.chainfs.storage.volume.WorkClass;
 import io.chainfs.transport.EventLoop;
@@ -20,14 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Relocator {
   private final EventLoop loop;
-  private final SegmentedLog log;
   private final Volume logVolume;
   private final JournalBudget budget;
   private final Set<ReplicaWriter> loadingWriters = new HashSet<>();
 
-  Relocator(EventLoop loop, SegmentedLog log, Volume logVolume, JournalBudget budget) {
+  Relocator(EventLoop loop, Volume logVolume, JournalBudget budget) {
     this.loop = loop;
-    this.log = log;
     this.logVolume = logVolume;
     this.budget = budget;
   }

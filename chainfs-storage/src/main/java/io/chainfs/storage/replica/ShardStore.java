@@ -110,7 +110,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
             loop,
             log,
             residents,
-            new Relocator(loop, log, logVolume, journalBudget),
+            new Relocator(loop, logVolume, journalBudget),
             journalBudget,
             settings.get(StoreSettings.REWRITE_DELAY));
     reader = new ReplicaReader(loop, allocator, logVolume, storageId);
