@@ -42,7 +42,7 @@ public final class NodeSettings {
       Setting.ofInt(
               "storage.shards",
               "0",
-              "Event loops, each with its own log. Fixed when the node is formatted. 0 selects one for every 3 cores, from 1 to 8.")
+              "Event loops, each with its own log. Fixed when the node is formatted. 0 selects 1 below 8 cores, and otherwise one for every 16 cores, from 2 to 4.")
           .withRange("0", "64");
   public static final Setting<Boolean> WARM_UP =
       Setting.ofBoolean(
@@ -63,10 +63,10 @@ public final class NodeSettings {
   private NodeSettings() {}
 
   /**
-   * A shard keeps up to three threads busy: its loop, its log writer and a reader or writer of
-   * files.
+   * Logs share a synced write only within a shard, and one shard carries 500 of them. Further
+   * shards are for the bulk traffic of a large machine.
    */
   public static int computeDefaultShardCount(int coreCount) {
-    return Math.max(1, Math.min(8, coreCount / 3));
+    return coreCount < 8 ? 1 : Math.max(2, Math.min(4, coreCount / 16));
   }
 }
