@@ -176,6 +176,10 @@ public final class MetadataCommand extends WorkloadCommand {
       if (operations.contains(Operation.ROLL)) {
         progress.println("Measuring bursts of rolling logs");
         List<BackendClient> writers = connectClients(pool, logCount);
+        // Threads that reach an unlinked lambda together each link it, which takes them seconds.
+        new RollWorkload(
+                client, List.of(client), target.runDirectory() + "/first", fileSize, errors)
+            .measureBursts(1);
         report.putReports(
             "roll",
             new RollWorkload(client, writers, target.runDirectory(), fileSize, errors)

@@ -74,6 +74,7 @@ final class RollWorkload {
   }
 
   private Report measureBurst(int burstIndex) throws InterruptedException {
+    Histogram closeLatency = Histograms.createHistogram();
     Histogram rollLatency = Histograms.createHistogram();
     Histogram readLatency = Histograms.createHistogram();
     AtomicInteger pendingCount = new AtomicInteger(outputs.length);
@@ -95,7 +96,10 @@ final class RollWorkload {
           barrier.arriveAndAwaitAdvance();
           try {
             if (index < outputs.length) {
-              measureCall(dueNanos, rollLatency, () -> rollLog(index, burstIndex, pendingCount));
+              measureCall(
+                  dueNanos,
+                  rollLatency,
+                  () -> rollLog(index, burstIndex, pendingCount, closeLatency));
             } else {
               readDuringBurst(index - outputs.length, pendingCount, readLatency);
             }
@@ -106,12 +110,15 @@ final class RollWorkload {
         });
     return new Report()
         .putPercentiles("latency_ms", rollLatency)
+        .putPercentiles("close_latency_ms", closeLatency)
         .putPercentiles("read_latency_ms", readLatency);
   }
 
-  private void rollLog(int index, int burstIndex, AtomicInteger pendingCount) throws IOException {
+  private void rollLog(
+      int index, int burstIndex, AtomicInteger pendingCount, Histogram closeLatency)
+      throws IOException, InterruptedException {
     try {
-      outputs[index].close();
+      measureCall(dueNanos, closeLatency, outputs[index]::close);
       writers.get(index).rename(getLogPath(index), getRolledPath(index, burstIndex));
       createLog(index);
     } finally {
