@@ -41,12 +41,13 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private final RocksDbOptions options;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final PrefetchPool prefetchPool = new PrefetchPool();
+  private final WriteQueue writeQueue = new WriteQueue(this::writeBatch, this::reportFailure);
   private final DigestHistory digests = new DigestHistory();
 
   /** The tables of the last checkpoint, by name, so that each is checksummed only once. */
   private final Map<String, CheckpointFile> knownTables = new HashMap<>();
 
-  /** Keeps the database open during reads for which the event loop does not wait. */
+  /** Keeps the database open during reads and writes for which the event loop does not wait. */
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
 
   private RocksDB database;
@@ -78,8 +79,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    Mutation queued = writeQueue.findMutation(key);
     try {
-      return getDatabase().get(key);
+      return queued == null ? getDatabase().get(key) : queued.value();
     } catch (RocksDBException e) {
       throw toUncheckedException(e);
     }
@@ -87,6 +89,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public void scan(byte[] startKey, byte[] endKey, Visitor visitor) {
+    try {
+      writeQueue.awaitWrites();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     try (Slice upperBound = new Slice(endKey);
         ReadOptions readOptions = new ReadOptions().setIterateUpperBound(upperBound);
         RocksIterator iterator = getDatabase().newIterator(readOptions)) {
@@ -117,21 +124,16 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     if (digest != DigestHistory.NO_DIGEST && appliedIndex > this.appliedIndex) {
       digest = DigestHistory.computeDigest(digest, appliedIndex, mutations);
     }
-    try (WriteBatch batch = new WriteBatch()) {
-      for (Mutation mutation : mutations) {
-        byte[] value = mutation.value();
-        if (value == null) {
-          batch.delete(mutation.key());
-        } else {
-          batch.put(mutation.key(), value);
-        }
-      }
-      batch.put(
-          APPLIED_INDEX_KEY,
-          ByteBuffer.allocate(2 * Long.BYTES).putLong(appliedIndex).putLong(digest).array());
-      getDatabase().write(writeOptions, batch);
-    } catch (RocksDBException e) {
-      throw toUncheckedException(e);
+    checkOpen();
+    List<Mutation> batch = new ArrayList<>(mutations);
+    batch.add(
+        new Mutation(
+            APPLIED_INDEX_KEY,
+            ByteBuffer.allocate(2 * Long.BYTES).putLong(appliedIndex).putLong(digest).array()));
+    try {
+      writeQueue.addBatch(batch);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     digests.recordDigest(appliedIndex, digest);
     this.appliedIndex = appliedIndex;
@@ -177,6 +179,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
    */
   public synchronized List<CheckpointFile> createCheckpoint(Path checkpointDirectory)
       throws IOException {
+    writeQueue.awaitWrites();
     FileUtils.deleteFully(checkpointDirectory);
     try (Checkpoint checkpoint = Checkpoint.create(getDatabase())) {
       checkpoint.createCheckpoint(checkpointDirectory.toString());
@@ -241,6 +244,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   public synchronized void close() {
     closeDatabase();
     prefetchPool.close();
+    writeQueue.close();
     writeOptions.close();
     options.close();
   }
@@ -254,7 +258,27 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     }
   }
 
+  private void writeBatch(List<Mutation> mutations) throws IOException {
+    closeLock.readLock().lock();
+    try (WriteBatch batch = new WriteBatch()) {
+      for (Mutation mutation : mutations) {
+        byte[] value = mutation.value();
+        if (value == null) {
+          batch.delete(mutation.key());
+        } else {
+          batch.put(mutation.key(), value);
+        }
+      }
+      getDatabase().write(writeOptions, batch);
+    } catch (RocksDBException e) {
+      throw toIoException(workingDirectory, e);
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
   private void closeDatabase() {
+    writeQueue.reset();
     closeLock.writeLock().lock();
     try {
       closed = true;
@@ -266,10 +290,14 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   /** A call on a closed handle would crash the JVM. */
   private RocksDB getDatabase() {
+    checkOpen();
+    return database;
+  }
+
+  private void checkOpen() {
     if (closed) {
       throw new IllegalStateException("the store in " + workingDirectory + " is closed");
     }
-    return database;
   }
 
   private static void clearDirectory(Path directory) throws IOException {
