@@ -6,6 +6,7 @@ import io.chainfs.config.Settings;
 import io.chainfs.http.HttpEndpoint;
 import io.chainfs.metadata.audit.AuditLog;
 import io.chainfs.metadata.log.GroupSettings;
+import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.member.GroupMember;
 import io.chainfs.metadata.service.MetadataService;
 import io.chainfs.metadata.status.StatusMonitor;
@@ -23,24 +24,32 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the {@link MetadataService} and the client RPC port on the service's event loop. */
+/** Runs the {@link MetadataService} on the service's event loop, and its RPC port on another. */
 final class ServiceHost implements GroupMember.Service {
   private final Settings settings;
   private final Network network;
+  private final Network clientNetwork;
   private final EventLoop loop;
   private final HttpEndpoint httpEndpoint;
   private final ReloadHandler reloadHandler;
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private @Nullable MetadataService service;
+  private Network.@Nullable Listener listener;
 
   ServiceHost(
-      Settings settings, Network network, HttpEndpoint httpEndpoint, ReloadHandler reloadHandler) {
+      Settings settings,
+      Network network,
+      Network clientNetwork,
+      HttpEndpoint httpEndpoint,
+      ReloadHandler reloadHandler) {
     this.reloadHandler = reloadHandler;
     this.settings = settings;
     this.network = network;
+    this.clientNetwork = clientNetwork;
     this.httpEndpoint = httpEndpoint;
     loop = network.getEventLoop();
   }
@@ -48,7 +57,7 @@ final class ServiceHost implements GroupMember.Service {
   @Override
   public void start(GroupMember member, String clusterId) throws IOException {
     String statusUrl = StatusMonitor.getStatusUrl(settings);
-    RpcServer rpcServer = new RpcServer(loop);
+    RpcServer rpcServer = new RpcServer(clientNetwork.getEventLoop(), loop);
     rpcServer.setCallObserver(AuditLog.createCallObserver(loop));
 
     rpcServer.register(
@@ -91,8 +100,10 @@ final class ServiceHost implements GroupMember.Service {
       closeActions.push(monitor::close);
       monitor.addRoutes(httpEndpoint);
     }
-    closeActions.push(
-        network.listen(settings.get(TransportSettings.LISTEN_ADDRESS), rpcServer::accept)::close);
+    String address = settings.get(TransportSettings.LISTEN_ADDRESS);
+    Tasks.runAndWait(
+        clientNetwork.getEventLoop(),
+        () -> listener = clientNetwork.listen(address, rpcServer::accept));
   }
 
   @Override
@@ -112,6 +123,9 @@ final class ServiceHost implements GroupMember.Service {
 
   /** Thread-safe. */
   CompletableFuture<Void> stop() {
-    return CompletableFuture.runAsync(() -> closeActions.forEach(Runnable::run), loop);
+    return CompletableFuture.runAsync(
+            () -> Optional.ofNullable(listener).ifPresent(Network.Listener::close),
+            clientNetwork.getEventLoop())
+        .thenRunAsync(() -> closeActions.forEach(Runnable::run), loop);
   }
 }

@@ -44,6 +44,10 @@ public final class MetadataService {
   private final CallRelay relay;
   private @Nullable MetadataState state;
   private @Nullable Leadership leadership;
+
+  /** Also read on the loop of the connections. */
+  private volatile String clusterUuid = "";
+
   private boolean closed;
 
   /** Creates a service with the production leader and a secure source for the token key. */
@@ -106,7 +110,7 @@ public final class MetadataService {
     this.dependencies = dependencies;
     this.store = store;
     this.leaderFactory = leaderFactory;
-    rpcServer.setClusterUuid(this::getClusterUuid);
+    rpcServer.setClusterUuid(() -> clusterUuid);
     rpcClient = new RpcClient(network);
     relay =
         new CallRelay(
@@ -132,7 +136,7 @@ public final class MetadataService {
 
   /** Loads the state, which checks its format version, and starts the log. */
   public void start() {
-    state = getState();
+    updateClusterUuid();
     dependencies.log().start(new LogListener());
   }
 
@@ -150,7 +154,10 @@ public final class MetadataService {
 
   /** Returns an empty string until this member has applied the cluster's first log entry. */
   public String getClusterUuid() {
-    return ClusterIdentity.getUuid(getState().getSummary());
+    if (clusterUuid.isEmpty()) {
+      updateClusterUuid();
+    }
+    return clusterUuid;
   }
 
   /** Returns the clock of the retry cache. */
@@ -172,6 +179,10 @@ public final class MetadataService {
                 : leadership.handleCall(method, peer, request);
     rpcServer.register(method, handler);
     relay.registerMethod(method, handler);
+  }
+
+  private void updateClusterUuid() {
+    clusterUuid = ClusterIdentity.getUuid(getState().getSummary());
   }
 
   private MetadataState getState() {
@@ -203,6 +214,9 @@ public final class MetadataService {
       List<CommandResult> results =
           getState()
               .applyEntry(index, entry, leadership == null ? NO_LISTENER : leadership.getLeader());
+      if (clusterUuid.isEmpty()) {
+        updateClusterUuid();
+      }
       dependencies.metrics().recordApply(results.size(), eventLoop.nanoTime() - startNanos);
       if (leadership != null) {
         leadership.completeEntry(entry, results);
@@ -213,6 +227,7 @@ public final class MetadataService {
     public void onLeadershipAcquired() {
       if (!closed) {
         LOG.info("Serving as the leader from appliedIndex={}", getState().getAppliedIndex());
+        updateClusterUuid();
         leadership = new Leadership(dependencies, getState(), leaderFactory);
       }
     }
@@ -226,6 +241,7 @@ public final class MetadataService {
     public void onSnapshotInstalled() {
       endLeadership();
       state = null;
+      clusterUuid = "";
     }
   }
 }

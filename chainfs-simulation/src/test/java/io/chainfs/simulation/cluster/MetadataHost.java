@@ -10,11 +10,13 @@ import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.rpc.RpcServer;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -51,7 +53,8 @@ public final class MetadataHost extends SimulatedHost {
   @Override
   void onStarted() {
     SimulatedProcess process = getProcess();
-    RpcServer server = new RpcServer(process.getEventLoop());
+    Network clientNetwork = process.startThread();
+    RpcServer server = new RpcServer(clientNetwork.getEventLoop(), process.getEventLoop());
     ReplicatedLog log = logGroup.startMember(getAddress(), process);
     MetadataService service =
         new MetadataService(
@@ -68,7 +71,7 @@ public final class MetadataHost extends SimulatedHost {
     server.register(
         GroupMethods.GET_MEMBER_STATUS,
         (peer, request) -> CompletableFuture.completedFuture(describeMember(log, service)));
-    process.listen(getAddress(), server::accept);
+    process.listen(getAddress(), List.of(new Network.Acceptor(clientNetwork, server::accept)));
   }
 
   private MemberStatus describeMember(ReplicatedLog log, MetadataService service) {

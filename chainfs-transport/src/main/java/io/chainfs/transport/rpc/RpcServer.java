@@ -13,11 +13,14 @@ import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Dispatches requests to registered handlers. Confined to one event loop. */
+/** Dispatches requests to registered handlers. Confined to one event loop, or to two as below. */
 public final class RpcServer {
   /** Serves one method. The returned future must complete on the event loop. */
   public interface Handler<Q, R> {
@@ -96,6 +99,7 @@ public final class RpcServer {
 
   private final EventLoop eventLoop;
   private final AttachmentBudget attachmentBudget;
+  private final UnaryOperator<Invocation> dispatcher;
   private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
   private @Nullable CallObserver observer;
   private Supplier<String> clusterUuid = () -> "";
@@ -108,6 +112,19 @@ public final class RpcServer {
   public RpcServer(EventLoop eventLoop, long maxAttachmentBytes) {
     this.eventLoop = eventLoop;
     attachmentBudget = new AttachmentBudget(maxAttachmentBytes);
+    dispatcher = UnaryOperator.identity();
+  }
+
+  /**
+   * Keeps sockets, encryption and message encoding off the handlers' loop. All registrations must
+   * precede the first {@link #accept}, and the observer and the UUID's source must be thread-safe.
+   */
+  public RpcServer(EventLoop connectionLoop, EventLoop handlerLoop) {
+    eventLoop = connectionLoop;
+    attachmentBudget = new AttachmentBudget(Long.MAX_VALUE);
+    Executor requests = new TaskBatcher(connectionLoop, handlerLoop);
+    Executor replies = new TaskBatcher(handlerLoop, connectionLoop);
+    dispatcher = invocation -> () -> invokeOnHandlerLoop(invocation, requests, replies);
   }
 
   public <Q extends MessageLite, R extends MessageLite> void register(
@@ -148,6 +165,31 @@ public final class RpcServer {
   /** Returns the handler of the REQUEST frames of an accepted connection. */
   public ConnectionHandler accept(Connection connection) {
     return new ServerConnection(this, eventLoop, connection, attachmentBudget);
+  }
+
+  CompletableFuture<? extends RpcReply<? extends MessageLite>> startCall(Call call)
+      throws ChainFsException {
+    return dispatcher.apply(call.invocation()).start();
+  }
+
+  private static CompletableFuture<RpcReply<? extends MessageLite>> invokeOnHandlerLoop(
+      Invocation invocation, Executor requests, Executor replies) {
+    CompletableFuture<RpcReply<? extends MessageLite>> result = new CompletableFuture<>();
+    BiConsumer<@Nullable RpcReply<? extends MessageLite>, @Nullable Throwable> replier =
+        (reply, error) ->
+            replies.execute(
+                error == null
+                    ? () -> result.complete(reply)
+                    : () -> result.completeExceptionally(error));
+    requests.execute(
+        () -> {
+          try {
+            invocation.start().whenComplete(replier);
+          } catch (ChainFsException | RuntimeException e) {
+            replier.accept(null, e);
+          }
+        });
+    return result;
   }
 
   String getClusterUuid() {

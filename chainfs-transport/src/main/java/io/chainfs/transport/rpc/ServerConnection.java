@@ -150,8 +150,8 @@ final class ServerConnection implements ConnectionHandler {
     runningAttachmentBytes += call.attachmentBytes();
     runningAttachmentCallCount += call.hasAttachment() ? 1 : 0;
     try {
-      call.invocation()
-          .start()
+      server
+          .startCall(call)
           .whenComplete(eventLoop.guardCallback((reply, error) -> finishCall(call, reply, error)));
     } catch (ChainFsException | RuntimeException e) {
       finishCall(call, null, e);
