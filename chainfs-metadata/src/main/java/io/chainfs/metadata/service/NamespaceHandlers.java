@@ -137,7 +137,7 @@ final class NamespaceHandlers {
                     createCommand(peer, request.getCall())
                         .setCommit(request.toBuilder().clearCall())
                         .build(),
-                    RequestClass.RECOVERY)
+                    request.getCloseFile() ? RequestClass.NAMESPACE : RequestClass.RECOVERY)
                 .thenApply(result -> Empty.getDefaultInstance()));
     registerHandler(
         NamespaceMethods.CREATE_DIRECTORIES,

@@ -25,10 +25,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class ProposalBatcher {
   private static final int MAX_COMMAND_BYTES = 3 << 20;
-  private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+  private static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
-  /** Short entries delay no urgent command, and more of them save the wait for a commit. */
-  private static final int MAX_SHORT_ENTRIES_IN_FLIGHT = 8;
+  /** The additional entries are reserved for urgent commands. */
+  private static final int MAX_URGENT_ENTRIES_IN_FLIGHT = 8;
 
   private static final long MAX_QUEUE_BYTES = 64 << 20;
 
@@ -36,21 +36,18 @@ final class ProposalBatcher {
   private static final Duration MAX_ELAPSED_TIME = Duration.ofMinutes(1);
 
   private record Proposal(
-      Command command, boolean expensive, CompletableFuture<CommandResult> future) {}
+      Command command, ClassQueue queue, CompletableFuture<CommandResult> future) {}
 
   private record Batch(
       long proposalId,
       long startNanos,
       List<Proposal> proposals,
-      CompletableFuture<Void> committed) {
-    boolean isShort() {
-      return proposals.stream().noneMatch(Proposal::expensive);
-    }
-  }
+      CompletableFuture<Void> committed) {}
 
   private static final class ClassQueue {
     final Queue<Proposal> proposals = new ArrayDeque<>();
     long byteCount;
+    int inFlightCount;
   }
 
   private final ServiceDependencies dependencies;
@@ -95,8 +92,7 @@ final class ProposalBatcher {
         || queue.byteCount + commandBytes > MAX_QUEUE_BYTES) {
       return dependencies.metrics().rejectRequest(requestClass);
     }
-    Proposal proposal =
-        new Proposal(command, requestClass.isExpensive(), new CompletableFuture<>());
+    Proposal proposal = new Proposal(command, queue, new CompletableFuture<>());
     queue.proposals.add(proposal);
     queue.byteCount += commandBytes;
     scheduleFlush();
@@ -120,7 +116,9 @@ final class ProposalBatcher {
     batch.committed().complete(null);
     for (int index = 0; index < results.size(); index++) {
       CommandResult result = results.get(index);
-      CompletableFuture<CommandResult> future = batch.proposals().get(index).future();
+      Proposal proposal = batch.proposals().get(index);
+      proposal.queue().inFlightCount--;
+      CompletableFuture<CommandResult> future = proposal.future();
       if (result.hasError()) {
         future.completeExceptionally(new ChainFsException(result.getError()));
       } else {
@@ -158,8 +156,12 @@ final class ProposalBatcher {
 
   private boolean canAppendEntry() {
     return batchesInFlight.size() < MAX_ENTRIES_IN_FLIGHT
-        || (batchesInFlight.size() < MAX_SHORT_ENTRIES_IN_FLIGHT
-            && batchesInFlight.stream().allMatch(Batch::isShort));
+        || (batchesInFlight.size() < MAX_URGENT_ENTRIES_IN_FLIGHT && hasUrgentProposals());
+  }
+
+  private boolean hasUrgentProposals() {
+    return queues.entrySet().stream()
+        .anyMatch(entry -> entry.getKey().isUrgent() && !entry.getValue().proposals.isEmpty());
   }
 
   private List<Proposal> dequeueProposals() {
@@ -171,6 +173,7 @@ final class ProposalBatcher {
       int byteLimit = entryBytes + entry.getKey().byteQuota;
       while (!queue.proposals.isEmpty()
           && proposals.size() < countLimit
+          && queue.inFlightCount < entry.getKey().maxInFlightCount
           && entryBytes < byteLimit) {
         int commandBytes = queue.proposals.element().command().getSerializedSize();
         if (entryBytes + commandBytes > MAX_COMMAND_BYTES) {
@@ -178,6 +181,7 @@ final class ProposalBatcher {
         }
         proposals.add(queue.proposals.remove());
         queue.byteCount -= commandBytes;
+        queue.inFlightCount++;
         entryBytes += commandBytes;
       }
     }

@@ -259,6 +259,25 @@ class MetadataServiceTest {
   }
 
   @Test
+  void pipelineCommitOvertakesABurstOfCloses() {
+    List<OpenWriterResponse> writers =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> simulation.await(createFile("/" + index)))
+            .toList();
+    List<CompletableFuture<Empty>> commits = new ArrayList<>();
+    for (OpenWriterResponse writer : writers) {
+      boolean close = commits.size() < writers.size() - 1;
+      CommitRequest.Builder commit = createCommit(writer.getHandle(), writer.getPipeline(), close);
+      commits.add(
+          channel.mutate(NamespaceMethods.COMMIT, call -> commit.setCall(call).build(), TIMEOUT));
+    }
+
+    simulation.await(commits.get(writers.size() - 1));
+    assertThat(commits.stream().filter(CompletableFuture::isDone).count())
+        .isLessThan(writers.size() / 2);
+  }
+
+  @Test
   void recursiveDeleteIsAnsweredOnlyAfterEveryWriterIsFenced() {
     for (int index = 0; index < 300; index++) {
       commitBlock(simulation.await(createFile("/logs/" + index)), false);
