@@ -147,7 +147,10 @@ class MetadataServerTest {
     startGroup(3);
     fixture.createDirectory("/logged");
     Path survivor = directory.resolve("survivor");
-    copyDirectory(fixture.getDirectory(fixture.awaitLeader()), survivor, path -> true);
+    copyDirectory(
+        fixture.getDirectory(fixture.awaitLeader()),
+        survivor,
+        path -> !path.endsWith("replacement.tmp"));
     stopServers();
 
     restoreGroup(survivor);
