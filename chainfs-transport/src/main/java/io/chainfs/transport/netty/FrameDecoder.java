@@ -14,6 +14,10 @@ final class FrameDecoder {
   static final int LENGTH_BYTES = Integer.BYTES;
 
   private static final int MIN_RESERVATION_BYTES = 4096;
+
+  /** Above a log's largest packet, so that one read can fetch several packets of a shared link. */
+  private static final int MIN_DIRECT_FRAME_BYTES = 80 << 10;
+
   private static final int HTTP_RESPONSE_PREFIX = 0x48545450; // "HTTP"
 
   interface FrameConsumer {
@@ -36,7 +40,9 @@ final class FrameDecoder {
 
   /** Returns a retained buffer for the next socket read, to be passed to {@link #decode}. */
   ByteBuf acquireReadBuffer(SharedReadBuffer sharedBuffer) {
-    return acquireReadBuffer(sharedBuffer, MIN_RESERVATION_BYTES);
+    return partialFrame != null && partialFrame.capacity() >= MIN_DIRECT_FRAME_BYTES
+        ? acquireReadBuffer(sharedBuffer, MIN_RESERVATION_BYTES)
+        : sharedBuffer.acquire();
   }
 
   ByteBuf acquireReadBuffer(SharedReadBuffer sharedBuffer, int minBytes) {

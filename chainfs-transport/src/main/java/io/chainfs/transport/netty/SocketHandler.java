@@ -43,8 +43,11 @@ import org.jspecify.annotations.Nullable;
 final class SocketHandler extends ChannelInboundHandlerAdapter
     implements TlsRecordLayer.PlaintextReceiver {
 
-  /** A read is repeated within an iteration only if it filled its buffer. */
-  private static final int MAX_READS_PER_ITERATION = 4;
+  /**
+   * A read is repeated within an iteration only if it filled its buffer. A link between nodes
+   * carries the packets of many clients' sockets, so it must be able to keep up with all of them.
+   */
+  private static final int MAX_READS_PER_ITERATION = 16;
 
   /** Netty exposes the unwritten bytes only as the distance to this water mark. */
   private static final WriteBufferWaterMark WATER_MARK =
