@@ -20,7 +20,7 @@ public final class MemberTimings {
         | encodeTime(queueNanos);
   }
 
-  /** Returns how long the member has withheld credit because its buffers are full. */
+  /** Returns how long the member has withheld credit, or else its delay under overload. */
   public static long getQueueMicros(long timings, int memberIndex) {
     return decodeTime(timings, memberIndex * MEMBER_BITS);
   }

@@ -32,6 +32,8 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
       TrafficStatistics statistics,
       Consumer<ChainStream> endListener) {}
 
+  private static final int MAX_TICKS_PER_REPORT = 20;
+
   private final Context context;
   private final ActiveReplica active;
   private final StreamAppender appender;
@@ -45,7 +47,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private UpstreamLink upstream;
   private @Nullable ChainLink downstream;
   private Runnable standbyRelease = () -> {};
-  private CreditAllocator.Window window;
+  private CreditWindow window;
   private boolean bulk;
   private boolean ended;
 
@@ -56,7 +58,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private int leavingMemberMask;
   private boolean ackQueued;
   private boolean ticking;
-  private boolean ackedSinceTick;
+  private int stalledTickCount;
   private boolean creditWithheld;
   private long creditWaitStartNanos;
 
@@ -78,7 +80,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     memberIndex = request.getMemberIndex();
     forwarding = !request.getFanOut() && memberIndex + 1 < pipeline.getMembersCount();
     replicatedLength = new ReplicatedLength(request, active);
-    window = context.flowControl().createWindow(request);
+    window = context.flowControl().createWindow(request, this::onAdmitted);
     windowStart = request.getStartLength();
     sendLimit = windowStart + Limits.INITIAL_CREDIT_BYTES;
     highestSendLimit = sendLimit;
@@ -111,7 +113,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     }
     upstream = newUpstream;
     window.release();
-    window = context.flowControl().createWindow(request);
+    window = context.flowControl().createWindow(request, this::onAdmitted);
     attachLinks(request);
     requestAck();
   }
@@ -158,17 +160,19 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
       flushTimer.recordExhaustedCredit();
       creditExhaustedNanos = context.loop().nanoTime();
     }
-    if (window.recordUse(getUnackedBytes())) {
-      requestAck();
-    }
+    window.recordReceipt(appender.getReceivedLength());
     startTicking();
   }
 
   @Override
   public void onAck(long length, long limit, int flags, long timings) {
     // Without new bytes, the ack reports credit or a stall, which the writer must learn at once.
-    if (length == downstreamAckedLength || flags != downstreamFlags) {
-      requestAck();
+    // A change of credit above this member's own limit has no effect upstream.
+    boolean unusedCredit =
+        limit != downstreamSendLimit
+            && Math.min(limit, downstreamSendLimit) >= window.getSendLimit();
+    if ((length == downstreamAckedLength && !unusedCredit) || flags != downstreamFlags) {
+      reportStatus();
     }
     downstreamAckedLength = length;
     downstreamSendLimit = limit;
@@ -193,7 +197,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
 
   @Override
   public void onLivenessChanged() {
-    requestAck();
+    reportStatus();
   }
 
   @Override
@@ -226,7 +230,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     }
     ackedLength = length;
     windowStart = length;
-    ackedSinceTick = true;
+    stalledTickCount = 0;
     active.raiseVisibleLength(length);
     if (memberIndex == 0) {
       replicatedLength.raiseLength(length);
@@ -235,6 +239,9 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     requestAck();
     if (flushTimer.isCompletedBy(length)) {
       context.statistics().recordFlushLatency(flushTimer.finishSample(context.loop().nanoTime()));
+    }
+    if (!ended) {
+      window.recordAck(length);
     }
   }
 
@@ -248,8 +255,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   void writeAck(ByteBuf frame) {
     ackQueued = false;
     setCreditWithheld(!ended && active.getReplica().isSaturated(bulk));
-    sendLimit =
-        Math.min(windowStart + (creditWithheld ? 0 : window.grantBytes()), downstreamSendLimit);
+    sendLimit = Math.min(creditWithheld ? windowStart : window.grantCredit(), downstreamSendLimit);
     highestSendLimit = Math.max(highestSendLimit, sendLimit);
     if (creditExhaustedNanos != 0 && sendLimit > appender.getReceivedLength()) {
       if (memberIndex == 0 && !bulk) {
@@ -271,7 +277,9 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     long timings =
         MemberTimings.prependMember(
             downstreamTimings,
-            creditWithheld ? context.loop().nanoTime() - creditWaitStartNanos : 0,
+            creditWithheld
+                ? context.loop().nanoTime() - creditWaitStartNanos
+                : context.flowControl().getOverloadNanos(),
             appender.getDiskWaitNanos(),
             downstream == null ? 0 : downstream.getRoundTripNanos());
     AckFrames.writeEntry(frame, stamp, ackedLength, sendLimit, flags, timings);
@@ -279,13 +287,12 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
 
   /** Reports a stall, or a smaller window, upstream. Returns whether another tick is needed. */
   boolean onTick() {
-    if (window.expireBacklog(getUnackedBytes()) || !ackedSinceTick) {
+    boolean reportDue = isStallReportDue(stalledTickCount++);
+    if (window.expireAdmission(StreamTicker.INTERVAL.toNanos()) || reportDue) {
       requestAck();
     }
-    ackedSinceTick = false;
     ticking =
-        !ended
-            && (ackedLength < appender.getSyncLength() || creditWithheld || window.isBacklogged());
+        !ended && (ackedLength < appender.getSyncLength() || creditWithheld || window.isAdmitted());
     return ticking;
   }
 
@@ -358,10 +365,37 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     }
   }
 
+  /** A stream that waits for admission learns the status with its credit. */
+  private void reportStatus() {
+    if (!window.isWaiting()) {
+      requestAck();
+    }
+  }
+
+  private void onAdmitted() {
+    flushTimer.recordAdmission(context.loop().nanoTime());
+    requestAck();
+    startTicking();
+  }
+
+  /**
+   * Reports grow rarer as a stall lasts, and only the member that causes it sends the early ones.
+   * Otherwise they alone could occupy an overloaded node.
+   */
+  private boolean isStallReportDue(int tickCount) {
+    if (tickCount >= MAX_TICKS_PER_REPORT) {
+      return tickCount % MAX_TICKS_PER_REPORT == 0;
+    }
+    // True for 1, 2, 3, 4, 6, 8, 12 and 16.
+    return tickCount > 0
+        && tickCount / Integer.lowestOneBit(tickCount) <= 3
+        && (creditWithheld || appender.getDurableLength() < appender.getSyncLength());
+  }
+
   private void startTicking() {
     if (!ticking) {
       ticking = true;
-      ackedSinceTick = false;
+      stalledTickCount = 1;
       context.ticker().addStream(this);
     }
   }

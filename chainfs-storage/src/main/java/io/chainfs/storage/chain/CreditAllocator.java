@@ -1,111 +1,185 @@
 package io.chainfs.storage.chain;
 
-import io.chainfs.protocol.Limits;
 import io.netty.util.collection.LongObjectHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
- * Divides a budget of unacked bytes equally among the clients that are backlogged, and each
- * client's share equally among its backlogged streams. A stream is backlogged while it uses much of
- * its window. All others get a small window that they rarely fill, so they take nothing from the
- * budget.
+ * Divides a budget equally among the backlogged clients, and each client's share equally among its
+ * backlogged streams. Other streams have a small window that they rarely fill.
+ *
+ * <p>A share is never less than a quantum, because small packets would make overload more expensive
+ * per byte. If the budget has fewer quanta than there are backlogged streams, heads admit the
+ * streams in round-robin order of their clients. Other members admit all: if they too held credit
+ * for streams that wait elsewhere, two nodes could wait for each other.
  */
 final class CreditAllocator {
-  /** Smaller packets would make overload more expensive per byte. */
   private static final int MIN_WINDOW_BYTES = 4 << 10;
-
+  private static final int MAX_QUANTUM_BYTES = 32 << 10;
   private static final int MAX_IDLE_WINDOW_BYTES = 64 << 10;
 
-  /** The windows of streams that are not backlogged add up to at most this many budgets. */
+  /** The windows of streams that are not backlogged add up to this many budgets. */
   private static final int OVERCOMMIT_FACTOR = 4;
 
-  private final long budgetBytes;
+  /** The backlogged streams of one client. */
+  private static final class Client {
+    final Set<CreditWindow> waitingWindows = new LinkedHashSet<>();
+    int admittedCount;
+  }
+
+  private final CreditBudget budget;
   private final long maxWindowBytes;
-  private final LongObjectHashMap<Integer> backloggedCountsByClientId = new LongObjectHashMap<>();
+  private final long quantumBytes;
+  private final boolean head;
+  private final LongObjectHashMap<Client> clientsById = new LongObjectHashMap<>();
+
+  /** The clients that have a waiting stream and are below their own limit. */
+  private final Set<Client> readyClients = new LinkedHashSet<>();
 
   private int windowCount;
+  private int admittedCount;
 
-  CreditAllocator(long budgetBytes, long maxWindowBytes) {
-    this.budgetBytes = budgetBytes;
+  CreditAllocator(CreditBudget budget, long maxWindowBytes, boolean head) {
+    this.budget = budget;
     this.maxWindowBytes = maxWindowBytes;
+    this.head = head;
+    quantumBytes =
+        Math.max(MIN_WINDOW_BYTES, Math.min(MAX_QUANTUM_BYTES, budget.getTotalBytes() / 2));
   }
 
-  Window createWindow(long clientId) {
-    windowCount++;
-    return new Window(clientId);
+  CreditBudget getBudget() {
+    return budget;
   }
 
-  private int getBackloggedCount(long clientId) {
-    Integer count = backloggedCountsByClientId.get(clientId);
-    return count == null ? 0 : count;
+  long getOverloadNanos() {
+    if (!readyClients.isEmpty()) {
+      budget.recordOverload();
+    }
+    return budget.getOverloadNanos();
   }
 
-  /** The number of unacked bytes that one stream may have. */
-  final class Window {
-    private final long clientId;
-    private long backlogThresholdBytes = Limits.INITIAL_CREDIT_BYTES / 2;
-    private boolean backlogged;
-    private boolean usedSinceTick;
+  void addWindowCount(int count) {
+    windowCount += count;
+  }
 
-    private Window(long clientId) {
-      this.clientId = clientId;
+  /**
+   * A member's window must not split the quantum that its head grants. A client cannot extend its
+   * share with the windows of streams that are briefly idle.
+   */
+  long getIdleWindowBytes(long clientId) {
+    Client client = clientsById.isEmpty() ? null : clientsById.get(clientId);
+    if (client != null && !client.waitingWindows.isEmpty()) {
+      return MIN_WINDOW_BYTES;
     }
+    long shareBytes = OVERCOMMIT_FACTOR * budget.getTotalBytes() / Math.max(1, windowCount);
+    return Math.max(
+        head ? MIN_WINDOW_BYTES : quantumBytes, Math.min(shareBytes, MAX_IDLE_WINDOW_BYTES));
+  }
 
-    /** Returns whether the stream has just become backlogged, which enlarges its window. */
-    boolean recordUse(long unackedBytes) {
-      if (unackedBytes < backlogThresholdBytes) {
-        return false;
-      }
-      usedSinceTick = true;
-      return setBacklogged(true);
-    }
+  /** Returns the window of an admitted stream. */
+  long getShareBytes(long clientId) {
+    Client client = getClient(clientId);
+    long clientBytes =
+        Math.min(budget.getClientBytes(), budget.getTotalBytes() / clientsById.size());
+    int streamCount = client.admittedCount + client.waitingWindows.size();
+    return Math.max(quantumBytes, Math.min(clientBytes / streamCount, maxWindowBytes));
+  }
 
-    /** Returns whether the stream has stopped being backlogged, which shrinks its window. */
-    boolean expireBacklog(long unackedBytes) {
-      boolean expired = !usedSinceTick && unackedBytes < backlogThresholdBytes;
-      usedSinceTick = false;
-      return expired && setBacklogged(false);
+  /** Admits a stream unless it would overtake another or exceed a limit. */
+  boolean tryAdmit(long clientId) {
+    Client client = clientsById.get(clientId);
+    if (client != null
+        && (!client.waitingWindows.isEmpty() || client.admittedCount >= getClientLimit())) {
+      return false;
     }
+    if (!readyClients.isEmpty() || admittedCount >= getTotalLimit()) {
+      return false;
+    }
+    getClient(clientId).admittedCount++;
+    admittedCount++;
+    budget.setBackloggedClientCount(clientsById.size());
+    return true;
+  }
 
-    boolean isBacklogged() {
-      return backlogged;
-    }
+  /** Returns whether an admitted stream should get no more credit, so that another can. */
+  boolean mustYield(long clientId) {
+    Client client = getClient(clientId);
+    return !readyClients.isEmpty()
+        || !client.waitingWindows.isEmpty()
+        || admittedCount > getTotalLimit()
+        || client.admittedCount > getClientLimit();
+  }
 
-    /** Returns the current size of the window. */
-    long grantBytes() {
-      long shareBytes = budgetBytes;
-      if (!backloggedCountsByClientId.isEmpty()) {
-        shareBytes /=
-            (long) backloggedCountsByClientId.size() * Math.max(1, getBackloggedCount(clientId));
-      }
-      long idleWindowBytes =
-          Math.max(
-              MIN_WINDOW_BYTES,
-              Math.min(
-                  Math.min(shareBytes, MAX_IDLE_WINDOW_BYTES),
-                  OVERCOMMIT_FACTOR * budgetBytes / Math.max(1, windowCount)));
-      backlogThresholdBytes = idleWindowBytes / 2;
-      return backlogged
-          ? Math.max(MIN_WINDOW_BYTES, Math.min(shareBytes, maxWindowBytes))
-          : idleWindowBytes;
-    }
+  /** Returns whether an admitted stream without unacked bytes may keep its share for a while. */
+  boolean hasSpareQuanta() {
+    return admittedCount <= getTotalLimit() - getTotalLimit() / 2;
+  }
 
-    void release() {
-      windowCount--;
-      setBacklogged(false);
-    }
+  void addWaiting(CreditWindow window) {
+    getClient(window.getClientId()).waitingWindows.add(window);
+    updateClient(window.getClientId());
+  }
 
-    private boolean setBacklogged(boolean newBacklogged) {
-      if (backlogged == newBacklogged) {
-        return false;
-      }
-      backlogged = newBacklogged;
-      Integer count = getBackloggedCount(clientId) + (backlogged ? 1 : -1);
-      if (count == 0) {
-        backloggedCountsByClientId.remove(clientId);
-      } else {
-        backloggedCountsByClientId.put(clientId, count);
-      }
-      return true;
+  void removeWaiting(CreditWindow window) {
+    getClient(window.getClientId()).waitingWindows.remove(window);
+    updateClient(window.getClientId());
+  }
+
+  void removeAdmitted(long clientId) {
+    getClient(clientId).admittedCount--;
+    admittedCount--;
+    updateClient(clientId);
+  }
+
+  private void updateClient(long clientId) {
+    Client client = getClient(clientId);
+    updateReadiness(client);
+    if (client.admittedCount == 0 && client.waitingWindows.isEmpty()) {
+      clientsById.remove(clientId);
     }
+    while (!readyClients.isEmpty() && admittedCount < getTotalLimit()) {
+      admitNextStream();
+    }
+    budget.setBackloggedClientCount(clientsById.size());
+  }
+
+  private void admitNextStream() {
+    Client client = readyClients.iterator().next();
+    CreditWindow window = client.waitingWindows.iterator().next();
+    readyClients.remove(client);
+    client.waitingWindows.remove(window);
+    client.admittedCount++;
+    admittedCount++;
+    updateReadiness(client);
+    window.onAdmitted();
+  }
+
+  private void updateReadiness(Client client) {
+    if (!client.waitingWindows.isEmpty() && client.admittedCount < getClientLimit()) {
+      readyClients.add(client);
+    } else {
+      readyClients.remove(client);
+    }
+  }
+
+  private Client getClient(long clientId) {
+    Client client = clientsById.get(clientId);
+    if (client == null) {
+      client = new Client();
+      clientsById.put(clientId, client);
+    }
+    return client;
+  }
+
+  private long getTotalLimit() {
+    return countQuanta(budget.getTotalBytes());
+  }
+
+  private long getClientLimit() {
+    return countQuanta(budget.getClientBytes());
+  }
+
+  private long countQuanta(long byteCount) {
+    return head ? Math.max(1, byteCount / quantumBytes) : Long.MAX_VALUE;
   }
 }

@@ -1,6 +1,8 @@
 package io.chainfs.storage.chain;
 
 import io.chainfs.protocol.message.OpenStream;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -12,17 +14,57 @@ public final class FlowControl {
   private static final long MAX_LOG_WINDOW_BYTES = 1 << 20;
   private static final long MAX_BULK_WINDOW_BYTES = 16 << 20;
 
-  private final CreditAllocator logCredits;
-  private final CreditAllocator bulkCredits;
+  private static final long MIN_LOG_BUDGET_BYTES = 128 << 10;
+  private static final long MIN_BULK_BUDGET_BYTES = 2 << 20;
+
+  private static final Duration LOG_DELAY = Duration.ofMillis(50);
+
+  /** Covers several file syncs. */
+  private static final Duration BULK_DELAY = Duration.ofMillis(500);
+
+  private final CreditAllocator logHeads;
+  private final CreditAllocator logMembers;
+  private final CreditAllocator bulkHeads;
+  private final CreditAllocator bulkMembers;
   private final Set<ChainStream> waitingStreams = new LinkedHashSet<>();
 
-  public FlowControl(long budgetBytes) {
-    logCredits = new CreditAllocator(budgetBytes / LOG_BUDGET_DIVISOR, MAX_LOG_WINDOW_BYTES);
-    bulkCredits = new CreditAllocator(budgetBytes, MAX_BULK_WINDOW_BYTES);
+  /** Half of each budget is for heads, where it also follows the rate of their chains. */
+  public FlowControl(EventLoop loop, long budgetBytes) {
+    long bulkBytes = budgetBytes / 2;
+    long logBytes = bulkBytes / LOG_BUDGET_DIVISOR;
+    var logPolicy =
+        new CreditBudget.Policy(
+            MIN_LOG_BUDGET_BYTES, 2 * MIN_LOG_BUDGET_BYTES, logBytes, LOG_DELAY, Duration.ZERO);
+    var bulkPolicy =
+        new CreditBudget.Policy(
+            MIN_BULK_BUDGET_BYTES, bulkBytes, bulkBytes, BULK_DELAY, BULK_DELAY);
+    logHeads =
+        new CreditAllocator(
+            new CreditBudget(loop::nanoTime, logPolicy), MAX_LOG_WINDOW_BYTES, /* head= */ true);
+    logMembers =
+        new CreditAllocator(
+            CreditBudget.createFixed(logBytes), MAX_LOG_WINDOW_BYTES, /* head= */ false);
+    bulkHeads =
+        new CreditAllocator(
+            new CreditBudget(loop::nanoTime, bulkPolicy), MAX_BULK_WINDOW_BYTES, /* head= */ true);
+    bulkMembers =
+        new CreditAllocator(
+            CreditBudget.createFixed(bulkBytes), MAX_BULK_WINDOW_BYTES, /* head= */ false);
   }
 
-  CreditAllocator.Window createWindow(OpenStream request) {
-    return (request.getBulk() ? bulkCredits : logCredits).createWindow(request.getClientId());
+  CreditWindow createWindow(OpenStream request, Runnable admissionListener) {
+    CreditAllocator heads = request.getBulk() ? bulkHeads : logHeads;
+    CreditAllocator members = request.getBulk() ? bulkMembers : logMembers;
+    return new CreditWindow(
+        request.getMemberIndex() == 0 ? heads : members,
+        request.getClientId(),
+        request.getStartLength(),
+        admissionListener);
+  }
+
+  /** Returns the time that a log's bytes take while this shard is overloaded, and otherwise 0. */
+  long getOverloadNanos() {
+    return logHeads.getOverloadNanos();
   }
 
   void setWaiting(ChainStream stream, boolean waiting) {

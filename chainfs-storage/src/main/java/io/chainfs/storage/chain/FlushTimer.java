@@ -40,6 +40,14 @@ final class FlushTimer {
     creditExhausted = true;
   }
 
+  /** Adds the wait between the last sample's ack and new credit. */
+  void recordAdmission(long nowNanos) {
+    if (!isRunning() && creditWaitNanos > 0) {
+      creditWaitNanos = Math.min(creditWaitNanos + nowNanos - endNanos, MAX_CREDIT_WAIT_NANOS);
+      endNanos = nowNanos;
+    }
+  }
+
   /** Returns the latency in nanoseconds. */
   long finishSample(long nowNanos) {
     long latencyNanos = creditWaitNanos + nowNanos - startNanos;

@@ -7,10 +7,10 @@ import java.util.List;
 
 /** Runs {@link ChainStream#onTick} for the streams that have work, so idle streams cost nothing. */
 final class StreamTicker {
-  private static final Duration INTERVAL = Duration.ofMillis(50);
+  static final Duration INTERVAL = Duration.ofMillis(50);
 
   private final EventLoop loop;
-  private final List<ChainStream> streams = new ArrayList<>();
+  private List<ChainStream> streams = new ArrayList<>();
 
   StreamTicker(EventLoop loop) {
     this.loop = loop;
@@ -24,9 +24,13 @@ final class StreamTicker {
   }
 
   private void runTick() {
-    streams.removeIf(stream -> !stream.onTick());
-    if (!streams.isEmpty()) {
-      loop.schedule(INTERVAL, this::runTick);
+    // One stream's tick can admit another, which then adds itself.
+    List<ChainStream> dueStreams = streams;
+    streams = new ArrayList<>(dueStreams.size());
+    for (ChainStream stream : dueStreams) {
+      if (stream.onTick()) {
+        addStream(stream);
+      }
     }
   }
 }

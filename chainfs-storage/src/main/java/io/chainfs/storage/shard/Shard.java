@@ -65,7 +65,7 @@ public final class Shard {
     rpc = new RpcClient(network);
     links = new LinkMonitor(network);
     replicas = new ReplicaTable(store);
-    flowControl = new FlowControl(environment.transferBufferBytes());
+    flowControl = new FlowControl(loop, environment.transferBufferBytes());
     var copier =
         new ReplicaCopier(
             network, rpc, environment.transferBufferBytes(), environment.repairPacer(), meters);

@@ -31,6 +31,15 @@ class FlushTimerTest {
     assertThat(measureMillis(1, 200, true)).isEqualTo(1200);
   }
 
+  @Test
+  void addsTheWaitForAdmission() {
+    measureMillis(1, 20, true);
+    nowNanos += MILLISECONDS.toNanos(500);
+    timer.recordAdmission(nowNanos);
+
+    assertThat(measureMillis(1, 30, false)).isEqualTo(550);
+  }
+
   private long measureMillis(long idleMillis, long roundTripMillis, boolean creditExhausted) {
     nowNanos += MILLISECONDS.toNanos(idleMillis);
     timer.startSample(++length, nowNanos);

@@ -2,6 +2,7 @@ package io.chainfs.storage.disk;
 
 import io.chainfs.storage.volume.KnownDirectories;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.simulation.BandwidthLimit;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -57,6 +58,7 @@ public final class SimulatedDisk implements Disk {
   private int pendingTaskCount;
   private CompletableFuture<Void> closed;
   private Duration addedLatency = Duration.ZERO;
+  private BandwidthLimit writeBandwidth;
   private boolean writesBlocked;
 
   public SimulatedDisk(String name, long seed) {
@@ -95,16 +97,23 @@ public final class SimulatedDisk implements Disk {
         addedLatency,
         () -> {
           scheduledTasks.remove(task);
+          long previousWrittenBytes = getWrittenBytes();
           IOException error = runTask(task);
           scheduleStep(
               loop,
-              Duration.ZERO,
+              reserveBandwidth(loop, getWrittenBytes() - previousWrittenBytes),
               () -> {
                 pendingTaskCount--;
                 task.complete(error);
                 closeIfIdle();
               });
         });
+  }
+
+  private Duration reserveBandwidth(EventLoop loop, long byteCount) {
+    return writeBandwidth == null || byteCount == 0
+        ? Duration.ZERO
+        : Duration.ofNanos(writeBandwidth.reserveBytes(loop.nanoTime(), byteCount));
   }
 
   private void scheduleStep(EventLoop loop, Duration extraDelay, Runnable step) {
@@ -148,6 +157,7 @@ public final class SimulatedDisk implements Disk {
 
   /** Stops each running task after a random number of operations. Unsynced data stays cached. */
   public void killProcess() {
+    writeBandwidth = null;
     for (Task task : scheduledTasks) {
       directory.operationsUntilCrash = random.nextInt(2 << random.nextInt(5));
       runTask(task);
@@ -228,6 +238,11 @@ public final class SimulatedDisk implements Disk {
 
   public void setCapacityBytes(long capacityBytes) {
     directory.capacityBytes = capacityBytes;
+  }
+
+  /** Limits writes until the process ends. A rate of 0 removes the limit. */
+  public void setWriteBandwidth(long bytesPerSecond) {
+    writeBandwidth = bytesPerSecond == 0 ? null : new BandwidthLimit(bytesPerSecond);
   }
 
   public void setAddedLatency(Duration addedLatency) {

@@ -16,6 +16,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class SimulatedConnection implements Connection {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration KEEPALIVE_TIMEOUT = Duration.ofSeconds(30);
   private static final long MAX_BATCHING_NANOS = 100_000;
+  private static final long MAX_READ_BYTES = 256 << 10;
 
   private final Simulation simulation;
   private final long startNanos;
@@ -35,6 +37,9 @@ final class SimulatedConnection implements Connection {
   private final String serverAddress;
   private final boolean accepted;
   private final Queue<ByteBuf> queuedFrames = new ArrayDeque<>(2);
+
+  /** The input that waits for a loop with limited CPU time. */
+  private final Queue<Segment> unreadSegments = new ArrayDeque<>(0);
 
   /** The requests by call ID, shared by both ends, so that a response can name its request. */
   private final Map<Long, SimulatedFrame> requests;
@@ -203,11 +208,32 @@ final class SimulatedConnection implements Connection {
       sendFin();
       return;
     }
+    SimulatedEventLoop loop = process.getSimulatedEventLoop();
+    if (binding == null && (loop.hasCpuLimit() || !unreadSegments.isEmpty())) {
+      if (unreadSegments.isEmpty()) {
+        loop.scheduleSocketRead(this::readSegments);
+      }
+      unreadSegments.addAll(segments);
+      return;
+    }
     RandomGenerator random = simulation.getNetwork().getRandom();
     long batchingNanos = random.nextInt(8) == 0 ? random.nextLong(MAX_BATCHING_NANOS) : 0;
-    process
-        .getSimulatedEventLoop()
-        .dispatch(() -> handleSegments(segments, binding), batchingNanos);
+    loop.dispatch(() -> handleSegments(segments, binding), batchingNanos);
+  }
+
+  private void readSegments() {
+    List<Segment> segments = new ArrayList<>();
+    long byteCount = 0;
+    while (!unreadSegments.isEmpty() && byteCount < MAX_READ_BYTES) {
+      Segment segment = unreadSegments.remove();
+      segments.add(segment);
+      byteCount += segment.kind() == Kind.DATA ? segment.frame().getBytes().length : 0;
+    }
+    if (!unreadSegments.isEmpty()) {
+      process.getSimulatedEventLoop().scheduleSocketRead(this::readSegments);
+    }
+    process.getSimulatedEventLoop().chargeSystemCall(segments.size(), byteCount);
+    handleSegments(segments, null);
   }
 
   private SimulatedNetwork.Binding completeHandshake() {
@@ -249,6 +275,9 @@ final class SimulatedConnection implements Connection {
 
   private void writeFrames() {
     long delayNanos = output.chooseDelayNanos();
+    if (!queuedFrames.isEmpty()) {
+      process.getSimulatedEventLoop().chargeSystemCall(queuedFrames.size(), queuedBytes);
+    }
     while (!queuedFrames.isEmpty()) {
       ByteBuf buffer = queuedFrames.remove();
       queuedBytes -= buffer.capacity();

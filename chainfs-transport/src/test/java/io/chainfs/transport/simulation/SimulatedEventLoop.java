@@ -16,12 +16,18 @@ final class SimulatedEventLoop implements EventLoop {
 
   private static final long ITERATION_NANOS = 1_000;
 
+  /** As in production, tasks and writes run after this many socket reads. */
+  private static final int MAX_READS_PER_ITERATION = 16;
+
   private final Simulation simulation;
   private final RandomGenerator random;
   private final long originNanos;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
   private final Queue<Runnable> socketWrites = new ArrayDeque<>();
+  private final Queue<Runnable> socketReads = new ArrayDeque<>();
+  private CpuCosts cpuCosts = CpuCosts.NONE;
+  private long busyUntilNanos;
   private long clockOffsetMillis;
   private boolean iterationPending;
   private boolean paused;
@@ -40,6 +46,7 @@ final class SimulatedEventLoop implements EventLoop {
     originNanos = sibling.originNanos;
     clockOffsetMillis = sibling.clockOffsetMillis;
     paused = sibling.paused;
+    cpuCosts = sibling.cpuCosts;
   }
 
   @Override
@@ -85,12 +92,31 @@ final class SimulatedEventLoop implements EventLoop {
    * Runs {@code task} within {@code delayNanos}, in one batch with the input that arrives by then.
    */
   void dispatch(Runnable task, long delayNanos) {
-    if (delayNanos > 0 || iterationPending || !isActive()) {
+    if (delayNanos > 0 || iterationPending || !isActive() || getBusyNanos() > 0) {
       enqueue(tasks, task, delayNanos);
     } else {
       tasks.add(task);
       runIteration();
     }
+  }
+
+  void setCpuCosts(CpuCosts costs) {
+    cpuCosts = costs;
+  }
+
+  boolean hasCpuLimit() {
+    return !cpuCosts.equals(CpuCosts.NONE);
+  }
+
+  /** Queues a read behind those of the other ready sockets. */
+  void scheduleSocketRead(Runnable read) {
+    enqueue(socketReads, read, 0);
+  }
+
+  /** Delays the next iteration by the cost of one read or write. */
+  void chargeSystemCall(int frameCount, long byteCount) {
+    busyUntilNanos =
+        simulation.nanoTime() + getBusyNanos() + cpuCosts.computeNanos(frameCount, byteCount);
   }
 
   void jumpClock(Duration offset) {
@@ -115,6 +141,11 @@ final class SimulatedEventLoop implements EventLoop {
     tasks.clear();
     afterBatchTasks.clear();
     socketWrites.clear();
+    socketReads.clear();
+  }
+
+  private long getBusyNanos() {
+    return Math.max(0, busyUntilNanos - simulation.nanoTime());
   }
 
   private boolean isActive() {
@@ -131,28 +162,30 @@ final class SimulatedEventLoop implements EventLoop {
   private void requestIteration(long delayNanos) {
     if (!iterationPending && isActive()) {
       iterationPending = true;
-      simulation.scheduleNanos(delayNanos, this::runIteration);
+      simulation.scheduleNanos(Math.max(delayNanos, getBusyNanos()), this::runIteration);
     }
   }
 
   private void runIteration() {
     iterationPending = true;
     try {
-      runTasks(tasks);
-      runTasks(afterBatchTasks);
-      runTasks(socketWrites);
+      runTasks(tasks, MAX_TASKS_PER_ITERATION);
+      runTasks(socketReads, MAX_READS_PER_ITERATION);
+      runTasks(afterBatchTasks, MAX_TASKS_PER_ITERATION);
+      runTasks(socketWrites, MAX_TASKS_PER_ITERATION);
     } finally {
       iterationPending = false;
-      if (!tasks.isEmpty() || !afterBatchTasks.isEmpty() || !socketWrites.isEmpty()) {
+      if (!tasks.isEmpty()
+          || !afterBatchTasks.isEmpty()
+          || !socketWrites.isEmpty()
+          || !socketReads.isEmpty()) {
         requestIteration(ITERATION_NANOS);
       }
     }
   }
 
-  private void runTasks(Queue<Runnable> queue) {
-    for (int count = 0;
-        count < MAX_TASKS_PER_ITERATION && isActive() && !queue.isEmpty();
-        count++) {
+  private void runTasks(Queue<Runnable> queue, int maxCount) {
+    for (int count = 0; count < maxCount && isActive() && !queue.isEmpty(); count++) {
       queue.remove().run();
     }
   }

@@ -26,6 +26,8 @@ public final class SimulatedNetwork {
   private static final long MAX_DELAY_NANOS = 300_000;
   private static final long MAX_RETRANSMISSION_NANOS = Duration.ofMillis(200).toNanos();
 
+  private static final int MAX_SEGMENT_BYTES = 1500;
+
   record Binding(SimulatedProcess process, Function<Connection, ConnectionHandler> acceptor) {}
 
   private record Link(String source, String destination) {
@@ -42,6 +44,7 @@ public final class SimulatedNetwork {
   private final Set<String> unpoweredHosts = new HashSet<>();
   private final Map<Link, Integer> blockCounts = new HashMap<>();
   private final Map<Link, Duration> extraDelays = new LinkedHashMap<>();
+  private final Map<String, BandwidthLimit> bandwidthsBySource = new HashMap<>();
   private final Set<SimulatedPipe> stalledPipes = new LinkedHashSet<>();
   private final CRC32C trafficChecksum = new CRC32C();
   private List<Consumer<SimulatedFrame>> interceptors = List.of();
@@ -77,6 +80,16 @@ public final class SimulatedNetwork {
   public void setDelay(String source, String destination, Duration delay) {
     extraDelays.compute(
         new Link(source, destination), (link, previous) -> delay.isZero() ? null : delay);
+  }
+
+  /**
+   * Limits all output of a host together. As with the kernel's fair queue, a frame of one segment
+   * waits only for its own connection. A rate of 0 removes the limit.
+   */
+  public void setBandwidth(String source, long bytesPerSecond) {
+    bandwidthsBySource.compute(
+        source,
+        (host, previous) -> bytesPerSecond == 0 ? null : new BandwidthLimit(bytesPerSecond));
   }
 
   /** Ends all partitions and added delays. */
@@ -128,6 +141,13 @@ public final class SimulatedNetwork {
       }
     }
     return delayNanos;
+  }
+
+  /** Returns the time until the last of the bytes has left {@code source}. */
+  long reserveBandwidth(String source, int byteCount) {
+    BandwidthLimit limit = bandwidthsBySource.get(source);
+    long waitNanos = limit == null ? 0 : limit.reserveBytes(simulation.nanoTime(), byteCount);
+    return byteCount > MAX_SEGMENT_BYTES ? waitNanos : 0;
   }
 
   void bind(String address, List<Binding> shardBindings) {

@@ -47,7 +47,8 @@ final class SimulatedPipe {
 
   void sendData(SimulatedFrame frame, long delayNanos) {
     bytesInTransit += frame.getBytes().length;
-    addSegment(Kind.DATA, frame, delayNanos);
+    addSegment(
+        Kind.DATA, frame, delayNanos + network.reserveBandwidth(source, frame.getBytes().length));
   }
 
   /** Discards a random suffix of the segments: those that had not left the sender's host. */

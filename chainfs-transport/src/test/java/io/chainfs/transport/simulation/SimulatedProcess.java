@@ -137,6 +137,12 @@ public final class SimulatedProcess implements Network {
     threads.forEach(SimulatedProcess::resume);
   }
 
+  /** Makes the socket I/O of each event loop take time, during which its other events wait. */
+  public void setCpuCosts(CpuCosts costs) {
+    eventLoop.setCpuCosts(costs);
+    threads.forEach(thread -> thread.setCpuCosts(costs));
+  }
+
   /** Moves the wall clock. Monotonic time is unaffected. */
   public void jumpClock(Duration offset) {
     eventLoop.jumpClock(offset);

@@ -6,6 +6,7 @@ import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class ChainMonitor {
   private static final int DISK_TIMEOUT_FACTOR = 2;
   private static final int OUTLIER_FACTOR = 4;
+
+  private static final int OVERLOAD_FACTOR = 20;
+  private static final long MAX_OVERLOAD_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** A link has been quiet for at least this long when it is reported as silent. */
   private static final long SILENCE_DETECTION_NANOS = Duration.ofMillis(40).toNanos();
@@ -49,9 +53,20 @@ final class ChainMonitor {
     waitStartNanos = loop.nanoTime();
   }
 
+  /** Returns whether the last ack is too old to describe the members at the start of a wait. */
+  boolean isReportOutdated() {
+    return loop.nanoTime() - waitStartNanos > MAX_OVERLOAD_NANOS;
+  }
+
   void recordProgress() {
     prefixBytes = 0;
     startWait();
+  }
+
+  /** A wait for credit counts only for as long as a member reports that it withholds credit. */
+  void limitCreditWait(IntToLongFunction queueNanos) {
+    long nowNanos = loop.nanoTime();
+    waitStartNanos = nowNanos - Math.min(nowNanos - waitStartNanos, findLongestNanos(queueNanos));
   }
 
   void setSilent(boolean nowSilent) {
@@ -70,7 +85,8 @@ final class ChainMonitor {
    *
    * @param silentMemberIndex the first member that does not answer, or -1
    * @param diskNanos gives a member's running or last wait for durability
-   * @param queueNanos gives the time for which a member has withheld credit
+   * @param queueNanos gives the time for which a member has withheld credit, or else its delay
+   *     under overload
    */
   @Nullable ChainFault findSuspicion(
       long timeoutNanos,
@@ -79,7 +95,7 @@ final class ChainMonitor {
       IntToLongFunction diskNanos,
       IntToLongFunction queueNanos) {
     long waitNanos = getWaitNanos();
-    if (waitNanos < timeoutNanos) {
+    if (waitNanos < timeoutNanos + computeOverloadNanos(queueNanos, silentMemberIndex >= 0)) {
       return null;
     }
     if (silentMemberIndex >= 0) {
@@ -125,6 +141,25 @@ final class ChainMonitor {
     long nowNanos = loop.nanoTime();
     return Math.min(
         nowNanos - waitStartNanos, silent ? nowNanos - silenceStartNanos : Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the time by which overload extends the timeout. A member with a stalled disk also
+   * reports a queue, so one report counts only against silence, which makes the later reports
+   * outdated.
+   */
+  private static long computeOverloadNanos(IntToLongFunction queueNanos, boolean silent) {
+    int reportCount = 0;
+    for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+      reportCount += queueNanos.applyAsLong(index) > 0 ? 1 : 0;
+    }
+    return silent || reportCount > 1
+        ? Math.min(MAX_OVERLOAD_NANOS, OVERLOAD_FACTOR * findLongestNanos(queueNanos))
+        : 0;
+  }
+
+  private static long findLongestNanos(IntToLongFunction memberNanos) {
+    return IntStream.range(0, Limits.REPLICA_COUNT).mapToLong(memberNanos).max().orElseThrow();
   }
 
   /** Returns the mask of the member whose time is far above that of both others, or 0. */

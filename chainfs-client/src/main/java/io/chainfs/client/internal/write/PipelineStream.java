@@ -93,6 +93,9 @@ final class PipelineStream implements StreamLinks.Listener {
       if (sentLength == length && syncLength >= flushLength) {
         return;
       }
+      if (monitor.isReportOutdated()) {
+        links.discardTimings();
+      }
       monitor.startWait();
     }
     requestedLength = length;
@@ -149,6 +152,9 @@ final class PipelineStream implements StreamLinks.Listener {
   public void onStatusChanged() {
     long length = links.getAckedLength();
     delayed = length == ackedLength;
+    if (ackedLength == sentLength && isAwaitingAck() && links.findSilentMember() < 0) {
+      monitor.limitCreditWait(links::getQueueNanos);
+    }
     watchSilence();
     if (!delayed && (length > sentLength || length < Math.max(startLength, ackedLength))) {
       onFailure(
@@ -187,8 +193,13 @@ final class PipelineStream implements StreamLinks.Listener {
     file.advance();
   }
 
+  /** Pings for thousands of logs that only wait for credit would deepen the head's overload. */
   @Override
-  public boolean isAwaitingAck() {
+  public boolean expectsAnswer() {
+    return bulk ? isAwaitingAck() : ackedLength < syncLength;
+  }
+
+  private boolean isAwaitingAck() {
     return ackedLength < syncLength || sentLength < requestedLength;
   }
 

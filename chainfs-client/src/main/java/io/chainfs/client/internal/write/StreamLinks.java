@@ -24,7 +24,8 @@ final class StreamLinks {
     /** {@code memberIndex} is the member at fault, or -1. */
     void onFailure(int memberIndex, ChainFsException error);
 
-    boolean isAwaitingAck();
+    /** Returns whether the links must be watched for silence. */
+    boolean expectsAnswer();
   }
 
   private final ChainLinkPool pool;
@@ -110,6 +111,12 @@ final class StreamLinks {
     return AckFrames.getSilentMember(getFlags());
   }
 
+  void discardTimings() {
+    for (Member member : members) {
+      member.timings = 0;
+    }
+  }
+
   long getDiskNanos(int memberIndex) {
     Member reporter = getReporter(memberIndex);
     return 1000 * MemberTimings.getDiskMicros(reporter.timings, memberIndex - reporter.index);
@@ -155,7 +162,7 @@ final class StreamLinks {
 
     @Override
     public boolean isAwaitingAck() {
-      return listener.isAwaitingAck();
+      return listener.expectsAnswer();
     }
 
     @Override
