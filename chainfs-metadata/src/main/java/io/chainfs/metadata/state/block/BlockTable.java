@@ -16,10 +16,10 @@ import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.message.ReplicaReport;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The block records. Every change passes through here and updates all derived indexes. */
@@ -76,7 +76,7 @@ public final class BlockTable {
   }
 
   public List<Long> listOpenReplicaIds(long storageId) {
-    return List.copyOf(getOpenReplicaIds(storageId));
+    return getOpenReplicaIds(storageId).stream().sorted().toList();
   }
 
   public ReplicaRecord createReplica(long storageId, ReplicaState state) {
@@ -180,7 +180,7 @@ public final class BlockTable {
   }
 
   private Set<Long> getOpenReplicaIds(long storageId) {
-    return openReplicaIds.computeIfAbsent(storageId, unused -> new TreeSet<>());
+    return openReplicaIds.computeIfAbsent(storageId, unused -> new HashSet<>());
   }
 
   private static int getPriority(BlockRecord block) {

@@ -1,7 +1,5 @@
 package io.chainfs.metadata.state.store;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.message.QueueBounds;
 import java.util.List;
@@ -22,8 +20,7 @@ public final class DurableQueue<M extends MessageLite> {
   }
 
   public QueueBounds getBounds() {
-    return requireNonNullElse(
-        records.get(Table.QUEUE_BOUNDS, boundsKey), QueueBounds.getDefaultInstance());
+    return records.getOrDefault(Table.QUEUE_BOUNDS, boundsKey, QueueBounds.getDefaultInstance());
   }
 
   public long getSize() {

@@ -67,6 +67,15 @@ public final class RecordStore {
     return value;
   }
 
+  /** Caches an absent record too, so all reads of this table must use this method. */
+  <M extends MessageLite> M getOrDefault(Table<M> table, Key key, M defaultValue) {
+    M value = get(table, key);
+    if (value == null && parallelReadSink == null) {
+      cacheValue(key, defaultValue);
+    }
+    return value == null ? defaultValue : value;
+  }
+
   /** Runs lookups as {@link KeyValueStore#prefetch} does. They bypass the cache. */
   public void readInParallel(List<Runnable> lookups) {
     runLookups(lookups, (key, value) -> {});
