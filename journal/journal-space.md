@@ -62,6 +62,8 @@ because it had rewritten 95% into files. A dense log has no padding, and still c
 
 A page of 32 KiB was four objects. It is now an index into arrays. With 500 logs for 28 s, a class histogram counted 209,000 live objects
 and 13.2 MB before, and 137,000 and 10.6 MB after. The index already had only arrays. What remains grows with replicas, not bytes.
+On the quiet machine, `TAILED 4 500 14 60` with `-Xmn192m` has one young collection per run. It took 7.0, 12.1 and 8.7 ms before, and 5.6, 6.4 and 5.3 ms after,
+with 32 cores. Device bytes stayed at 1.22 to 1.23 per byte; 14 s is too short to judge that.
 
 The rewrite exposed a bug of a00744f: after a partial eviction, bytes that were loaded for a relocation could overlap the first page, and
 appeared twice in the relocated record. `ReplicaBufferTest` fails on the old class. No run of a whole store has shown it.
