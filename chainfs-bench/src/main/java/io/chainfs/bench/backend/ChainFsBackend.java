@@ -51,6 +51,7 @@ final class ChainFsBackend implements Backend {
             recovery.blamedAddress(),
             recovery.cause(),
             recovery.planned(),
+            recovery.continued(),
             recovery.attemptCount(),
             List.of(
                 recovery.detection(),

@@ -32,6 +32,14 @@ public final class ClientPool implements Closeable {
     return connected;
   }
 
+  /** Counts the pipelines that the clients allocated but did not use. */
+  public long countWastedReplacements() {
+    return clients.stream()
+        .flatMap(client -> client.findChainFsClient().stream())
+        .mapToLong(client -> client.getMetrics().wastedReplacementCount())
+        .sum();
+  }
+
   @Override
   public void close() throws IOException {
     Tasks.closeAll(clients);

@@ -104,6 +104,7 @@ final class LocalWriterGroup implements WriterGroup {
       writer.awaitStop(drainDeadline);
     }
     result.recoveries.addAll(backend.listRecoveries());
+    result.wastedReplacementCount = clients.countWastedReplacements();
     result.rollCount = roller.join().awaitRolls();
     Tasks.runParallel(
         "verify",

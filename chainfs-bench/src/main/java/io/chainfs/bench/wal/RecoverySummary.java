@@ -20,7 +20,8 @@ import org.HdrHistogram.Histogram;
 final class RecoverySummary {
   private RecoverySummary() {}
 
-  static Report createReport(List<RecoveryEvent> recoveries, List<FaultEvent> faults) {
+  static Report createReport(WalResult result, List<FaultEvent> faults) {
+    List<RecoveryEvent> recoveries = result.recoveries;
     List<RecoveryEvent> planned = recoveries.stream().filter(RecoveryEvent::planned).toList();
     Set<String> blamedWithoutFault = collectBlamedAddresses(recoveries);
     faults.forEach(
@@ -29,6 +30,8 @@ final class RecoverySummary {
         new Report()
             .put("count", recoveries.size())
             .put("planned_count", planned.size())
+            .put("added_block_count", recoveries.stream().filter(RecoveryEvent::continued).count())
+            .put("wasted_replacement_count", result.wastedReplacementCount)
             .put("evicted_node_count", collectBlamedAddresses(planned).size())
             .putStrings("blamed_without_fault", blamedWithoutFault)
             .putStrings("causes_without_fault", countCauses(recoveries, blamedWithoutFault));

@@ -179,7 +179,7 @@ public final class WalBenchmark {
     streams.addRatesTo(report, window);
     return report
         .putReports("faults", createFaultReports(events, seconds))
-        .put("recoveries", RecoverySummary.createReport(result.recoveries, events))
+        .put("recoveries", RecoverySummary.createReport(result, events))
         .put("rolled_logs", result.rollCount)
         .put("verified_bytes", result.verifiedBytes)
         .putErrors(result.errors);

@@ -28,6 +28,7 @@ final class WalResult implements Serializable {
   long recordCount;
   long byteCount;
   long rollCount;
+  long wastedReplacementCount;
   long verifiedBytes;
 
   WalResult(Duration duration) {
@@ -48,6 +49,7 @@ final class WalResult implements Serializable {
     flushCount += other.flushCount;
     recordCount += other.recordCount;
     byteCount += other.byteCount;
+    wastedReplacementCount += other.wastedReplacementCount;
     rollCount += other.rollCount;
     verifiedBytes += other.verifiedBytes;
   }
