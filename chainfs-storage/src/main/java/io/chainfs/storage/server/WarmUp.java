@@ -5,7 +5,9 @@ import io.chainfs.config.Settings;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.storage.chain.AccessControl;
 import io.chainfs.storage.chain.RepairPacer;
@@ -16,9 +18,11 @@ import io.chainfs.storage.shard.RequestRouter;
 import io.chainfs.storage.shard.Shard;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
+import io.chainfs.transport.TrafficClass;
 import io.chainfs.transport.chain.ChainLinkPool;
 import io.chainfs.transport.netty.NettyTransport;
 import io.chainfs.transport.netty.PortReservations;
+import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -47,8 +51,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs three shards on temporary directories and loopback ports, and writes through them, while the
- * node replays its log. The JVM has then loaded, linked and compiled what flushes, block boundaries
- * and recoveries run. See journal/node-shards.md.
+ * node replays its log. The JVM has then loaded, linked and compiled what flushes, block
+ * boundaries, rolls and recoveries run. See journal/node-shards.md.
  */
 final class WarmUp implements Shard.Listener {
   private static final Logger logger = LoggerFactory.getLogger(WarmUp.class);
@@ -87,7 +91,7 @@ final class WarmUp implements Shard.Listener {
         task -> new Thread(task, "warm-up").start());
   }
 
-  /** Returns the number of bytes that all three shards have acked. */
+  /** Returns the number of bytes that all three shards have acked, and that were read back. */
   static long runWorkload(Settings settings, Duration stepTimeout) throws IOException {
     Path directory = Files.createTempDirectory(DIRECTORY_PREFIX);
     try (PortReservations ports = new PortReservations();
@@ -203,11 +207,42 @@ final class WarmUp implements Shard.Listener {
 
   private CompletableFuture<Long> writeBlocks() {
     ChainLinkPool links = new ChainLinkPool(network);
+    RpcClient rpc = new RpcClient(network);
     return IntStream.rangeClosed(1, BLOCK_COUNT)
-        .mapToObj(blockId -> WarmUpWriter.writeBlock(links, nodes, blockId))
+        .mapToObj(
+            blockId ->
+                WarmUpWriter.writeBlock(links, nodes, blockId)
+                    .thenCompose(length -> retireBlock(rpc, blockId, length)))
         .reduce(
             CompletableFuture.completedFuture(0L),
             (first, second) -> first.thenCombine(second, Long::sum));
+  }
+
+  /** Reads and deletes the head's replica, as follows the roll of a log. Returns the bytes read. */
+  private CompletableFuture<Long> retireBlock(RpcClient rpc, long blockId, long length) {
+    long replicaId = WarmUpWriter.getHeadReplicaId(blockId);
+    ReadReplicaRequest request =
+        ReadReplicaRequest.newBuilder()
+            .setBlockId(blockId)
+            .setReplicaId(replicaId)
+            .setLength((int) length)
+            .build();
+    return rpc.callWithAttachment(
+            nodes.get(0).getAddress(),
+            TrafficClass.BULK,
+            StorageMethods.READ_REPLICA,
+            request,
+            stepTimeout)
+        .thenCompose(
+            reply -> {
+              long readBytes = reply.attachment().readableBytes();
+              reply.attachment().release();
+              return shards
+                  .get(0)
+                  .getStore()
+                  .deleteReplica(replicaId)
+                  .thenApply(deleted -> readBytes);
+            });
   }
 
   private void closeShard(Shard shard) {

@@ -41,6 +41,10 @@ final class WarmUpWriter implements ChainLink.StreamListener {
         OpenStream.newBuilder().setPipeline(pipeline).setStartLength(startLength).build(), this);
   }
 
+  static long getHeadReplicaId(long blockId) {
+    return (Limits.REPLICA_COUNT + 1) * blockId;
+  }
+
   /** Writes half of a block, replaces its tail, and writes the rest. Completes with its length. */
   static CompletableFuture<Long> writeBlock(
       ChainLinkPool links, List<ReplicaLocation> nodes, long blockId) {
@@ -49,7 +53,7 @@ final class WarmUpWriter implements ChainLink.StreamListener {
             .setBlockId(blockId)
             .setStamp(2 * blockId)
             .setCapacity(Limits.MAX_BLOCK_BYTES);
-    long replicaId = (nodes.size() + 1) * blockId;
+    long replicaId = getHeadReplicaId(blockId);
     for (ReplicaLocation node : nodes) {
       pipeline.addMembers(node.toBuilder().setReplicaId(replicaId++));
     }
