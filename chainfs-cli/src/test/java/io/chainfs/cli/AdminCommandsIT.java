@@ -75,7 +75,9 @@ class AdminCommandsIT {
 
       assertThat(runner.expectJson("admin", "maintenance").findValuesAsText("address"))
           .containsExactly(address);
-      assertThat(client.getBlockLocations("/maintained").get(0).addresses())
+      output.write('y');
+      output.flush();
+      assertThat(client.getBlockLocations("/maintained", 1, 1).get(0).addresses())
           .doesNotContain(address);
       assertThat(
               runner.expectJson("admin", "maintenance", "--cancel", address).get("state").asText())

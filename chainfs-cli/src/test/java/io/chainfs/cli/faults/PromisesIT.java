@@ -2,6 +2,7 @@ package io.chainfs.cli.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
@@ -34,6 +35,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One scenario on real processes for each promise. */
 @Timeout(180)
@@ -142,8 +145,10 @@ class PromisesIT {
     assertThat(file.verifyContent()).as("length on the replica that was behind").isEqualTo(length);
   }
 
-  @Test
-  void p5FlushStallsUntilThirdNodeReturns() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"copy", "next-block"})
+  void p5FlushStallsUntilThirdNodeReturns(String logRecovery) throws Exception {
+    int lastBlockIndex = reconnectWriter(logRecovery);
     ChainFsOutputStream output = file.createAndFlush(700);
     List<LocalNode> chain = file.listHolders(CLUSTER, 0);
     LocalNode spare = findSpareNode(chain);
@@ -155,15 +160,18 @@ class PromisesIT {
 
     CLUSTER.getCluster().startNode(spare);
     assertThat(flush.get()).isEqualTo(1600);
-    assertThat(file.listHolders(CLUSTER, 0))
+    assertThat(file.listHolders(CLUSTER, lastBlockIndex))
         .containsExactlyInAnyOrder(chain.get(0), chain.get(1), spare);
+    awaitReplacement(chain.get(2));
     chain.get(0).kill();
     chain.get(1).kill();
     assertThat(file.verifyContent(otherClient)).isEqualTo(1600);
   }
 
-  @Test
-  void p6StaleReplicaIsNotServedCountedOrTrusted() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"copy", "next-block"})
+  void p6StaleReplicaIsNotServedCountedOrTrusted(String logRecovery) throws IOException {
+    int lastBlockIndex = reconnectWriter(logRecovery);
     ChainFsOutputStream output = file.createAndFlush(700);
     ReplicaLocation staleReplica = file.locateBlock(0).getReplicas(0);
     LocalNode staleNode = CLUSTER.getNodeByAddress(staleReplica.getAddress());
@@ -171,7 +179,8 @@ class PromisesIT {
     file.writeBytes(output, 900);
     output.flush();
     output.abort();
-    List<LocalNode> chain = file.listHolders(CLUSTER, 0);
+    awaitReplacement(staleNode);
+    List<LocalNode> chain = file.listHolders(CLUSTER, lastBlockIndex);
     for (LocalNode node : chain) {
       node.kill();
     }
@@ -231,6 +240,23 @@ class PromisesIT {
                         oldLeader.getAddress(), NamespaceMethods.GET_STATUS, request, RPC_TIMEOUT))
         .as("a read from the deposed leader")
         .isInstanceOf(ChainFsException.class);
+  }
+
+  /** Returns the index of the block in which the writer continues after one failure. */
+  private int reconnectWriter(String logRecovery) throws IOException {
+    client.close();
+    client =
+        TestFile.connectClient(
+            CLUSTER.getCluster(), Map.of("client.write.log.recovery", logRecovery));
+    file = new TestFile(client);
+    return logRecovery.equals("copy") ? 0 : 1;
+  }
+
+  /** The first block of a continued log gets its third copy after the flush has returned. */
+  private void awaitReplacement(LocalNode lostNode) {
+    await()
+        .atMost(RPC_TIMEOUT)
+        .untilAsserted(() -> assertThat(file.listHolders(CLUSTER, 0)).doesNotContain(lostNode));
   }
 
   private static LocalNode findSpareNode(List<LocalNode> chain) {

@@ -3,9 +3,11 @@ package io.chainfs.client.internal.write;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.SuspectLink;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,10 +26,18 @@ final class SuspectList {
    *
    * @param silent whether the member is suspected only because its link is silent
    */
-  private record Suspect(long storageId, @Nullable SuspectLink link, boolean silent) {}
+  private record Suspect(long storageId, @Nullable SuspectLink link, boolean silent) {
+    /** Returns 0 for the writer, and without a link. */
+    long getUpstreamId() {
+      return link == null ? 0 : link.getUpstreamStorageId();
+    }
+  }
 
   private final EventLoop loop;
   private final Map<Suspect, Long> expiryNanosBySuspect = new LinkedHashMap<>();
+
+  /** The suspects whose link's upstream end has not been in a working chain since. */
+  private final Set<Suspect> unexplainedSuspects = new HashSet<>();
 
   SuspectList(EventLoop loop) {
     this.loop = loop;
@@ -35,6 +45,7 @@ final class SuspectList {
 
   void addFault(ChainFault fault) {
     for (Suspect suspect : listSuspects(fault)) {
+      unexplainedSuspects.add(suspect);
       expiryNanosBySuspect.remove(suspect);
       expiryNanosBySuspect.put(suspect, loop.nanoTime() + RETENTION.toNanos());
       if (expiryNanosBySuspect.size() > MAX_ENTRIES) {
@@ -45,12 +56,11 @@ final class SuspectList {
 
   /** Clears the members of a chain that has acked. */
   void removeMembers(Pipeline pipeline) {
-    expiryNanosBySuspect
-        .keySet()
-        .removeIf(
-            suspect ->
-                pipeline.getMembersList().stream()
-                    .anyMatch(member -> member.getStorageId() == suspect.storageId()));
+    for (ReplicaLocation member : pipeline.getMembersList()) {
+      long storageId = member.getStorageId();
+      expiryNanosBySuspect.keySet().removeIf(suspect -> suspect.storageId() == storageId);
+      unexplainedSuspects.removeIf(suspect -> suspect.getUpstreamId() == storageId);
+    }
   }
 
   /**
@@ -62,20 +72,23 @@ final class SuspectList {
     long nowNanos = loop.nanoTime();
     expiryNanosBySuspect.values().removeIf(expiryNanos -> expiryNanos - nowNanos < 0);
     Set<Suspect> suspects = new LinkedHashSet<>(expiryNanosBySuspect.keySet());
+    unexplainedSuspects.retainAll(suspects);
+    Set<Suspect> evidence = new HashSet<>(unexplainedSuspects);
     if (suspicion != null) {
       suspects.addAll(listSuspects(suspicion));
+      evidence.addAll(listSuspects(suspicion));
     }
     List<SuspectLink> links =
         suspects.stream().flatMap(suspect -> Stream.ofNullable(suspect.link())).distinct().toList();
     Set<Long> storageIds = new LinkedHashSet<>();
     for (Suspect suspect : suspects) {
-      long upstreamId = suspect.link() == null ? 0 : suspect.link().getUpstreamStorageId();
+      long upstreamId = suspect.getUpstreamId();
       boolean upstreamAtFault =
           upstreamId != 0
-              && countLinks(suspects, suspect.silent(), upstreamId)
+              && countLinks(evidence, suspect.silent(), upstreamId)
                   > Math.max(
                       Limits.REPLICA_COUNT - 1,
-                      countLinks(suspects, suspect.silent(), suspect.storageId()));
+                      countLinks(evidence, suspect.silent(), suspect.storageId()));
       if (upstreamAtFault) {
         storageIds.add(upstreamId);
       }
