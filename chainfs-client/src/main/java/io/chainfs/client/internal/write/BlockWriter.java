@@ -163,7 +163,8 @@ final class BlockWriter {
     } else {
       sendPackets(length, lengthFinal);
       if (next.hasPipeline()) {
-        timeout.recordReplacement(next.getPipeline(), getAckedBlockBytes());
+        timeout.recordReplacement(
+            getStream().getPipeline(), next.getPipeline(), getAckedBlockBytes());
       }
       ChainFault fault = getStream().findFault(timeout.getNanos(getAckedBlockBytes()));
       if (fault != null || next.hasPipeline()) {
@@ -208,7 +209,9 @@ final class BlockWriter {
                   .formatted(previousBlockId, committed.getBlockId())));
       return;
     }
-    timeout.recordReplacement(pipeline, getAckedBlockBytes());
+    if (stream != null) {
+      timeout.recordReplacement(stream.getPipeline(), pipeline, getAckedBlockBytes());
+    }
     stream = nextStream == null ? createStream(pipeline) : nextStream;
     stream.setBlockStart(isContinuation(pipeline) ? ackedLength : blockStart);
     nextStream = null;
@@ -241,6 +244,7 @@ final class BlockWriter {
     }
     ackedLength = streamLength;
     failures.clear();
+    timeout.recordProgress();
     if (recovery != null) {
       recovery.finish(committed, context.loop().nanoTime()).ifPresent(file::reportRecovery);
       recovery = null;

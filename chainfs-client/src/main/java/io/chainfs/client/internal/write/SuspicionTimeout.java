@@ -9,6 +9,7 @@ import java.time.Duration;
  */
 final class SuspicionTimeout {
   private static final int LONG_TIMEOUT_FACTOR = 20;
+  private static final long NANOS_PER_BACKOFF_MILLI = Duration.ofMillis(4).toNanos();
   private static final int BURST_COUNT = 4;
   private static final long REFILL_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -16,8 +17,8 @@ final class SuspicionTimeout {
   private final WriteDemand demand;
   private final FailureHistory failures;
 
-  /** Whether the last replacement needed a copy, as all do below feature level 3. */
-  private boolean copyExpected;
+  /** Whether the current wait has had a replacement that was not worth an early change. */
+  private boolean declined;
 
   /** The time at which the whole burst is available again. */
   private long refillEndNanos;
@@ -33,14 +34,23 @@ final class SuspicionTimeout {
   long getNanos(long ackedBytes) {
     boolean early =
         !demand.bulk
-            && (ackedBytes == 0 || (context.options().continuations() && !copyExpected))
+            && !declined
+            && (ackedBytes == 0 || context.options().continuations())
             && refillEndNanos - context.loop().nanoTime() <= (BURST_COUNT - 1) * REFILL_NANOS;
     return context.options().ackTimeout().toNanos() * (early ? 1 : LONG_TIMEOUT_FACTOR)
-        + failures.getBackoffMillis() * 4_000_000L;
+        + failures.getBackoffMillis() * NANOS_PER_BACKOFF_MILLI;
   }
 
-  void recordReplacement(Pipeline pipeline, long ackedBytes) {
-    copyExpected = ackedBytes > 0 && pipeline.getContinuedBlockId() == 0;
+  /** A replacement may need a copy, as below feature level 3, or only reorder the members. */
+  void recordReplacement(Pipeline current, Pipeline replacement, long ackedBytes) {
+    declined =
+        (ackedBytes > 0 && replacement.getContinuedBlockId() == 0)
+            || current.getMembersList().stream()
+                .allMatch(member -> ChainFault.containsNode(replacement.getMembersList(), member));
+  }
+
+  void recordProgress() {
+    declined = false;
   }
 
   /** Takes a suspicion of the committed chain, whether or not that was changed. */
