@@ -2,10 +2,12 @@ package io.chainfs.metadata.scale;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
@@ -49,6 +51,7 @@ final class SimulatedNode {
   private final NavigableMap<Long, ReplicaReport> addedReplicas = new TreeMap<>();
   private Authority witnessedHistory = Authority.getDefaultInstance();
   private int copyCount;
+  private boolean registered;
   private boolean stopped;
 
   SimulatedNode(
@@ -78,13 +81,18 @@ final class SimulatedNode {
   }
 
   CompletableFuture<?> registerNewBoot() {
+    registered = false;
     registration.setBootId(network.getEventLoop().getRandom().nextLong(2, Long.MAX_VALUE));
     return metadata
         .call(
             MembershipMethods.REGISTER_NODE,
             registration.setLoad(describeLoad()).build(),
             CALL_TIMEOUT)
-        .thenAccept(response -> witnessedHistory = response.getAuthority());
+        .thenAccept(
+            response -> {
+              witnessedHistory = response.getAuthority();
+              registered = true;
+            });
   }
 
   long getStorageId() {
@@ -113,7 +121,13 @@ final class SimulatedNode {
   private RpcServer createServer() {
     CompletableFuture<Empty> empty = completedFuture(Empty.getDefaultInstance());
     RpcServer server = new RpcServer(network.getEventLoop());
-    server.register(StorageMethods.CHECK_READY, (peer, request) -> empty);
+    server.register(
+        StorageMethods.CHECK_READY,
+        (peer, request) ->
+            registered
+                ? empty
+                : CompletableFuture.failedFuture(
+                    new ChainFsException(ErrorCode.UNAVAILABLE, "the node is not registered")));
     server.register(
         StorageMethods.GET_WITNESSED_HISTORY, (peer, request) -> completedFuture(witnessedHistory));
     server.register(

@@ -14,6 +14,8 @@ import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
+import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.RenameRequest;
@@ -89,6 +91,25 @@ class RollingUpgradeTest {
     assertThat(leaderContext.getView().getSummary().getDirectoryCount())
         .isEqualTo(directoryCount)
         .isGreaterThan(1000);
+  }
+
+  @Test
+  void moveToTheTrashEndsTheLeaseBeforeTheUpgradeIsFinalized() throws IOException {
+    restartMembers(ADDRESSES, NEW_RELEASE);
+    simulation.await(
+        channel.mutate(
+            NamespaceMethods.CREATE,
+            call -> CreateRequest.newBuilder().setCall(call).setPath("/log").build(),
+            TIMEOUT));
+    simulation.await(
+        channel.mutate(
+            NamespaceMethods.DELETE,
+            call ->
+                DeleteRequest.newBuilder().setCall(call).setPath("/log").setUseTrash(true).build(),
+            TIMEOUT));
+
+    assertThat(leaderContext.getView().getSummary().getFormatVersion()).isEqualTo(2);
+    assertThat(leaderContext.getView().getOpenFiles()).isEmpty();
   }
 
   @Test
