@@ -41,3 +41,9 @@ Its stamp and the committed length prove nothing, because flushes do not reach m
 the recorded sequence" is wrong too: registration raises the old disk's sequence by 2^32, so the old disk
 passes from then on and the intact one fails. Each invalid replica therefore stores the range between the
 recorded sequence and that raise. Only a journal inside it continues the history that acknowledged the bytes.
+
+## Export
+
+The first export used the ordinary read call with a token from the leader. Its test failed on the last block of an open log: a
+node withholds the open replicas that the metadata does not know. Administrators now have a storage call that reads any stored
+replica. The export keeps the longest replica of each block, because all replicas of a block are prefixes of one writer's bytes.

@@ -1,0 +1,67 @@
+# Bursts of rolling logs
+
+**Problem.** When 2,000 logs close, rename and create at the same moment, each was reported to wait 1.1 to 1.9 s, and small
+reads 400 ms. The goal was 400 ms for the slowest and a read p99 of 50 ms. `bench metadata --operations roll` now measures it.
+Its logs are otherwise idle, and it shows a smaller problem than was reported: 0.4 to 1.5 s on 0.2.0.
+
+## Floor
+
+| Limit | For 6,000 operations |
+|---|---|
+| Three dependent commits of about 4 ms and one chain write, with batches of any size | About 15 ms |
+| 256 commands in flight, at 4 to 6 ms per commit | 95 to 140 ms |
+| The service loop of 0.2.0, at over 100 µs of CPU time per command until it is compiled | Over 600 ms |
+
+The loop's CPU time is the limit. The window is chosen to stay just clear of it, because a chain change waits behind the window.
+
+## Changes
+
+The shares are diagnostics: CPU profiles of the leader's loop over 12 bursts and their setup, on an overloaded host. The profile is
+flat beyond these rows. The changes were timed only together.
+
+| Change | Share before | After |
+|---|---|---|
+| Sockets, TLS and message encoding run on a second loop, with one wake-up per batch in each direction | 21% | 4% of the smaller total |
+| RocksDB is written by another thread. Reads see the queued mutations; scans and checkpoints wait for them. | 13% | 4% |
+| Absent queues are cached, and a node's open replicas are hashed | 6% | Not profiled again |
+| A close leaves the queue of pipeline commits, and each class has its own limit of commands in flight | None | In the simulator, a commit sent after 999 closes returns before half of them |
+
+Before, one background command in flight cut the window from eight entries to two.
+
+## Results
+
+A quiet 32-core virtual machine with one disk, 12 storage nodes, 3 members, no TLS, a new cluster for each run, and the same
+driver for both sides. Three alternating runs; each cell is the range over runs and bursts.
+
+| | Slowest roll, ms | Read p99, ms | Leader's loop, CPU s |
+|---|---|---|---|
+| Before the first two and the last change, bursts 2 to 4 | 369–1,507 | 38–309 | 13.5–18.0 for 8 bursts |
+| After them | 330–569 | 24–57 | 9.2–9.7 |
+| Before, bursts 7 and 8 | 326–578 | 24–48 | |
+| After | 234–334 | 21–35 | |
+| 0.2.0, bursts 1 and 2 | 506–1,450 | 71–713 | 8.2–10.7 for 6 bursts |
+| c0a8915, with the other changes of 0.3.0 | 655–938 | 72–196 | 6.0–6.7 |
+| 0.2.0, bursts 3 to 6 | 395–1,114, median 537 | 34–83 | |
+| c0a8915 | 303–606, median 353 | 28–324, median 39 | |
+
+The goal is met in most bursts from the third on: 10 of 12 for each figure. The first two bursts of a new cluster miss it, while
+the leader's compiler threads use more CPU time than its loop. The first comparison lost up to 210 s of CPU time to its host in one run
+of the earlier commit.
+
+Creates of 1 KiB by 64 threads, for 8 s after those bursts: 3,079 to 3,363 per second on 0.2.0, and 2,841 to 3,438 now. The loop's
+CPU time fell from 7.1–7.7 s to 4.3–4.6 s, but the rate did not rise, so the loop was not its limit. No run was long enough to
+finish compilation. The latency of a single commit was not measured; a call has two more thread handoffs, and no longer waits for RocksDB.
+
+## Wrong guess
+
+The first burst took 9 to 15 s on both commits, which looked like cold storage nodes. Wall-clock profiles showed idle servers.
+The driver's 2,000 threads had reached one unlinked lambda together and waited for the JVM's locks. The benchmark now rolls one log first.
+
+## Not built
+
+- **Cluster management on its own thread.** Its jobs read the state synchronously and rely on seeing their own proposals applied,
+  so they need a snapshot of the store and copies of the node and lease tables for each entry. Placement would add two handoffs to
+  each chain change. With 400 simulated nodes and a million files on the overloaded host, these jobs took 7% of a core when idle, 9%
+  under writes and 13% during a repair. In the bursts they were 15% of the loop's time, idle periods included.
+- **A warm-up of the state machine.** Applying is half of the loop's time, and Ratis, the storage nodes and the client would stay cold.
+- **Appending on the Raft loop.** The append is 12% of the loop's time, mostly for the small entries outside bursts, and moving it adds a handoff.
