@@ -13,6 +13,7 @@ import io.chainfs.metadata.leader.health.MembershipService;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.health.RegistrationWait;
 import io.chainfs.metadata.leader.lease.DeletedBlockFencer;
 import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
@@ -101,6 +102,11 @@ final class ClusterLeader implements Leader {
   @Override
   public List<ReplicaLocation> chooseSpares(Pipeline pipeline, boolean bulk) {
     return planner.chooseSpares(pipeline, bulk);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitStorageNodes() {
+    return RegistrationWait.start(runtime, registry);
   }
 
   @Override

@@ -31,7 +31,7 @@ public final class GroupSettings {
       Setting.ofSize(
               "metadata.snapshot.log.size",
               "32MiB",
-              "Log growth that triggers a snapshot. Bounds the replay after a restart.")
+              "Log growth that triggers a snapshot and a purge. Bounds the replay after a restart.")
           .withRange("4KiB", "4GiB");
 
   public static final List<Setting<?>> ALL =

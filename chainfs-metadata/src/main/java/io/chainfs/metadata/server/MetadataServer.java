@@ -127,7 +127,8 @@ public final class MetadataServer implements AutoCloseable {
 
   private boolean isReady() {
     GroupMember current = member;
-    if (current == null) {
+    ServiceHost host = serviceHost;
+    if (current == null || host == null || !host.isListening()) {
       return false;
     }
     MemberStatus status = current.getStatus();

@@ -38,7 +38,7 @@ final class ServiceHost implements GroupMember.Service {
   private final ReloadHandler reloadHandler;
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private @Nullable MetadataService service;
-  private Network.@Nullable Listener listener;
+  private volatile @Nullable ClientPort port;
 
   ServiceHost(
       Settings settings,
@@ -103,7 +103,8 @@ final class ServiceHost implements GroupMember.Service {
     String address = settings.get(TransportSettings.LISTEN_ADDRESS);
     Tasks.runAndWait(
         clientNetwork.getEventLoop(),
-        () -> listener = clientNetwork.listen(address, rpcServer::accept));
+        () ->
+            port = new ClientPort(clientNetwork, address, rpcServer, () -> !member.isCatchingUp()));
   }
 
   @Override
@@ -122,9 +123,15 @@ final class ServiceHost implements GroupMember.Service {
   }
 
   /** Thread-safe. */
+  boolean isListening() {
+    ClientPort current = port;
+    return current != null && current.isOpen();
+  }
+
+  /** Thread-safe. */
   CompletableFuture<Void> stop() {
     return CompletableFuture.runAsync(
-            () -> Optional.ofNullable(listener).ifPresent(Network.Listener::close),
+            () -> Optional.ofNullable(port).ifPresent(ClientPort::close),
             clientNetwork.getEventLoop())
         .thenRunAsync(() -> closeActions.forEach(Runnable::run), loop);
   }

@@ -36,6 +36,11 @@ public interface Leader extends StateListener {
       @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
       throws ChainFsException;
 
+  /** Completes once the storage nodes that this leader can expect have reported to it. */
+  default CompletableFuture<Void> awaitStorageNodes() {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Returns the value of {@code Pipeline.spares}. */
   List<ReplicaLocation> chooseSpares(Pipeline pipeline, boolean bulk);
 

@@ -21,13 +21,20 @@ final class Leadership {
   private final PendingFutures pendingCalls = new PendingFutures();
   private boolean closed;
 
-  Leadership(ServiceDependencies dependencies, MetadataState state, Leader.Factory leaderFactory) {
+  /** {@code afterOutage} tells that the group has had no leader since this member started. */
+  Leadership(
+      ServiceDependencies dependencies,
+      MetadataState state,
+      Leader.Factory leaderFactory,
+      boolean afterOutage) {
     this.dependencies = dependencies;
     context = new LeadershipContext(dependencies, state);
     leader = leaderFactory.startLeader(context);
     reclaimDriver = new ReclaimDriver(context, state);
     WriterFencer fencer = new WriterFencer(context, state, leader);
-    new NamespaceHandlers(context, state, leader, fencer).registerHandlers();
+    CompletableFuture<Void> nodesReady =
+        afterOutage ? leader.awaitStorageNodes() : CompletableFuture.completedFuture(null);
+    new NamespaceHandlers(context, state, leader, fencer).registerHandlers(nodesReady);
     maintenance = new NamespaceMaintenance(context, state.getReader(), fencer);
     UpgradeHandler upgrades = new UpgradeHandler(context, dependencies.features());
     context.register(GroupMethods.UPGRADE, (peer, request) -> upgrades.handleUpgrade(request));

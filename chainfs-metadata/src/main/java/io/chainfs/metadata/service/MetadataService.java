@@ -48,6 +48,7 @@ public final class MetadataService {
   /** Also read on the loop of the connections. */
   private volatile String clusterUuid = "";
 
+  private boolean leaderSeen;
   private boolean closed;
 
   /** Creates a service with the production leader and a secure source for the token key. */
@@ -210,6 +211,7 @@ public final class MetadataService {
     public void applyEntry(long index, ByteString bytes) {
       EventLoop eventLoop = dependencies.network().getEventLoop();
       long startNanos = eventLoop.nanoTime();
+      leaderSeen = leaderSeen || !dependencies.log().getLeaderAddress().isEmpty();
       LogEntry entry = MetadataState.parseEntry(index, bytes);
       List<CommandResult> results =
           getState()
@@ -228,7 +230,8 @@ public final class MetadataService {
       if (!closed) {
         LOG.info("Serving as the leader from appliedIndex={}", getState().getAppliedIndex());
         updateClusterUuid();
-        leadership = new Leadership(dependencies, getState(), leaderFactory);
+        leadership = new Leadership(dependencies, getState(), leaderFactory, !leaderSeen);
+        leaderSeen = true;
       }
     }
 

@@ -103,7 +103,8 @@ final class NamespaceHandlers {
         NamespaceMethods.LOCATE_BLOCKS);
   }
 
-  void registerHandlers() {
+  /** Pipeline allocations wait for {@code nodesReady}. */
+  void registerHandlers(CompletableFuture<Void> nodesReady) {
     registerHandler(
         NamespaceMethods.CREATE,
         (peer, request) ->
@@ -126,7 +127,9 @@ final class NamespaceHandlers {
                 createCommand(peer, request.getCall())
                     .setDiscard(request.toBuilder().clearCall())));
     registerHandler(NamespaceMethods.APPEND, this::appendFile);
-    registerHandler(NamespaceMethods.ALLOCATE_PIPELINE, this::allocatePipeline);
+    registerHandler(
+        NamespaceMethods.ALLOCATE_PIPELINE,
+        (peer, request) -> nodesReady.thenCompose(ready -> allocatePipeline(peer, request)));
     registerHandler(NamespaceMethods.RECORD_VISIBLE_LENGTH, this::recordVisibleLength);
     registerHandler(NamespaceMethods.DELETE, this::deletePath);
     registerHandler(

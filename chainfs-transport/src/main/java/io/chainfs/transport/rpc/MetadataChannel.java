@@ -14,6 +14,7 @@ import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,7 @@ public final class MetadataChannel {
   /** Between the pings for a long poll, and between the attempts to leave a relay. */
   private static final Duration PING_INTERVAL = Duration.ofSeconds(1);
 
+  private static final Duration MAX_RELAY_TIME = Duration.ofSeconds(5);
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
 
@@ -68,7 +70,10 @@ public final class MetadataChannel {
   private boolean pingPending;
   private String responseAddress = "";
   private long responseNanos;
-  private long leaderSearchNanos;
+
+  /** When a relayed response next starts a search for the leader. */
+  private OptionalLong leaderSearchNanos = OptionalLong.empty();
+
   private boolean closed;
 
   /**
@@ -95,7 +100,7 @@ public final class MetadataChannel {
     this.pinnedNetwork = pinnedNetwork;
     this.eventLoop = eventLoop;
     this.rpcClient = rpcClient;
-    leaderSearchNanos = eventLoop.nanoTime() - PING_INTERVAL.toNanos();
+
     this.members = new MemberSelector(eventLoop, addresses);
   }
 
@@ -300,8 +305,15 @@ public final class MetadataChannel {
     contacted = true;
     responseAddress = address;
     responseNanos = eventLoop.nanoTime();
-    if (members.isRelaying() && responseNanos - leaderSearchNanos >= PING_INTERVAL.toNanos()) {
-      leaderSearchNanos = responseNanos;
+    if (!members.isRelaying()) {
+      leaderSearchNanos = OptionalLong.empty();
+    } else if (leaderSearchNanos.isEmpty()) {
+      // Thousands of handshakes would delay a new leader's answers to the relayed calls.
+      long delayNanos =
+          pinnedNetwork == null ? 0 : eventLoop.getRandom().nextLong(MAX_RELAY_TIME.toNanos());
+      leaderSearchNanos = OptionalLong.of(responseNanos + delayNanos);
+    } else if (responseNanos - leaderSearchNanos.getAsLong() >= 0) {
+      leaderSearchNanos = OptionalLong.of(responseNanos + PING_INTERVAL.toNanos());
       requestStatus(address, PING_INTERVAL)
           .thenAccept(status -> selectLeaderIfReachable(status.getLeaderAddress()));
     }
@@ -478,10 +490,12 @@ public final class MetadataChannel {
 
     /** Stays short for the duration of an election, and grows in an overload or a long outage. */
     private long chooseBackoffNanos(ErrorCode code, long elapsedNanos) {
+      // Storage nodes are few, and must register before a restarted group's clients can write.
+      long outageBackoffNanos = pinnedNetwork == null ? 0 : elapsedNanos / 10;
       long limitNanos =
           code == ErrorCode.OVERLOADED
               ? MAX_BACKOFF_NANOS
-              : Math.min(MAX_BACKOFF_NANOS, Math.max(ELECTION_BACKOFF_NANOS, elapsedNanos / 20));
+              : Math.min(MAX_BACKOFF_NANOS, Math.max(ELECTION_BACKOFF_NANOS, outageBackoffNanos));
       long backoffNanos = Math.min(limitNanos, MIN_BACKOFF_NANOS << Math.min(attemptCount, 10));
       return eventLoop.getRandom().nextLong(backoffNanos / 2, backoffNanos);
     }

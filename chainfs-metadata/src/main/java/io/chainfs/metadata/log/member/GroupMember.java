@@ -142,6 +142,14 @@ public final class GroupMember implements AutoCloseable {
     return status.build();
   }
 
+  /** Returns whether this restarted member is about to have a leader and the current state. */
+  public boolean isCatchingUp() {
+    MemberStatus status = getStatus();
+    return !context.directory().getClusterUuid().isEmpty()
+        && !lifecycle.hasWaitedForPeers()
+        && (status.getLeaderAddress().isEmpty() || log.getAppliedTerm() < status.getTerm());
+  }
+
   /** Completes on the service's event loop, once the new configuration is committed. */
   public CompletableFuture<Empty> replaceMember(ReplaceMemberRequest request)
       throws ChainFsException {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -50,6 +51,7 @@ final class MemberLifecycle {
   private final CountDownLatch stopRequested = new CountDownLatch(1);
   private volatile @Nullable Supplier<PeerState> peerStateSource;
   private String waitReason = "";
+  private final AtomicLong waitCount = new AtomicLong();
 
   /** Whether the current incarnation has become a voter. */
   private boolean promoted;
@@ -80,6 +82,11 @@ final class MemberLifecycle {
     } catch (IllegalStateException e) {
       throw new ChainFsException(ErrorCode.UNAVAILABLE, "the member's log was just closed", e);
     }
+  }
+
+  /** Returns whether the start has waited for other members for about a second. Thread-safe. */
+  boolean hasWaitedForPeers() {
+    return waitCount.get() * POLL_INTERVAL_MILLIS >= 1000;
   }
 
   /** Returns the identity of an unformatted directory, or null if the member is stopped first. */
@@ -218,6 +225,8 @@ final class MemberLifecycle {
 
   private @Nullable String serve(RaftNode node, NodeMaintenance maintenance)
       throws IOException, InterruptedException {
+    ElectionStarter elections =
+        new ElectionStarter(context.peerClient(), node, () -> describeNode(node, List.of()));
     while (waitForNextPoll()) {
       synchronized (node) {
         throwStoreFailure();
@@ -245,6 +254,7 @@ final class MemberLifecycle {
         } else if (!promoted && rejoinCall.isDone()) {
           requestPromotion(node);
         }
+        elections.advanceRound();
         maintenance.runOnce();
       }
     }
@@ -303,6 +313,7 @@ final class MemberLifecycle {
         .setCommittedTerm(committed.getTerm())
         .setLastIndex(last.getIndex())
         .setLastTerm(last.getTerm())
+        .setLeaderSilent(node.isLeaderSilent())
         .putAllAcknowledgedIndexes(node.getAcknowledgedIndexes())
         .addAllWitnessAddresses(witnessAddresses)
         .build();
@@ -311,6 +322,7 @@ final class MemberLifecycle {
   /** Returns false after a stop request. */
   private boolean waitFor(String reason) throws InterruptedException {
     logWait(reason);
+    waitCount.incrementAndGet();
     return waitForNextPoll();
   }
 

@@ -26,8 +26,12 @@ final class NodeMaintenance {
   private static final long WITNESS_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long SYNC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Bounds the replay of small entries that do much work, such as reclamation and repair. */
-  private static final long SNAPSHOT_APPLY_NANOS = TimeUnit.SECONDS.toNanos(3);
+  // A restart replays the log with cold code, which takes several times as long as applying it did.
+  private static final long MAX_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long TARGET_REPLAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Bounds the cost of the snapshots that keep the replay at {@link #TARGET_REPLAY_NANOS}. */
+  private static final long SNAPSHOT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final MemberContext context;
   private final RatisLog log;
@@ -37,7 +41,12 @@ final class NodeMaintenance {
   private final long snapshotThresholdBytes;
   private volatile List<String> witnessAddresses;
   private long witnessRefreshNanos = System.nanoTime();
-  private long bytesAtSnapshot;
+  private long snapshotNanos = System.nanoTime();
+
+  /** The snapshot at which the log last reached its size limit. Later entries are retained. */
+  private long purgeableIndex;
+
+  private long bytesAtPurge;
   private long applyNanosAtSnapshot;
   private long syncedIndex;
   private long syncProgressNanos = System.nanoTime();
@@ -50,7 +59,8 @@ final class NodeMaintenance {
         new DivergenceCheck(context.peerClient(), context.directory().getStore(), node);
     log = context.log();
     snapshotThresholdBytes = context.settings().get(GroupSettings.SNAPSHOT_LOG_SIZE);
-    bytesAtSnapshot = log.getAppliedBytes();
+    purgeableIndex = node.getSnapshots().getLatest().getIndex();
+    bytesAtPurge = log.getAppliedBytes();
     applyNanosAtSnapshot = log.getApplyNanos();
     witnessAddresses = sampleWitnesses();
     recordClusterUuid();
@@ -68,12 +78,14 @@ final class NodeMaintenance {
     if (node.isLeaderOfTerm(log.getResignedTerm())) {
       node.transferLeadership();
     }
+    boolean logFull = log.getAppliedBytes() - bytesAtPurge >= snapshotThresholdBytes;
     // A restarted member knows only the witnesses that its latest snapshot names.
-    if (refreshWitnesses()
-        || log.getAppliedBytes() - bytesAtSnapshot >= snapshotThresholdBytes
-        || log.getApplyNanos() - applyNanosAtSnapshot >= SNAPSHOT_APPLY_NANOS) {
+    if (refreshWitnesses() || logFull || isReplayTooLong()) {
+      bytesAtPurge = logFull ? log.getAppliedBytes() : bytesAtPurge;
       createSnapshot();
-      node.purgeLog(scrubber.getSnapshotIndex());
+      // Frequent snapshots must not make a follower that was briefly down need a transfer.
+      node.purgeLog(scrubber.getSnapshotIndex(), logFull ? purgeableIndex : 0);
+      purgeableIndex = logFull ? node.getSnapshots().getLatest().getIndex() : purgeableIndex;
     }
     recordClusterUuid();
     scrubber.verifyNextChunk();
@@ -82,9 +94,15 @@ final class NodeMaintenance {
   }
 
   void createSnapshot() throws IOException {
-    bytesAtSnapshot = log.getAppliedBytes();
+    snapshotNanos = System.nanoTime();
     applyNanosAtSnapshot = log.getApplyNanos();
     node.createSnapshot();
+  }
+
+  private boolean isReplayTooLong() {
+    boolean recent = System.nanoTime() - snapshotNanos < SNAPSHOT_INTERVAL_NANOS;
+    return log.getApplyNanos() - applyNanosAtSnapshot
+        >= (recent ? MAX_REPLAY_NANOS : TARGET_REPLAY_NANOS);
   }
 
   private void recordClusterUuid() throws IOException {

@@ -22,6 +22,8 @@ public final class PeerRequestHandler {
   private final SnapshotReceiver snapshotReceiver;
   private long lastLeaderTerm;
   private long lastCallId;
+  private volatile boolean appending;
+  private volatile long lastAppendNanos = System.nanoTime();
 
   PeerRequestHandler(RaftNode node, LogDirectorySyncer directorySyncer) {
     this.node = node;
@@ -39,7 +41,23 @@ public final class PeerRequestHandler {
     return reply;
   }
 
+  /** Returns the time since the last request of a leader was handled. Thread-safe. */
+  long getSilenceNanos() {
+    return appending ? 0 : System.nanoTime() - lastAppendNanos;
+  }
+
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    appending = true;
+    try {
+      return appendDurably(request);
+    } finally {
+      lastAppendNanos = System.nanoTime();
+      appending = false;
+    }
+  }
+
+  private AppendEntriesReplyProto appendDurably(AppendEntriesRequestProto request)
       throws IOException {
     node.getGate().checkLeader(request.getLeaderTerm());
     checkOrder(request.getLeaderTerm(), request.getServerRequest().getCallId());

@@ -23,7 +23,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -253,6 +256,35 @@ public final class RaftNode implements AutoCloseable {
     return getInfo().isLeader() && getInfo().isLeaderReady() && getInfo().getCurrentTerm() == term;
   }
 
+  /** Returns whether this follower has not heard from its leader for an election timeout. */
+  public boolean isLeaderSilent() {
+    return requestHandler.getSilenceNanos()
+            >= context.settings().get(GroupSettings.ELECTION_TIMEOUT).toNanos()
+        && getInfo().isFollower()
+        && getInfo().getLeaderId() != null
+        && isVoting();
+  }
+
+  /** Starts an election without a pre-vote, as if the leader had transferred its role. */
+  public void startElection() throws IOException {
+    RaftPeerId leaderId = getInfo().getLeaderId();
+    if (leaderId == null) {
+      return;
+    }
+    getServer()
+        .startLeaderElection(
+            StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(
+                    RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(leaderId.toByteString())
+                        .setReplyId(getServer().getId().toByteString())
+                        .setRaftGroupId(
+                            RaftGroupIdProto.newBuilder()
+                                .setId(IncarnationFiles.GROUP_ID.toByteString())))
+                .setLeaderLastEntry(getLastPosition().toProto())
+                .build());
+  }
+
   public long getLastIndex() {
     return Math.max(
         instance.division().getRaftLog().getNextIndex() - 1, snapshots.getLatest().getIndex());
@@ -367,13 +399,16 @@ public final class RaftNode implements AutoCloseable {
     }
   }
 
-  /** Deletes old snapshots and log segments, except those that a reachable follower still needs. */
-  public void purgeLog(long scrubbedSnapshotIndex) throws IOException {
+  /**
+   * Deletes old snapshots, and log segments up to {@code maxIndex} that no reachable follower
+   * needs.
+   */
+  public void purgeLog(long scrubbedSnapshotIndex, long maxIndex) throws IOException {
     List<Long> retainedIndexes = new ArrayList<>(List.of(scrubbedSnapshotIndex));
     transport
         .getRunningAppenders()
         .forEach(appender -> retainedIndexes.add(appender.getSendingSnapshotIndex()));
-    long oldestSnapshotIndex = snapshots.deleteOldSnapshots(retainedIndexes);
+    long unusedIndex = Math.min(maxIndex, snapshots.deleteOldSnapshots(retainedIndexes));
     long requiredIndex =
         transport.getRunningAppenders().stream()
             .mapToLong(FollowerAppender::getRequiredIndex)
@@ -385,7 +420,7 @@ public final class RaftNode implements AutoCloseable {
     // Ratis keeps a follower's divergent entries if they extend past an installed snapshot.
     // Retaining more entries than a tail can diverge rules that out.
     long retainedIndex = snapshots.getLatest().getIndex() - 2 * RatisProperties.MAX_PENDING_ENTRIES;
-    long purgeIndex = Math.min(oldestSnapshotIndex, Math.min(retainedIndex, requiredIndex - 1));
+    long purgeIndex = Math.min(unusedIndex, Math.min(retainedIndex, requiredIndex - 1));
     // The file that holds the configuration must be durable before its entry is purged.
     directorySyncer.sync();
     instance.division().getRaftLog().purge(purgeIndex);

@@ -52,6 +52,9 @@ public final class RatisLog implements ReplicatedLog {
    */
   private static final Duration APPLY_TIME_SLICE = Duration.ofMillis(1);
 
+  /** A member that does not lead has no reads to serve, and may be replaying its log to lead. */
+  private static final Duration CATCH_UP_TIME_SLICE = Duration.ofMillis(20);
+
   private record CommittedEntry(TermIndex position, @Nullable ByteString data) {}
 
   private final EventLoop loop;
@@ -290,7 +293,8 @@ public final class RatisLog implements ReplicatedLog {
     }
     long startNanos = loop.nanoTime();
     while (!committedEntries.isEmpty()) {
-      if (loop.nanoTime() - startNanos >= APPLY_TIME_SLICE.toNanos()) {
+      Duration slice = leadership == null ? CATCH_UP_TIME_SLICE : APPLY_TIME_SLICE;
+      if (loop.nanoTime() - startNanos >= slice.toNanos()) {
         sliceScheduled = true;
         // Unlike a task, a timer runs only after the sockets have been served.
         loop.schedule(

@@ -1,0 +1,42 @@
+# Restarting a whole cluster, and replacing a leader
+
+**Problem.** After a power loss of all servers under 2,000 writers, the last writer resumed after 34 to 38 s, and the
+cause was unknown. A failover took 0.9 to 2.2 s.
+
+[RestartLoad.java](programs/RestartLoad.java) reproduces the shape on one host: TLS, eight storage nodes, SIGKILL, and a restart of
+each server on two cores. The diagnostic runs below shared the host with other work (load average 50 to 110 on 32 cores), with one record
+per writer every 50 ms. Each is one run, other changes landed between them, and the later ones start the servers through
+`bin/chainfs` instead of the cluster launcher. They locate causes, and isolate no gain.
+
+| Seconds after the restart | Before | Handshakes on their own loops | Also the first three changes below (two runs) | Also the fourth |
+|---|---|---|---|---|
+| Members have loaded their logs | 9.0 | 12.8 | 5.0, 8.2 | 6.4 |
+| The leader serves | 14.5 | 16.0 | 6.2, 10.3 | 7.2 |
+| Storage nodes have registered | 28 | 18.3 | 10.7, 16.9 | 10.6 |
+| Last writer | 41.7 | 23.8 | 18.9, 25.4 | 22.8 |
+
+## Causes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Clients starve the start. A member without a leader sends them to the next one every 1.5 s, and connections close after 4 idle seconds, so each hop is a handshake. | In the 11 s after the witness check, TLS input was 37 to 48% of the samples of each member's loop, and applying entries 7 to 18%. | `ClientPort` refuses connections until the member has caught up. A member that does not lead applies in slices of 20 ms. |
+| The replay covered up to 3 s of warm work, with cold code. | 3 to 5 s from the witness check to a serving leader. | A snapshot after 100 ms of applying, at most every 10 s. The log is purged no sooner than before. |
+| Storage nodes queue behind clients. | 7 to 13 s from a serving leader to the first registration. | Nodes retry every 100 ms, and clients spread over a second. Relayed clients return to the leader over 5 s. |
+| A new leader presumes that all nodes serve, and places pipelines on unregistered ones. | Stamps rose by 7,000 before the first pipeline was committed. | `RegistrationWait`. In `ClusterRestartScenarioTest` each writer needs one pipeline. |
+
+The first guess was the replay alone. It was the smallest part.
+
+What remains on two cores is CPU time. The leader used 30 to 44 s of it, of which the compilers took about half, its service
+loop 6 to 8 s and handshakes 3 to 4 s. Writers still need about four pipelines each, because cold, saturated nodes miss the
+failure detector's timeouts. A second port for registrations would give nodes strict priority, but changes firewalls, and was not built.
+
+## Elections
+
+Ratis sleeps for a random timeout and then looks whether a whole one has passed, so it notices a silent leader after 0.5 to 1.4 s.
+A shorter timeout would also depose leaders after shorter pauses. `ElectionStarter` keeps the timeout, and starts one candidate as soon as a
+majority has waited that long.
+
+## Lease recovery
+
+A profile of the leader during 20 rounds of 2,000 recoveries showed no dominant cost in recovery itself: planning and finishing were each
+under 4% of its loop's samples. It was left unchanged.
