@@ -77,7 +77,8 @@ final class TestFile {
   }
 
   LocatedBlock locateBlock(int blockIndex) throws IOException {
-    LocateBlocksRequest request = LocateBlocksRequest.newBuilder().setPath(path).build();
+    LocateBlocksRequest request =
+        LocateBlocksRequest.newBuilder().setSupportsContinuations(true).setPath(path).build();
     return client
         .getAdmin()
         .callLeader(NamespaceMethods.LOCATE_BLOCKS, request)

@@ -16,6 +16,8 @@ record FeatureSet(VersionRange levels, Map<Command.OperationCase, Integer> comma
       new FeatureSet(
           VersionRange.FEATURE_LEVELS,
           Map.of(
+              Command.OperationCase.FORBID_CONTINUATION,
+              3,
               Command.OperationCase.CREATE_STAGED,
               3,
               Command.OperationCase.PUBLISH,

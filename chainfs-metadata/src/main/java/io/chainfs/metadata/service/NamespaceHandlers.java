@@ -30,6 +30,7 @@ import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
+import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.PurgeTrashRequest;
@@ -218,7 +219,7 @@ final class NamespaceHandlers {
   }
 
   private CompletableFuture<LocateBlocksResponse> locateBlocks(
-      PeerIdentity peer, LocateBlocksRequest request) throws ChainFsException {
+      PeerIdentity peer, LocateBlocksRequest request) {
     if (request.getLengthOnly() && state.getSummary().getFormatVersion() < LENGTH_ONLY_LEVEL) {
       return locateBlocks(peer, request.toBuilder().clearLengthOnly().build());
     }
@@ -227,7 +228,26 @@ final class NamespaceHandlers {
         .thenApply(
             page ->
                 page.createResponse(
-                    leader::isDegraded, blockId -> createToken(blockId, request.getLengthOnly())));
+                    leader::isDegraded, blockId -> createToken(blockId, request.getLengthOnly())))
+        .thenCompose(
+            page ->
+                request.getSupportsContinuations()
+                    ? CompletableFuture.completedFuture(page)
+                    : forbidContinuations(peer, request, page));
+  }
+
+  /** A reader of 0.2.0 would take a continued block for one that lease recovery has cut. */
+  private CompletableFuture<LocateBlocksResponse> forbidContinuations(
+      PeerIdentity peer, LocateBlocksRequest request, LocateBlocksResponse page) {
+    CompletableFuture<?>[] commits =
+        page.getBlocksList().stream()
+            .filter(LocatedBlock::getContinuable)
+            .map(block -> Command.newBuilder().setForbidContinuation(block.getBlockId()).build())
+            .map(command -> context.propose(command, RequestClass.NAMESPACE))
+            .toArray(CompletableFuture<?>[]::new);
+    return commits.length == 0
+        ? CompletableFuture.completedFuture(page)
+        : CompletableFuture.allOf(commits).thenCompose(forbidden -> locateBlocks(peer, request));
   }
 
   private <Q extends MessageLite, R extends MessageLite> void registerHandler(

@@ -107,6 +107,7 @@ final class CommandDispatcher {
       case DELETE ->
           result.mergeFrom(namespace.deletePath(caller, command.getDelete(), timeMillis));
       case SET_ATTRIBUTES -> namespace.setAttributes(caller, command.getSetAttributes());
+      case FORBID_CONTINUATION -> writers.forbidContinuation(command.getForbidContinuation());
       case RECORD_VISIBLE_LENGTH ->
           VisibleLengths.recordLength(tables.blocks, command.getRecordVisibleLength());
       case TRUNCATE -> extents.truncateFile(caller, command.getTruncate(), timeMillis);

@@ -319,7 +319,8 @@ final class LeaderFixture {
 
   LocateBlocksResponse locateBlocks(String path) {
     return call(
-        NamespaceMethods.LOCATE_BLOCKS, LocateBlocksRequest.newBuilder().setPath(path).build());
+        NamespaceMethods.LOCATE_BLOCKS,
+        LocateBlocksRequest.newBuilder().setSupportsContinuations(true).setPath(path).build());
   }
 
   List<FakeStorageNode> getHolders(String path) {

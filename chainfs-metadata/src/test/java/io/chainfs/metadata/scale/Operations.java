@@ -66,7 +66,10 @@ final class Operations {
     return metadata
         .call(
             NamespaceMethods.LOCATE_BLOCKS,
-            LocateBlocksRequest.newBuilder().setPath(dataset.getPath(fileIndex)).build(),
+            LocateBlocksRequest.newBuilder()
+                .setSupportsContinuations(true)
+                .setPath(dataset.getPath(fileIndex))
+                .build(),
             TIMEOUT)
         .thenAccept(response -> checkBlocks(fileIndex, response.getBlocksList()));
   }

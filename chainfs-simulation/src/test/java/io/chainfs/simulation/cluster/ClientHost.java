@@ -128,7 +128,11 @@ public final class ClientHost extends SimulatedHost {
     return client
         .call(
             NamespaceMethods.LOCATE_BLOCKS,
-            LocateBlocksRequest.newBuilder().setPath(path).setOffset(offset).build())
+            LocateBlocksRequest.newBuilder()
+                .setSupportsContinuations(true)
+                .setPath(path)
+                .setOffset(offset)
+                .build())
         .thenCompose(
             page -> {
               blocks.addAll(page.getBlocksList());

@@ -10,6 +10,7 @@ import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.simulation.bug.ContinuationBugs;
 import io.chainfs.simulation.bug.PlantedBug;
@@ -251,6 +252,32 @@ class ContinuationScenarioTest extends Scenario {
     assertThat(growth.join()).isEqualTo(SENT_BYTES + 100);
     simulation.await(reader.advanceToEnd());
     assertThat(reader.getContent()).isEqualTo(file.getContent(SENT_BYTES + 100));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blockThatAnOldReaderHasLocatedIsRebuilt(boolean continuationPending) {
+    Runnable locate =
+        () ->
+            simulation.await(
+                startReader()
+                    .getClient()
+                    .call(
+                        NamespaceMethods.LOCATE_BLOCKS,
+                        LocateBlocksRequest.newBuilder().setPath(file.getPath()).build()));
+    if (continuationPending) {
+      SimulatedFrame commit = crashHeadAndHoldCommit();
+      locate.run();
+      commit.release();
+    } else {
+      locate.run();
+      chain.get(0).crash();
+    }
+
+    file.writeAndFlush(50);
+
+    file.closeAndVerify();
+    assertThat(listLengths()).containsExactly((long) SENT_BYTES);
   }
 
   @Test

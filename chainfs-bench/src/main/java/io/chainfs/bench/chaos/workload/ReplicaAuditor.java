@@ -66,7 +66,10 @@ final class ReplicaAuditor {
             .getAdmin()
             .callLeader(
                 NamespaceMethods.LOCATE_BLOCKS,
-                LocateBlocksRequest.newBuilder().setPath(file.path()).build());
+                LocateBlocksRequest.newBuilder()
+                    .setSupportsContinuations(true)
+                    .setPath(file.path())
+                    .build());
     for (LocatedBlock block : response.getBlocksList()) {
       List<ReplicaLocation> members = block.getReplicasList();
       recorder.recordEvent(

@@ -191,7 +191,11 @@ final class BlockMap {
         .metadata()
         .call(
             NamespaceMethods.LOCATE_BLOCKS,
-            request.setLimit(PAGE_BLOCK_COUNT).setLengthOnly(lengthOnly).build(),
+            request
+                .setLimit(PAGE_BLOCK_COUNT)
+                .setLengthOnly(lengthOnly)
+                .setSupportsContinuations(true)
+                .build(),
             context.readTimeout());
   }
 

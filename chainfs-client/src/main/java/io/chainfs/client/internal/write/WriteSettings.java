@@ -28,7 +28,8 @@ public final class WriteSettings {
 
   // "copy" keeps a log at one block record per block size, and its flushed bytes on three machines
   // at every flush. It is not the default because each failure stalls the log for the copy of its
-  // open block. Use it while readers of 0.2.0 follow the log. See journal/next-block-recovery.md.
+  // open block. Use it where a window with two copies is worse than that stall. See
+  // journal/next-block-recovery.md.
   public static final Setting<String> LOG_RECOVERY =
       Setting.ofChoice(
           "client.write.log.recovery",

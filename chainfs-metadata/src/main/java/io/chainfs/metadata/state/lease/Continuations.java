@@ -12,6 +12,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.BlockCommit;
+import io.chainfs.protocol.message.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,7 +22,7 @@ import java.util.List;
  * and quotas keep their reservations. See journal/next-block-recovery.md.
  */
 final class Continuations {
-  private static final int FEATURE_LEVEL = 3;
+  static final int FEATURE_LEVEL = 3;
   private static final int MAX_SKIPPED_ID_COUNT = 256;
 
   private final Tables tables;
@@ -35,7 +36,7 @@ final class Continuations {
   /** No sealed block is empty, and blocks are sealed in order. */
   boolean isPossible(OpenBlocks open, BlockRecord block, AllocatePipelineRequest request) {
     return request.getMayContinue()
-        && tables.counters.getFeatureLevel() >= FEATURE_LEVEL
+        && block.getContinuable()
         && request.getBlockIndex() == open.firstIndex()
         && request.getAckedLength() > 0
         && request.getAckedLength() < block.getCapacity();
@@ -72,6 +73,12 @@ final class Continuations {
   void commitPending(OpenFile file, OpenBlocks open, BlockRecord pending, BlockCommit commit)
       throws ChainFsException {
     BlockRecord previous = open.blocks().get(0);
+    if (!previous.getContinuable()) {
+      throw new ChainFsException(
+          ErrorCode.STALE_STAMP,
+          "a reader without support for continuations has located blockId="
+              + previous.getBlockId());
+    }
     long splitLength = commit.getContinuedLength();
     Arguments.checkRange(
         "continuedLength",

@@ -192,6 +192,13 @@ public final class WriterCommands {
     }
   }
 
+  public void forbidContinuation(long blockId) {
+    BlockRecord block = blocks.findBlock(blockId);
+    if (block != null) {
+      blocks.updateBlock(block.toBuilder().clearContinuable().build());
+    }
+  }
+
   OpenFile setOpenBlocks(OpenFile file, List<Long> blockIds) {
     OpenFile updated = file.toBuilder().clearBlockIds().addAllBlockIds(blockIds).build();
     tables.leases.updateFile(updated);
@@ -205,6 +212,7 @@ public final class WriterCommands {
             block.toBuilder()
                 .setSealed(true)
                 .clearCapacity()
+                .clearContinuable()
                 .clearVisibleLength()
                 .clearRestartSettledStamp());
     blocks.updateBlock(sealed);
@@ -335,6 +343,7 @@ public final class WriterCommands {
     empty
         .setBlockId(empty.getBlockId() == 0 ? tables.counters.issueBlockId() : empty.getBlockId())
         .setFileId(file.getFileId())
+        .setContinuable(tables.counters.getFeatureLevel() >= Continuations.FEATURE_LEVEL)
         .setBlockIndex(tables.getEntry(file).inode().getSealedBlockCount() + position);
     BlockRecord block = addPendingPipeline(empty.build(), storageIds);
     blocks.addBlock(block);

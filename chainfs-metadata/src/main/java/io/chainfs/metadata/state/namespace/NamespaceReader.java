@@ -280,6 +280,7 @@ public final class NamespaceReader {
             .setSealed(block.getSealed())
             .setVisibleLength(block.getVisibleLength())
             .setRestartSettled(block.getRestartSettledStamp() == block.getStamp())
+            .setContinuable(block.getContinuable())
             .setContinuationStamp(block.getContinuationStamp())
             .setStamp(block.getStamp());
     List<ReplicaLocation> trailingReplicas = new ArrayList<>();
