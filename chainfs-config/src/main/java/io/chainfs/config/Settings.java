@@ -1,5 +1,6 @@
 package io.chainfs.config;
 
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * #reloadValue} changes one.
  */
 public final class Settings {
+  /** Keys of release 0.2.0 that are ignored, so that one file serves an upgrade and its rollback. */
+  private static final Set<String> REMOVED_KEYS = Set.of("storage.bulk.disk.percent");
+
   private final SortedMap<String, String> values;
 
   private final @Nullable Source source;
@@ -112,7 +116,7 @@ public final class Settings {
     List<String> declaredKeys =
         declaredSettings.stream().map(Setting::key).distinct().sorted().toList();
     for (String key : values.keySet()) {
-      if (!declaredKeys.contains(key)) {
+      if (!declaredKeys.contains(key) && !REMOVED_KEYS.contains(key)) {
         throw new ConfigurationException(
             "unknown configuration key '%s'; %s".formatted(key, suggestKeys(key, declaredKeys)));
       }

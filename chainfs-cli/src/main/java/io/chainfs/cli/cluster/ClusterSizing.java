@@ -6,7 +6,6 @@ import static io.chainfs.metadata.leader.LeaderSettings.SLOW_NODE_FLOOR;
 import static io.chainfs.metadata.log.GroupSettings.CACHE_SIZE;
 import static io.chainfs.storage.control.NodeSettings.TRANSFER_BUFFER_SIZE;
 import static io.chainfs.storage.replica.StoreSettings.BUFFER_SIZE;
-import static io.chainfs.storage.replica.StoreSettings.BULK_DISK_PERCENT;
 import static io.chainfs.storage.replica.StoreSettings.DISK_THREADS;
 import static io.chainfs.storage.replica.StoreSettings.JOURNAL_MAX_SIZE;
 import static io.chainfs.storage.replica.StoreSettings.JOURNAL_SIZE;
@@ -181,8 +180,6 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     settings.put(
         TRANSFER_BUFFER_SIZE.key(),
         Math.min(4 * bufferBytes, TRANSFER_BUFFER_SIZE.defaultValue()) / MIB + "MiB");
-    settings.put(BULK_DISK_PERCENT.key(), Integer.toString(computeBulkDiskPercent(spec)));
-
     settings.put(
         NodeSettings.SHARD_COUNT.key(),
         Integer.toString(
@@ -208,16 +205,11 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
         STORAGE_OVERHEAD_BYTES + heapBytes + directBytes,
         STORAGE_BASE_THREAD_COUNT
             + 2 * effective.get(DISK_THREADS)
-            + 2 * effective.get(NodeSettings.SHARD_COUNT)
+            + 3 * effective.get(NodeSettings.SHARD_COUNT)
             - 1,
         effective.get(JOURNAL_SIZE) + 4 * MIB,
         jvmOptions,
         settings);
-  }
-
-  /** Keeps about four bulk writes in the queue of the disk that all nodes share. */
-  private static int computeBulkDiskPercent(ClusterSpec spec) {
-    return Math.max(25, Math.min(70, 400 / spec.storageNodeCount()));
   }
 
   private static List<String> createStorageJvmOptions(

@@ -53,9 +53,7 @@ class ClusterSizingTest {
     Settings settings =
         Settings.of(ClusterSizing.compute(createSpec(12), LARGE_HOST).storage().settings());
 
-    assertThat(settings.get(StoreSettings.BULK_DISK_PERCENT)).isEqualTo(33);
     assertThat(StoreSettings.ALL)
-        .filteredOn(setting -> !setting.equals(StoreSettings.BULK_DISK_PERCENT))
         .filteredOn(setting -> !setting.equals(StoreSettings.JOURNAL_MAX_SIZE))
         .allMatch(setting -> settings.get(setting).equals(setting.defaultValue()));
   }

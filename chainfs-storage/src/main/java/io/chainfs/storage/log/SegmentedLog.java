@@ -419,7 +419,7 @@ public final class SegmentedLog {
     intervalSyncNanos += endNanos - waitStartNanos;
     syncTimer.record(endNanos - waitStartNanos, TimeUnit.NANOSECONDS);
     writtenByteCounter.increment(batch.getPaddedBytes());
-    volume.getQueue().recordLogWrite(batch.getDataRecordCount(), endNanos);
+    volume.getQueue().recordLogWrite(batch.getDataRecordCount(), writeTask.startNanos, endNanos);
     scheduleWrite();
     batch.complete();
     if (spareBatches.size() < MAX_SPARE_BATCH_COUNT) {
@@ -433,11 +433,13 @@ public final class SegmentedLog {
     private @Nullable Batch batch;
 
     private @Nullable DiskFile file;
+    private long startNanos;
     private long endNanos;
 
     @Override
     public void run(Directory target) throws IOException {
       try {
+        startNanos = loop.nanoTime();
         Objects.requireNonNull(batch).writeTo(Objects.requireNonNull(file), origin.salt());
         endNanos = loop.nanoTime();
       } catch (ResourceExhaustedException error) {

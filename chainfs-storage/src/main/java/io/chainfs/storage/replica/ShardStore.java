@@ -131,6 +131,9 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     metrics = new StoreMetrics(meters, log.getLayout().shardIndex());
     metrics.addGauge("chainfs.storage.replicas", index::countReplicas);
     metrics.addGauge("chainfs.storage.damaged.replicas", unavailableReplicas::countReplicas);
+    metrics.addGauge(
+        "chainfs.storage.background.percent",
+        () -> Math.round(100 * logVolume.getQueue().getBackgroundShare()));
     metrics.addGauge("chainfs.storage.cached.bytes", residents::getCachedBytes);
     metrics.addGauge("chainfs.storage.journal.live.bytes", residents::getLoggedBytes);
     metrics.addGauge("chainfs.storage.journal.size.bytes", log.getSegments()::getAllocatedBytes);

@@ -180,7 +180,6 @@ final class StoreRecovery {
         new VolumeFactory(
             loop::nanoTime,
             settings.get(StoreSettings.DISK_THREADS),
-            settings.get(StoreSettings.BULK_DISK_PERCENT),
             settings.get(StoreSettings.RESERVED_SIZE));
     Volume logVolume = factory.createVolume(journalDisk, journal.deviceId(), journal.space());
     VolumeSet volumes = new VolumeSet(loop, scans, factory);

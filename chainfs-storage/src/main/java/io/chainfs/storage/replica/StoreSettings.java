@@ -66,18 +66,6 @@ public final class StoreSettings {
               "Maximum number of write threads, and of read threads, per data directory.")
           .withRange("1", "64");
 
-  /**
-   * Lower this if several nodes share a device, as the local launcher does, because each node's
-   * fair queue sees only its own work. See journal/fair-queue.md.
-   */
-  public static final Setting<Integer> BULK_DISK_PERCENT =
-      Setting.ofInt(
-              "storage.bulk.disk.percent",
-              "100",
-              "Weight of bulk writes on a device that they share with a busy journal, which has 100."
-                  + " Lower it if several nodes share a device.")
-          .withRange("1", "100");
-
   public static final Setting<Boolean> CACHE_BYPASS =
       Setting.ofBoolean(
           "storage.cache.bypass",
@@ -118,7 +106,6 @@ public final class StoreSettings {
           REWRITE_DELAY,
           BUFFER_SIZE,
           DISK_THREADS,
-          BULK_DISK_PERCENT,
           CACHE_BYPASS,
           RESERVED_SIZE,
           SCRUB_RATE,

@@ -16,10 +16,9 @@ import org.jspecify.annotations.Nullable;
  * shards share it. Thread-safe.
  *
  * <p>A task advances the virtual time of its class by its duration divided by the weight, and the
- * class with the lowest virtual time runs next. The log is one more class, which never waits here.
- * While flushes are frequent it always has a write to issue, so its virtual time is the elapsed
- * time, and no class may run ahead of it. Because durations are charged and not bytes, a device
- * that slows down receives less background work.
+ * class with the lowest virtual time runs next. The log never waits here. While its flushes are
+ * frequent, no class may run ahead of the elapsed time, and the {@link BackgroundThrottle} scales
+ * the weights of the background classes.
  */
 public final class FairQueue {
   /**
@@ -30,10 +29,11 @@ public final class FairQueue {
     Disk.@Nullable Task createTask();
   }
 
-  private static final int LOG_WEIGHT = 100;
-
   /** One blocked task must not delay its class for a multiple of the time that it was blocked. */
   private static final long MAX_CHARGE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Covers a late timer. More credit would end each pause with a burst. */
+  private static final long MAX_CREDIT_NANOS = Duration.ofMillis(2).toNanos();
 
   // A leaky bucket, which stays above the threshold at more than 160 appends per second. Bulk
   // streams log fewer, at their block boundaries.
@@ -42,6 +42,7 @@ public final class FairQueue {
   private static final long MAX_ACTIVITY_NANOS = Duration.ofMillis(200).toNanos();
 
   private final int threadCount;
+  private final BackgroundThrottle throttle;
   private final Map<WorkClass, Flow> flows = new EnumMap<>(WorkClass.class);
   private final Map<Disk.Queue, Integer> runningCounts = new EnumMap<>(Disk.Queue.class);
   private volatile long logActivityEndNanos;
@@ -49,29 +50,30 @@ public final class FairQueue {
   private long lastUpdateNanos;
   private long wakeUpNanos;
 
-  public FairQueue(int threadCount, int bulkWeight, long nowNanos) {
+  FairQueue(int threadCount, long nowNanos) {
+    throttle = new BackgroundThrottle(nowNanos);
     this.threadCount = threadCount;
     logActivityEndNanos = nowNanos;
     lastUpdateNanos = nowNanos;
     wakeUpNanos = nowNanos;
     for (WorkClass workClass : WorkClass.values()) {
-      boolean scaled =
-          workClass == WorkClass.BULK
-              || workClass == WorkClass.REPAIR
-              || workClass == WorkClass.BULK_READ;
-      flows.put(
-          workClass,
-          new Flow(
-              workClass,
-              scaled ? Math.max(1, workClass.weight * bulkWeight / 100) : workClass.weight));
+      flows.put(workClass, new Flow(workClass));
     }
   }
 
-  /** Concurrent calls may lose an update, which matters only near the threshold. */
-  public void recordLogWrite(int appendCount, long nowNanos) {
+  /** The times enclose only the system call, and not the wait for an event loop. */
+  public synchronized void recordLogWrite(int appendCount, long startNanos, long endNanos) {
     long activityNanos =
-        Math.max(0, logActivityEndNanos - nowNanos) + appendCount * ACTIVITY_NANOS_PER_APPEND;
-    logActivityEndNanos = nowNanos + Math.min(MAX_ACTIVITY_NANOS, activityNanos);
+        Math.max(0, logActivityEndNanos - endNanos) + appendCount * ACTIVITY_NANOS_PER_APPEND;
+    logActivityEndNanos = endNanos + Math.min(MAX_ACTIVITY_NANOS, activityNanos);
+    if (isLogBusy(endNanos)) {
+      throttle.recordLogWrite(startNanos, endNanos);
+    }
+  }
+
+  /** See {@link BackgroundThrottle}. */
+  public synchronized double getBackgroundShare() {
+    return throttle.getShare();
   }
 
   /** Returns whether a log on this device receives frequent flushes. */
@@ -105,32 +107,41 @@ public final class FairQueue {
   }
 
   private synchronized @Nullable Request takeRequest(EventLoop loop) {
+    long nowNanos = loop.nanoTime();
+    advanceVirtualTime(nowNanos);
+    boolean logBusy = isLogBusy(nowNanos);
     Flow next = null;
+    long minDelayNanos = Long.MAX_VALUE;
     for (Flow flow : flows.values()) {
-      if (flow.canStart() && (next == null || flow.virtualNanos < next.virtualNanos)) {
-        next = flow;
+      if (flow.canStart()) {
+        long delayNanos = logBusy ? flow.getDelayNanos(nowNanos) : 0;
+        if (delayNanos > 0) {
+          minDelayNanos = Math.min(minDelayNanos, delayNanos);
+        } else if (next == null || flow.virtualNanos < next.virtualNanos) {
+          next = flow;
+        }
       }
     }
     if (next == null) {
-      return null;
-    }
-    long nowNanos = loop.nanoTime();
-    advanceVirtualTime(nowNanos);
-    long leadNanos = next.virtualNanos - virtualNanos;
-    if (leadNanos > 0 && isLogBusy(nowNanos)) {
-      if (wakeUpNanos - nowNanos <= 0 || wakeUpNanos - nowNanos > leadNanos) {
-        wakeUpNanos = nowNanos + leadNanos;
-        loop.schedule(Duration.ofNanos(leadNanos), () -> onTimer(loop));
-      }
+      scheduleWakeUp(loop, nowNanos, minDelayNanos);
       return null;
     }
     virtualNanos = Math.max(virtualNanos, next.virtualNanos);
+    next.virtualNanos = Math.max(next.virtualNanos, virtualNanos - MAX_CREDIT_NANOS);
     Request request = next.requests.remove();
     // The estimate keeps a class from starting several tasks before the first is charged.
     request.estimatedCharge = next.lastCharge;
     next.virtualNanos += next.lastCharge;
     next.addRunningTasks(1);
     return request;
+  }
+
+  private void scheduleWakeUp(EventLoop loop, long nowNanos, long delayNanos) {
+    if (delayNanos != Long.MAX_VALUE
+        && (wakeUpNanos - nowNanos <= 0 || wakeUpNanos - nowNanos > delayNanos)) {
+      wakeUpNanos = nowNanos + delayNanos;
+      loop.schedule(Duration.ofNanos(delayNanos), () -> onTimer(loop));
+    }
   }
 
   private void onTimer(EventLoop loop) {
@@ -149,27 +160,25 @@ public final class FairQueue {
 
   private synchronized void chargeRequest(Request request, long durationNanos) {
     Flow flow = request.flow;
-    flow.lastCharge = Math.min(durationNanos, MAX_CHARGE_NANOS) * LOG_WEIGHT / flow.weight;
-    // A class that cannot use its share, for lack of threads, saves only a bounded credit.
-    flow.virtualNanos =
-        Math.max(
-            flow.virtualNanos + flow.lastCharge - request.estimatedCharge,
-            virtualNanos - MAX_CHARGE_NANOS);
+    boolean throttled = flow.workClass.isBackground() && isLogBusy(request.loop.nanoTime());
+    double scaledNanos = durationNanos / (throttled ? throttle.getShare() : 1);
+    flow.lastCharge = Math.min((long) scaledNanos, MAX_CHARGE_NANOS) * 100 / flow.workClass.weight;
+    flow.virtualNanos += flow.lastCharge - request.estimatedCharge;
     flow.addRunningTasks(-1);
   }
 
   /** The state of one work class. */
   private final class Flow {
     private final Disk.Queue queue;
-    private final int weight;
+    private final WorkClass workClass;
     private final int maxRunningCount;
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private long virtualNanos;
     private long lastCharge;
     private int runningCount;
 
-    Flow(WorkClass workClass, int weight) {
-      this.weight = weight;
+    Flow(WorkClass workClass) {
+      this.workClass = workClass;
       queue = workClass.queue;
       maxRunningCount = (threadCount * workClass.threadPercent + 99) / 100;
     }
@@ -178,6 +187,13 @@ public final class FairQueue {
       return !requests.isEmpty()
           && runningCount < maxRunningCount
           && runningCounts.getOrDefault(queue, 0) < threadCount;
+    }
+
+    /** Returns for how long the class must wait beside a busy log, or a value of at most 0. */
+    long getDelayNanos(long nowNanos) {
+      return Math.max(
+          virtualNanos - FairQueue.this.virtualNanos,
+          workClass.isBackground() ? throttle.getPauseNanos(nowNanos) : 0);
     }
 
     void addRunningTasks(int count) {

@@ -10,14 +10,12 @@ import java.util.function.LongSupplier;
 public final class VolumeFactory {
   private final LongSupplier clock;
   private final int threadCount;
-  private final int bulkWeight;
   private final long reservedBytes;
   private final Map<String, Device> devicesById = new HashMap<>();
 
-  public VolumeFactory(LongSupplier clock, int threadCount, int bulkWeight, long reservedBytes) {
+  public VolumeFactory(LongSupplier clock, int threadCount, long reservedBytes) {
     this.clock = clock;
     this.threadCount = threadCount;
-    this.bulkWeight = bulkWeight;
     this.reservedBytes = reservedBytes;
   }
 
@@ -25,7 +23,7 @@ public final class VolumeFactory {
     Device device =
         devicesById.computeIfAbsent(
             deviceId,
-            absent -> new Device(new FairQueue(threadCount, bulkWeight, clock.getAsLong()), space));
+            absent -> new Device(new FairQueue(threadCount, clock.getAsLong()), space));
     device.space = space;
     return new Volume(disk, device, reservedBytes, clock);
   }

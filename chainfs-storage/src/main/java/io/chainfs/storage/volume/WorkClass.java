@@ -7,11 +7,9 @@ public enum WorkClass {
   /** Copies for which a writer waits. */
   RECOVERY(Disk.Queue.WRITE, 400, 50),
   READ(Disk.Queue.READ, 200, 100),
-  /** The weight is {@code storage.bulk.disk.percent}. */
   BULK(Disk.Queue.WRITE, 100, 50),
-  /** Large reads of finalized replicas, with the weight of {@link #BULK}. */
+  /** Large reads of finalized replicas. */
   BULK_READ(Disk.Queue.READ, 100, 100),
-  /** The weight is half that of {@link #BULK}. */
   REPAIR(Disk.Queue.WRITE, 50, 50),
   /** Moves bytes from the log to replica files. */
   REWRITE(Disk.Queue.WRITE, 50, 50),
@@ -22,7 +20,7 @@ public enum WorkClass {
 
   final Disk.Queue queue;
 
-  /** Device time relative to that of a busy log, which has 100. */
+  /** The percentage of time for which the class may occupy the device, before any throttling. */
   final int weight;
 
   /** The most threads of its queue that the class occupies, rounded up. */
@@ -32,5 +30,10 @@ public enum WorkClass {
     this.queue = queue;
     this.weight = weight;
     this.threadPercent = threadPercent;
+  }
+
+  /** Returns whether the class yields to the log. A flush or a small read waits for the others. */
+  boolean isBackground() {
+    return this != RECOVERY && this != READ && this != URGENT_REWRITE;
   }
 }
