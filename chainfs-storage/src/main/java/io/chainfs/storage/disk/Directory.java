@@ -14,6 +14,8 @@ public interface Directory {
   /** How a file is opened. */
   enum Mode {
     READ,
+    /** Like {@link #READ}, but bypasses the page cache and its read-ahead where it can. */
+    READ_UNCACHED,
     /** Creates the file if it is absent. Writes are durable after {@link DiskFile#sync}. */
     WRITE,
     /** Like {@link #WRITE}, for a file that grows in many steps until it is renamed or deleted. */
@@ -27,7 +29,11 @@ public interface Directory {
      * Each write to the existing file is durable when it returns. Its position, length and buffer
      * address are multiples of {@link Disk#PAGE_BYTES}.
      */
-    SYNCHRONOUS
+    SYNCHRONOUS;
+
+    public boolean isReadOnly() {
+      return this == READ || this == READ_UNCACHED;
+    }
   }
 
   /** The size of the file system, and the part that this process can still allocate. */

@@ -136,7 +136,7 @@ final class LocalDirectory implements Directory, Closeable {
   @Override
   public DiskFile open(String name, Mode mode) throws IOException {
     Path file = path.resolve(name);
-    if (mode != Mode.READ) {
+    if (!mode.isReadOnly()) {
       verifyPath();
     }
     DiskFile opened;
@@ -144,12 +144,15 @@ final class LocalDirectory implements Directory, Closeable {
       opened =
           switch (mode) {
             case READ -> wrapChannel(file, openChannel(file, READ), false);
+            case READ_UNCACHED ->
+                new UncachedFile(
+                    wrapChannel(file, openUncached(file, READ), false), alignedBuffers);
             case WRITE -> wrapChannel(file, openChannel(file, CREATE, WRITE), false);
-            case SYNCHRONOUS -> wrapChannel(file, openUncached(file, DSYNC), true);
+            case SYNCHRONOUS -> wrapChannel(file, openUncached(file, WRITE, DSYNC), true);
             case APPEND -> wrapRetainedChannel(name, openChannel(file, CREATE, WRITE));
             case APPEND_UNCACHED ->
                 new UncachedFile(
-                    wrapRetainedChannel(name, openUncached(file, CREATE)), alignedBuffers);
+                    wrapRetainedChannel(name, openUncached(file, WRITE, CREATE)), alignedBuffers);
           };
     } catch (IOException error) {
       verifyPath();
@@ -159,7 +162,7 @@ final class LocalDirectory implements Directory, Closeable {
       }
       throw classified;
     }
-    if (mode != Mode.READ) {
+    if (!mode.isReadOnly()) {
       try {
         verifyPath();
       } catch (IOException error) {
@@ -170,11 +173,11 @@ final class LocalDirectory implements Directory, Closeable {
     return opened;
   }
 
-  private DiskFile wrapChannel(Path file, FileChannel channel, boolean synchronous) {
+  private LocalFile wrapChannel(Path file, FileChannel channel, boolean synchronous) {
     return new LocalFile(this, file, channel, synchronous, channel);
   }
 
-  private DiskFile wrapRetainedChannel(String name, FileChannel channel) {
+  private LocalFile wrapRetainedChannel(String name, FileChannel channel) {
     return new LocalFile(
         this,
         path.resolve(name),
@@ -183,12 +186,12 @@ final class LocalDirectory implements Directory, Closeable {
         () -> retainedChannels.retainChannel(name, channel));
   }
 
-  /** Opens a file for writing, with {@code O_DIRECT} if the file system has it. */
-  private FileChannel openUncached(Path file, OpenOption option) throws IOException {
-    OpenOption direct = directOption;
-    return direct == null
-        ? openChannel(file, WRITE, option)
-        : openChannel(file, WRITE, option, direct);
+  /** Opens a file with {@code O_DIRECT} if the file system has it. */
+  private FileChannel openUncached(Path file, OpenOption... options) throws IOException {
+    return openChannel(
+        file,
+        Stream.concat(Stream.of(options), Stream.ofNullable(directOption))
+            .toArray(OpenOption[]::new));
   }
 
   private @Nullable OpenOption findDirectOption(DirectoryLock lock) {

@@ -1,15 +1,16 @@
 package io.chainfs.storage.disk;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 
 /**
- * Writes to an {@code O_DIRECT} file through an aligned buffer.
+ * Reads and writes an {@code O_DIRECT} file through an aligned buffer.
  *
- * @param spareBuffers a thread-safe pool, which grows to the number of concurrent writes
+ * @param spareBuffers a thread-safe pool, which grows to the number of concurrent calls
  */
-record UncachedFile(DiskFile file, Queue<ByteBuffer> spareBuffers) implements DiskFile {
+record UncachedFile(LocalFile file, Queue<ByteBuffer> spareBuffers) implements DiskFile {
   /** Holds a short sync step and a page of checksums. */
   private static final int BUFFER_BYTES = (512 << 10) + Disk.PAGE_BYTES;
 
@@ -20,13 +21,30 @@ record UncachedFile(DiskFile file, Queue<ByteBuffer> spareBuffers) implements Di
 
   @Override
   public void read(long position, ByteBuffer destination) throws IOException {
-    file.read(position, destination);
+    ByteBuffer buffer = takeBuffer();
+    try {
+      for (long next = position; destination.hasRemaining(); ) {
+        int skippedBytes = (int) (next % Disk.PAGE_BYTES);
+        int pageCount = (skippedBytes + destination.remaining() - 1) / Disk.PAGE_BYTES + 1;
+        buffer.clear().limit(Math.min(BUFFER_BYTES, pageCount * Disk.PAGE_BYTES));
+        int length =
+            Math.min(
+                file.channel().read(buffer, next - skippedBytes) - skippedBytes,
+                destination.remaining());
+        if (length <= 0) {
+          throw new EOFException("%s ends before position=%d".formatted(file.path(), next + 1));
+        }
+        destination.put(buffer.slice(skippedBytes, length));
+        next += length;
+      }
+    } finally {
+      spareBuffers.add(buffer);
+    }
   }
 
   @Override
   public void write(long position, ByteBuffer... sources) throws IOException {
-    ByteBuffer spare = spareBuffers.poll();
-    ByteBuffer buffer = spare == null ? LocalDisk.allocatePages(BUFFER_BYTES) : spare.clear();
+    ByteBuffer buffer = takeBuffer();
     try {
       long next = position;
       for (ByteBuffer source : sources) {
@@ -45,6 +63,11 @@ record UncachedFile(DiskFile file, Queue<ByteBuffer> spareBuffers) implements Di
     } finally {
       spareBuffers.add(buffer);
     }
+  }
+
+  private ByteBuffer takeBuffer() {
+    ByteBuffer spare = spareBuffers.poll();
+    return spare == null ? LocalDisk.allocatePages(BUFFER_BYTES) : spare.clear();
   }
 
   @Override

@@ -53,6 +53,7 @@ final class ReplicaRead implements Disk.Task {
   private final ByteBufAllocator allocator;
   private final CompletableFuture<Chunks> result;
   private ByteBuf data = Unpooled.EMPTY_BUFFER;
+  private Directory.Mode mode = Directory.Mode.READ;
   private int[] checksums = ReplicaFile.NO_CHECKSUMS;
 
   ReplicaRead(StoredReplica replica, Request request, ByteBufAllocator allocator, long storageId) {
@@ -94,6 +95,11 @@ final class ReplicaRead implements Disk.Task {
     this.allocator = allocator;
   }
 
+  /** Applies to a finalized replica. */
+  void bypassPageCache() {
+    mode = Directory.Mode.READ_UNCACHED;
+  }
+
   boolean needsFile() {
     return fileEnd > start;
   }
@@ -126,7 +132,7 @@ final class ReplicaRead implements Disk.Task {
   /** Tries the open name first, because finalization may rename the file at any moment. */
   private DiskFile openFile(Directory directory) throws IOException {
     if (finalized) {
-      return directory.open(name.toString(), Directory.Mode.READ);
+      return directory.open(name.toString(), mode);
     }
     try {
       return directory.open(name.toOpen().toString(), Directory.Mode.READ);

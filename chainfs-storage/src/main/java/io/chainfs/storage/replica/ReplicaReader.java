@@ -5,6 +5,8 @@ import io.chainfs.storage.volume.Volume;
 import io.chainfs.storage.volume.WorkClass;
 import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -14,15 +16,27 @@ final class ReplicaReader {
   private static final int MAX_INLINE_BYTES = 64 << 10;
 
   private static final int MIN_BULK_BYTES = 256 << 10;
+  private static final int MAX_RECENT_REPLICA_COUNT = 1024;
 
   private final EventLoop loop;
   private final ByteBufAllocator allocator;
   private final Volume logVolume;
   private final long storageId;
+  private final boolean cacheBypassEnabled;
+
+  /** The bytes of recent large reads by replica ID, least recently read first. */
+  private final Map<Long, Long> readBytesByReplicaId = new LinkedHashMap<>(16, 0.75f, true);
+
   private int pendingReadCount;
   private @Nullable CompletableFuture<Void> idle;
 
-  ReplicaReader(EventLoop loop, ByteBufAllocator allocator, Volume logVolume, long storageId) {
+  ReplicaReader(
+      EventLoop loop,
+      ByteBufAllocator allocator,
+      Volume logVolume,
+      long storageId,
+      boolean cacheBypassEnabled) {
+    this.cacheBypassEnabled = cacheBypassEnabled;
     this.loop = loop;
     this.allocator = allocator;
     this.logVolume = logVolume;
@@ -33,12 +47,17 @@ final class ReplicaReader {
     ReplicaRead read = new ReplicaRead(replica, request, allocator, storageId);
     pendingReadCount++;
     request.result().whenComplete((chunks, error) -> finishRead());
-    if (replica.getWriter() == null
-        && request.workClass() == WorkClass.READ
-        && request.length() >= MIN_BULK_BYTES) {
-      replica.getPartition().getVolume().submit(loop, WorkClass.BULK_READ, () -> read);
+    Volume volume = replica.getPartition().getVolume();
+    if (replica.getWriter() == null && request.length() >= MIN_BULK_BYTES) {
+      boolean scrubbing = request.workClass() == WorkClass.SCRUB;
+      boolean repeated = !scrubbing && recordBulkRead(replica, request.length());
+      // Read-ahead would occupy the device for megabytes at a time, ahead of the log's next write.
+      if (cacheBypassEnabled && !repeated && volume.getQueue().isLogBusy(loop.nanoTime())) {
+        read.bypassPageCache();
+      }
+      volume.submit(loop, scrubbing ? WorkClass.SCRUB : WorkClass.BULK_READ, () -> read);
     } else if (read.needsFile()) {
-      replica.getPartition().getVolume().submit(loop, request.workClass(), () -> read);
+      volume.submit(loop, request.workClass(), () -> read);
     } else if (read.needsLog()) {
       logVolume.submit(loop, request.workClass(), () -> read);
     } else if (request.length() > MAX_INLINE_BYTES) {
@@ -47,6 +66,15 @@ final class ReplicaReader {
       read.readFromMemory();
       loop.execute(() -> read.complete(null));
     }
+  }
+
+  /** Returns whether the replica has been read whole before, and so is worth caching. */
+  private boolean recordBulkRead(StoredReplica replica, long byteCount) {
+    long totalBytes = readBytesByReplicaId.merge(replica.getReplicaId(), byteCount, Long::sum);
+    if (readBytesByReplicaId.size() > MAX_RECENT_REPLICA_COUNT) {
+      readBytesByReplicaId.remove(readBytesByReplicaId.keySet().iterator().next());
+    }
+    return totalBytes > replica.getLength();
   }
 
   /** A read that waits in a volume's queue would never complete on a closed disk. */

@@ -113,7 +113,9 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
             new Relocator(loop, logVolume, journalBudget),
             journalBudget,
             settings.get(StoreSettings.REWRITE_DELAY));
-    reader = new ReplicaReader(loop, allocator, logVolume, storageId);
+    reader =
+        new ReplicaReader(
+            loop, allocator, logVolume, storageId, settings.get(StoreSettings.CACHE_BYPASS));
     index = new ReplicaIndex(loop, volumes, this::createPartition);
     signal = new SaturationSignal(() -> notifyListener(Listener::onSaturationEnded));
     logBudget = log::isSaturated;

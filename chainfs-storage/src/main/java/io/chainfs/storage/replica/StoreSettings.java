@@ -70,7 +70,7 @@ public final class StoreSettings {
       Setting.ofBoolean(
           "storage.cache.bypass",
           "true",
-          "Whether logs, and bulk writes beside them, bypass the page cache. The first read of their files then needs the disk.");
+          "Whether logs, and the bulk writes and first large reads beside them, bypass the page cache.");
 
   public static final Setting<Long> RESERVED_SIZE =
       Setting.ofSize(

@@ -8,8 +8,8 @@ public enum WorkClass {
   RECOVERY(Disk.Queue.WRITE, 400, 50),
   READ(Disk.Queue.READ, 200, 100),
   BULK(Disk.Queue.WRITE, 100, 50),
-  /** Large reads of finalized replicas. */
-  BULK_READ(Disk.Queue.READ, 100, 100),
+  /** Large reads of finalized replicas. Sending their bytes takes longer than reading them. */
+  BULK_READ(Disk.Queue.READ, 25, 100),
   REPAIR(Disk.Queue.WRITE, 50, 50),
   /** Moves bytes from the log to replica files. */
   REWRITE(Disk.Queue.WRITE, 50, 50),

@@ -48,7 +48,7 @@ public record DecoratedDisk(Disk disk, FileOpener opener) implements Disk {
             return directory.open(name, mode);
           } catch (IOException error) {
             boolean misreported =
-                mode == Directory.Mode.READ
+                mode.isReadOnly()
                     && !(error instanceof NoSuchFileException)
                     && ReplicaFileName.parse(name) != null;
             throw misreported ? new CorruptDataException(name, error) : error;

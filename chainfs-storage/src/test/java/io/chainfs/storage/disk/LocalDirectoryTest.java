@@ -3,6 +3,7 @@ package io.chainfs.storage.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalDirectoryTest {
@@ -38,6 +40,25 @@ class LocalDirectoryTest {
       }
     }
     assertThat(path.resolve("file")).hasBinaryContent(content);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 4096", "4095, 2", "1000, 1500000", "1600000, 1", "0, 1600001"})
+  void uncachedReadsHaveAnyAlignment(int position, int length) throws IOException {
+    byte[] content = new byte[1_600_001];
+    new Random(position).nextBytes(content);
+    Files.write(path.resolve("file"), content);
+    try (LocalDirectory directory = new LocalDirectory(path, 1)) {
+      directory.tryLock("lock");
+      try (DiskFile file = directory.open("file", Directory.Mode.READ_UNCACHED)) {
+        ByteBuffer destination = ByteBuffer.allocate(length);
+        file.read(position, destination);
+        assertThat(destination.flip()).isEqualTo(ByteBuffer.wrap(content, position, length));
+
+        assertThatThrownBy(() -> file.read(content.length - length + 1, destination))
+            .isInstanceOf(EOFException.class);
+      }
+    }
   }
 
   @Test

@@ -71,7 +71,7 @@ final class SimulatedDirectory implements Directory {
   @Override
   public DiskFile open(String name, Mode mode) throws IOException {
     beginOperation();
-    if (mode != Mode.READ && mode != Mode.SYNCHRONOUS && !files.containsKey(name)) {
+    if (!mode.isReadOnly() && mode != Mode.SYNCHRONOUS && !files.containsKey(name)) {
       requireSpace(files.size() < maxFileCount ? 1 : Long.MAX_VALUE);
       SimulatedFile created = new SimulatedFile();
       files.put(name, created);

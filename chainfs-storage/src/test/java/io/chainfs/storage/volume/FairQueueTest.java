@@ -12,19 +12,28 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FairQueueTest {
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = simulation.startProcess("host").getEventLoop();
   private final SimulatedDisk disk = new SimulatedDisk("disk", 1);
   private final Volume volume =
-      new VolumeFactory(loop::nanoTime, 1, 20, 0)
+      new VolumeFactory(loop::nanoTime, 1, 0)
           .createVolume(disk, "device", new Directory.Space(0, 0));
   private final FairQueue queue = volume.getQueue();
   private final Map<WorkClass, Integer> taskCounts = new EnumMap<>(WorkClass.class);
+
+  private final Map<WorkClass, Long> busyNanos = new EnumMap<>(WorkClass.class);
+  private Duration flushInterval = Duration.ofMillis(1);
+  private boolean running;
+
+  FairQueueTest() {
+    disk.setAddedLatency(Duration.ofMillis(5));
+  }
 
   @Test
   void backloggedClassesShareAnIdleDeviceByWeight() {
@@ -38,23 +47,65 @@ class FairQueueTest {
     assertThat(taskCounts.get(WorkClass.DELETION)).isBetween(90, 110);
   }
 
-  /** The last row has too few flushes to count as a busy log. */
+  /** The log is slow by itself, as while it waits for a core, and background work adds nothing. */
   @ParameterizedTest
-  @CsvSource({"5, 10, 200", "5, 20, 100", "50, 10, 930"})
-  void busyLogLimitsBulkToItsShareOfTime(int flushMillis, int taskMillis, int expectedTaskCount) {
-    disk.setAddedLatency(Duration.ofMillis(taskMillis));
-    runLog(flushMillis, 1000);
+  @ValueSource(ints = {100, 5000})
+  void backgroundWorkThatDoesNotDelayTheLogIsNotThrottled(int logWriteMicros) {
     keepBacklogged(WorkClass.BULK);
-    runLog(flushMillis, 10_000);
+    runLog(Duration.ofSeconds(5), () -> logWriteMicros);
 
-    assertThat(taskCounts.get(WorkClass.BULK))
-        .isBetween(expectedTaskCount * 9 / 10, expectedTaskCount * 11 / 10);
+    assertThat(measureBusyFraction(WorkClass.BULK, () -> logWriteMicros)).isGreaterThan(0.9);
   }
 
-  private void runLog(int flushMillis, int totalMillis) {
-    for (int elapsedMillis = 0; elapsedMillis < totalMillis; elapsedMillis += flushMillis) {
-      queue.recordLogWrite(1, loop.nanoTime());
-      simulation.runFor(Duration.ofMillis(flushMillis));
+  /** The target is 1,750 µs, which the mean reaches when background work takes 3/8 of the time. */
+  @Test
+  void backgroundWorkTakesAsMuchAsKeepsTheLogAtItsTarget() {
+    IntSupplier logWriteMicros = () -> running ? 3000 : 1000;
+    keepBacklogged(WorkClass.BULK);
+    runLog(Duration.ofSeconds(5), logWriteMicros);
+
+    assertThat(measureBusyFraction(WorkClass.BULK, logWriteMicros)).isBetween(0.25, 0.45);
+  }
+
+  @Test
+  void slowPhaseOfTheDeviceLeavesBackgroundWorkItsMinimumUntilItEnds() {
+    keepBacklogged(WorkClass.BULK);
+    runLog(Duration.ofSeconds(5), () -> 500);
+    runLog(Duration.ofSeconds(1), () -> 5000);
+    assertThat(measureBusyFraction(WorkClass.BULK, () -> 5000)).isBetween(0.03, 0.06);
+
+    runLog(Duration.ofSeconds(3), () -> 500);
+    assertThat(measureBusyFraction(WorkClass.BULK, () -> 500)).isGreaterThan(0.9);
+  }
+
+  @Test
+  void recoveryIsNeverThrottled() {
+    keepBacklogged(WorkClass.RECOVERY);
+    runLog(Duration.ofSeconds(5), () -> 500);
+
+    assertThat(measureBusyFraction(WorkClass.RECOVERY, () -> 5000)).isGreaterThan(0.95);
+  }
+
+  @Test
+  void rareFlushesThrottleNothing() {
+    keepBacklogged(WorkClass.BULK);
+    runLog(Duration.ofSeconds(5), () -> 500);
+    flushInterval = Duration.ofMillis(50);
+
+    assertThat(measureBusyFraction(WorkClass.BULK, () -> 5000)).isGreaterThan(0.95);
+  }
+
+  private double measureBusyFraction(WorkClass workClass, IntSupplier logWriteMicros) {
+    Duration duration = Duration.ofSeconds(10);
+    busyNanos.clear();
+    runLog(duration, logWriteMicros);
+    return (double) busyNanos.get(workClass) / duration.toNanos();
+  }
+
+  private void runLog(Duration duration, IntSupplier writeMicros) {
+    for (long count = duration.dividedBy(flushInterval); count > 0; count--) {
+      queue.recordLogWrite(1, loop.nanoTime(), loop.nanoTime() + 1000L * writeMicros.getAsInt());
+      simulation.runFor(flushInterval);
     }
   }
 
@@ -64,12 +115,16 @@ class FairQueueTest {
         workClass,
         () -> {
           loop.execute(() -> keepBacklogged(workClass));
+          long startNanos = loop.nanoTime();
+          running = true;
           return new Disk.Task() {
             @Override
             public void run(Directory directory) {}
 
             @Override
             public void complete(IOException error) {
+              running = false;
+              busyNanos.merge(workClass, loop.nanoTime() - startNanos, Long::sum);
               taskCounts.merge(workClass, 1, Integer::sum);
             }
           };
