@@ -1,12 +1,12 @@
 package io.chainfs.config;
 
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * #reloadValue} changes one.
  */
 public final class Settings {
-  /** Keys of release 0.2.0 that are ignored, so that one file serves an upgrade and its rollback. */
+  /**
+   * Keys of release 0.2.0 that are ignored, so that one file serves an upgrade and its rollback.
+   */
   private static final Set<String> REMOVED_KEYS = Set.of("storage.bulk.disk.percent");
 
   private final SortedMap<String, String> values;

@@ -6,20 +6,31 @@ import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.LocalDisk;
+import io.chainfs.storage.log.LogLayout;
 import io.chainfs.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** Opens the stores of a node, formatting empty directories. Any thread may call these methods. */
 public final class ReplicaStores {
   private static final int MAX_RETAINED_FILE_COUNT = 1024;
 
   private ReplicaStores() {}
+
+  /** Returns the number of shards in the configured journal, or 0 if it is new or unreadable. */
+  public static int countLocalShards(Settings settings) {
+    String[] names = new File(StoreSettings.getJournalDirectory(settings)).list();
+    return names == null
+        ? 0
+        : 1 + Stream.of(names).mapToInt(LogLayout::parseShardIndex).max().orElse(-1);
+  }
 
   /** Like {@link #openShards}, on the configured directories of the local file system. */
   public static CompletableFuture<List<ReplicaStore>> openLocalShards(
@@ -29,10 +40,7 @@ public final class ReplicaStores {
       Settings settings,
       MeterRegistry meters) {
     List<String> dataDirectories = settings.get(StoreSettings.DATA_DIRECTORIES);
-    String journalDirectory = settings.get(StoreSettings.JOURNAL_DIRECTORY);
-    if (journalDirectory.isEmpty() && !dataDirectories.isEmpty()) {
-      journalDirectory = dataDirectories.get(0);
-    }
+    String journalDirectory = StoreSettings.getJournalDirectory(settings);
     int threadCount = settings.get(StoreSettings.DISK_THREADS);
     List<LocalDisk> dataDisks =
         dataDirectories.stream()

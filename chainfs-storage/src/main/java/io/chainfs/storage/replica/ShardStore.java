@@ -40,9 +40,6 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private static final Logger LOG = LoggerFactory.getLogger(ShardStore.class);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
 
-  /** Keeps the writes of one bulk stream running, however many partitions share the buffer. */
-  private static final long MIN_DIRECT_BUDGET_BYTES = 8 << 20;
-
   private final EventLoop loop;
   private final ByteBufAllocator allocator;
   private final Settings settings;
@@ -99,7 +96,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
         new Checkpointer(
             loop, logVolume.getDisk(), log, this::writeState, this::onLogError, meters);
     nodeState = new NodeStateRecorder(loop, log, storageId, volumes, initialState);
-    long cacheBytes = StoreSettings.getCacheBytes(settings) / shardCount;
+    long cacheBytes = settings.get(StoreSettings.CACHE_SIZE) / shardCount;
     residents = new LogResidents(loop::nanoTime, cacheBytes);
     pages = new PagePool(loop, logVolume.getDisk(), cacheBytes);
     journalBudget =
@@ -145,7 +142,6 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
 
   private VolumePartition createPartition(Volume volume) {
     int partitionCount = shardCount * volumes.listVolumes().size();
-    long bufferBytes = settings.get(StoreSettings.BUFFER_SIZE);
     VolumePartition partition =
         new VolumePartition(
             volume,
@@ -159,7 +155,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
             new FileDeletionQueue(loop, volume),
             compactor,
             signal,
-            Math.max(bufferBytes / partitionCount, Math.min(bufferBytes, MIN_DIRECT_BUDGET_BYTES)));
+            StoreSettings.getPartitionBufferBytes(settings, partitionCount));
     Scrubber scrubber = new Scrubber(loop, partition, settings, partitionCount, meters);
     scrubbers.put(partition, scrubber);
     if (started) {

@@ -2,7 +2,6 @@ package io.chainfs.storage.replica;
 
 import io.chainfs.config.Setting;
 import io.chainfs.config.Settings;
-import io.netty.util.internal.PlatformDependent;
 import java.time.Duration;
 import java.util.List;
 
@@ -42,7 +41,7 @@ public final class StoreSettings {
       Setting.ofSize(
               "storage.cache.size",
               "2GiB",
-              "Most memory for the recent bytes of logs, which serves their readers and defers their rewrite. Limited to half of the JVM's direct memory.")
+              "Most memory for the recent bytes of logs, which serves their readers and defers their rewrite. This and the three buffer sizes are reduced together to fit the direct memory.")
           .withRange("64KiB", "1024GiB");
 
   public static final Setting<Duration> REWRITE_DELAY =
@@ -112,9 +111,23 @@ public final class StoreSettings {
           SCRUB_PERIOD,
           SCRUB_DELAY);
 
+  /** Keeps the writes of one bulk stream running, however many partitions share the buffer. */
+  private static final long MIN_PARTITION_BUFFER_BYTES = 8 << 20;
+
   private StoreSettings() {}
 
-  static long getCacheBytes(Settings settings) {
-    return Math.min(settings.get(CACHE_SIZE), PlatformDependent.maxDirectMemory() / 2);
+  /** Returns the part of {@link #BUFFER_SIZE} for one shard and data directory. */
+  public static long getPartitionBufferBytes(Settings settings, int partitionCount) {
+    long bufferBytes = settings.get(BUFFER_SIZE);
+    return Math.max(
+        bufferBytes / partitionCount, Math.min(bufferBytes, MIN_PARTITION_BUFFER_BYTES));
+  }
+
+  /** Returns the journal's directory, or an empty string if no directory is set. */
+  static String getJournalDirectory(Settings settings) {
+    String directory = settings.get(JOURNAL_DIRECTORY);
+    return directory.isEmpty()
+        ? settings.get(DATA_DIRECTORIES).stream().findFirst().orElse("")
+        : directory;
   }
 }

@@ -18,6 +18,7 @@ import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.netty.NettyTransport;
 import io.chainfs.transport.netty.ReloadHandler;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -56,6 +57,9 @@ public final class StorageServer implements AutoCloseable {
       throws IOException {
     this.transport = transport;
     this.termination = termination;
+    Settings fittedSettings =
+        MemoryBudgets.fitToLimit(
+            settings, getShardCount(settings), PlatformDependent.maxDirectMemory());
     Network network = transport.createNetworkWithBulkLoop(settings);
     loop = network.getEventLoop();
     CompletableFuture<StorageNode> startedNode = new CompletableFuture<>();
@@ -86,7 +90,7 @@ public final class StorageServer implements AutoCloseable {
                           getShardCountIfNew(settings),
                           loops,
                           network.getAllocator(),
-                          settings,
+                          fittedSettings,
                           meters)));
     } finally {
       warmUp.join();
@@ -99,7 +103,11 @@ public final class StorageServer implements AutoCloseable {
                   () -> {
                     StorageNode newNode =
                         new StorageNode(
-                            networks, stores, settings, meters, termination::completeExceptionally);
+                            networks,
+                            stores,
+                            fittedSettings,
+                            meters,
+                            termination::completeExceptionally);
                     newNode.registerHandler(
                         AdminMethods.RELOAD,
                         new ReloadHandler(transport, network.getEventLoop(), settings, SETTINGS));
@@ -171,6 +179,11 @@ public final class StorageServer implements AutoCloseable {
       transport.close();
       termination.complete(null);
     }
+  }
+
+  private static int getShardCount(Settings settings) {
+    int storedCount = ReplicaStores.countLocalShards(settings);
+    return storedCount > 0 ? storedCount : getShardCountIfNew(settings);
   }
 
   private static int getShardCountIfNew(Settings settings) {

@@ -82,8 +82,9 @@ public final class NettyTransport implements AutoCloseable {
       throw new IllegalArgumentException("invalid loopCount=" + loopCount);
     }
     backend = IoBackend.select(settings);
-    // The maximum heap size is also the default limit of direct memory.
-    long cacheBytes = Math.min(MAX_BUFFER_CACHE_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    long memoryBytes =
+        Math.min(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
+    long cacheBytes = Math.min(MAX_BUFFER_CACHE_BYTES, memoryBytes / 8);
     long arenaCount =
         Math.min(
             Runtime.getRuntime().availableProcessors() / 4,
