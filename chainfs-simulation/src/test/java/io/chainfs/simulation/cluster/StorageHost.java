@@ -12,6 +12,7 @@ import io.chainfs.storage.replica.ReplicaStore;
 import io.chainfs.storage.replica.ReplicaStores;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.relay.RelayNetwork;
 import io.chainfs.transport.simulation.Simulation;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -193,6 +194,7 @@ public final class StorageHost extends SimulatedHost {
     List<Network> networks =
         Stream.concat(Stream.of(getProcess()), Stream.generate(getProcess()::startThread))
             .limit(options.maxShardCount)
+            .map(this::addBulkLoop)
             .toList();
     ReplicaStores.openShards(
             shardCount,
@@ -220,6 +222,10 @@ public final class StorageHost extends SimulatedHost {
   @Override
   void onPowerLost() {
     disks.forEach(SimulatedDisk::losePower);
+  }
+
+  private Network addBulkLoop(Network network) {
+    return new RelayNetwork(network, getProcess().startThread());
   }
 
   private SimulatedDisk resolveMount(SimulatedDisk disk) {

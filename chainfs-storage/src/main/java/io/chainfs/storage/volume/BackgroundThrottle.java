@@ -22,13 +22,13 @@ final class BackgroundThrottle {
   /** A device that is slow for ten seconds must not teach the baseline that this is normal. */
   private static final double MAX_BASELINE_GROWTH = 1.1;
 
-  private static final double TARGET_FACTOR = 1.5;
+  private static final double TARGET_FACTOR = 1.2;
 
   /** A very fast device takes longer for one background write than for the target's margin. */
   private static final long TARGET_SLACK_NANOS = Duration.ofMillis(1).toNanos() / 4;
 
   /** Background work never stops. */
-  private static final double MIN_SHARE = 0.04;
+  private static final double MIN_SHARE = 0.03;
 
   /** A share of 1 keeps one task of weight 100 running. */
   private static final double MAX_SHARE = 2;

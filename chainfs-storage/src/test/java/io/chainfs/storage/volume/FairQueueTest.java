@@ -57,14 +57,16 @@ class FairQueueTest {
     assertThat(measureBusyFraction(WorkClass.BULK, () -> logWriteMicros)).isGreaterThan(0.9);
   }
 
-  /** The target is 1,750 µs, which the mean reaches when background work takes 3/8 of the time. */
+  /**
+   * The target is 1,450 µs, which the mean reaches when background work takes 22.5% of the time.
+   */
   @Test
   void backgroundWorkTakesAsMuchAsKeepsTheLogAtItsTarget() {
     IntSupplier logWriteMicros = () -> running ? 3000 : 1000;
     keepBacklogged(WorkClass.BULK);
     runLog(Duration.ofSeconds(5), logWriteMicros);
 
-    assertThat(measureBusyFraction(WorkClass.BULK, logWriteMicros)).isBetween(0.25, 0.45);
+    assertThat(measureBusyFraction(WorkClass.BULK, logWriteMicros)).isBetween(0.15, 0.3);
   }
 
   @Test
@@ -72,7 +74,7 @@ class FairQueueTest {
     keepBacklogged(WorkClass.BULK);
     runLog(Duration.ofSeconds(5), () -> 500);
     runLog(Duration.ofSeconds(1), () -> 5000);
-    assertThat(measureBusyFraction(WorkClass.BULK, () -> 5000)).isBetween(0.03, 0.06);
+    assertThat(measureBusyFraction(WorkClass.BULK, () -> 5000)).isBetween(0.02, 0.05);
 
     runLog(Duration.ofSeconds(3), () -> 500);
     assertThat(measureBusyFraction(WorkClass.BULK, () -> 500)).isGreaterThan(0.9);

@@ -9,6 +9,7 @@ import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.TrafficClass;
 import io.chainfs.transport.simulation.SimulatedPipe.Kind;
 import io.chainfs.transport.simulation.SimulatedPipe.Segment;
 import io.netty.buffer.ByteBuf;
@@ -47,6 +48,7 @@ final class SimulatedConnection implements Connection {
   private SimulatedProcess process;
   private SimulatedConnection peer;
   private SimulatedPipe output;
+  private TrafficClass trafficClass = TrafficClass.LOW_LATENCY;
   private ConnectionHandler handler;
   private EventLoop.Timer connectTimer;
   private long queuedBytes;
@@ -64,9 +66,14 @@ final class SimulatedConnection implements Connection {
   }
 
   static SimulatedConnection connect(
-      Simulation simulation, SimulatedProcess process, String address, ConnectionHandler handler) {
+      Simulation simulation,
+      SimulatedProcess process,
+      String address,
+      TrafficClass trafficClass,
+      ConnectionHandler handler) {
     SimulatedConnection client = createPair(simulation, process, address);
     client.handler = handler;
+    client.peer.trafficClass = trafficClass;
     if (process.isRunning()) {
       client.attach(process);
       client.connectTimer =
@@ -242,7 +249,7 @@ final class SimulatedConnection implements Connection {
     }
     SimulatedNetwork.Binding binding = simulation.getNetwork().findBinding(serverAddress);
     if (binding != null) {
-      attach(binding.process());
+      attach((SimulatedProcess) binding.selectAcceptor(trafficClass).network());
     }
     return binding;
   }
@@ -251,7 +258,7 @@ final class SimulatedConnection implements Connection {
     for (int index = 0; index < segments.size() && open; index++) {
       Segment segment = segments.get(index);
       switch (segment.kind()) {
-        case SYN -> handler = binding.acceptor().apply(this);
+        case SYN -> handler = binding.selectAcceptor(trafficClass).handlerFactory().apply(this);
         case DATA -> handleFrame(segment.frame().getBytes());
         case FIN ->
             closeWithReason(

@@ -1,8 +1,8 @@
 package io.chainfs.transport.simulation;
 
 import io.chainfs.protocol.Shards;
-import io.chainfs.transport.Connection;
-import io.chainfs.transport.ConnectionHandler;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.TrafficClass;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -28,7 +27,15 @@ public final class SimulatedNetwork {
 
   private static final int MAX_SEGMENT_BYTES = 1500;
 
-  record Binding(SimulatedProcess process, Function<Connection, ConnectionHandler> acceptor) {}
+  record Binding(Network.Acceptor acceptor) {
+    SimulatedProcess process() {
+      return (SimulatedProcess) selectAcceptor(TrafficClass.LOW_LATENCY).network();
+    }
+
+    Network.Acceptor selectAcceptor(TrafficClass trafficClass) {
+      return acceptor.selectForClass(trafficClass);
+    }
+  }
 
   private record Link(String source, String destination) {
     boolean matches(String sourceHost, String destinationHost) {

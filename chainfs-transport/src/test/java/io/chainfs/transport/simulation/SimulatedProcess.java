@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** One run of a process, from its start to its crash. It is its own {@link Network}. */
 public final class SimulatedProcess implements Network {
@@ -67,7 +68,7 @@ public final class SimulatedProcess implements Network {
 
   @Override
   public Connection connect(String address, TrafficClass trafficClass, ConnectionHandler handler) {
-    return SimulatedConnection.connect(simulation, this, address, handler);
+    return SimulatedConnection.connect(simulation, this, address, trafficClass, handler);
   }
 
   @Override
@@ -78,17 +79,15 @@ public final class SimulatedProcess implements Network {
   @Override
   public Listener listen(String address, List<Acceptor> acceptors) {
     List<SimulatedNetwork.Binding> bindings =
-        acceptors.stream()
-            .map(
-                acceptor ->
-                    new SimulatedNetwork.Binding(
-                        (SimulatedProcess) acceptor.network(), acceptor.handlerFactory()))
-            .toList();
+        acceptors.stream().map(SimulatedNetwork.Binding::new).toList();
     simulation.getNetwork().bind(address, bindings);
     return () -> {
       simulation.getNetwork().unbind(address, this);
       bindings.stream()
-          .flatMap(binding -> List.copyOf(binding.process().connections).stream())
+          .flatMap(binding -> Stream.of(TrafficClass.values()).map(binding::selectAcceptor))
+          .map(acceptor -> (SimulatedProcess) acceptor.network())
+          .distinct()
+          .flatMap(process -> List.copyOf(process.connections).stream())
           .filter(connection -> connection.isAcceptedAt(address))
           .forEach(Connection::close);
     };
