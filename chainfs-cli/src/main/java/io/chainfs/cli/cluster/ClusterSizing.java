@@ -205,8 +205,8 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
         STORAGE_OVERHEAD_BYTES + heapBytes + directBytes,
         STORAGE_BASE_THREAD_COUNT
             + 2 * effective.get(DISK_THREADS)
-            + 3 * effective.get(NodeSettings.SHARD_COUNT)
-            - 1,
+            + 3 * (effective.get(NodeSettings.SHARD_COUNT) - 1)
+            + 1,
         effective.get(JOURNAL_SIZE) + 4 * MIB,
         jvmOptions,
         settings);

@@ -33,7 +33,7 @@ final class ZeroedSegment implements Disk.Task {
   void startWriting() {
     if (!writing && writtenBytes < layout.segmentBytes()) {
       writing = true;
-      volume.submit(loop, WorkClass.REWRITE, () -> stopped ? null : this);
+      volume.submit(loop, WorkClass.LOG_GROWTH, () -> stopped ? null : this);
     }
   }
 

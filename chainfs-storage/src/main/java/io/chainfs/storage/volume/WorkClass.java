@@ -15,6 +15,8 @@ public enum WorkClass {
   REWRITE(Disk.Queue.WRITE, 50, 50),
   /** The same, when the log is nearly at its limit. */
   URGENT_REWRITE(Disk.Queue.WRITE, 400, 100),
+  /** Zeroes the next segment, which makes the writes of a growing log faster. */
+  LOG_GROWTH(Disk.Queue.WRITE, 50, 50),
   DELETION(Disk.Queue.WRITE, 10, 25),
   SCRUB(Disk.Queue.READ, 10, 25);
 
@@ -32,8 +34,8 @@ public enum WorkClass {
     this.threadPercent = threadPercent;
   }
 
-  /** Returns whether the class yields to the log. A flush or a small read waits for the others. */
+  /** Returns whether the class yields to the log. The others serve flushes and small reads. */
   boolean isBackground() {
-    return this != RECOVERY && this != READ && this != URGENT_REWRITE;
+    return this != RECOVERY && this != READ && this != URGENT_REWRITE && this != LOG_GROWTH;
   }
 }
