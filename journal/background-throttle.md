@@ -1,0 +1,56 @@
+# Admitting background I/O by the log's latency
+
+## Problem
+
+Bulk writes had a fixed share of a device's time, which the launcher had to lower where nodes share a disk. They kept it while the
+device was slow, and 2,000 logs then had a p99 of 1.0 and 2.5 s. A first trial with a fixed target of 1.5 ms starved bulk writes
+(4 to 15 MB/s), probably because it measured the wait for the event loop and for a core too.
+
+## Design
+
+- **Measure the write on the log's thread.** It still includes that thread's wait for a core.
+- **A relative target.** No fixed number suits NVMe, a virtual disk and a hard disk. The minimum of recent samples would drift
+  upward under steady bulk load, so the baseline is measured in pauses, as BBR does for the round trip. Aligning them to the
+  host's monotonic clock makes all processes pause together without a message. Waiting for a core is then part of the baseline.
+- **A baseline that rises slowly,** by 10% per second. Otherwise a slow phase would raise the target and leave bulk work its share.
+  The cost is that background work is near its minimum for 10 to 15 s after the load of logs has tripled their write time.
+- **Additive increase.** A chain is as fast as its slowest member, so the shares of nodes on one device must converge.
+
+Throttling the zeroing of log segments was a mistake that `JournalSpaceTest` found: it exists to make log writes faster.
+
+## Trials
+
+12 nodes, 32 cores, one virtual disk, Java 17. Two stream writers and two readers of 512 MiB files; each written file is also read
+once. **One run of 10 to 20 s per row**, so these show directions only. Three more light runs had 10 to 14 cores of steal time and
+are left out. The two groups ran on different machines, and the second also has the new detector and collector.
+
+| 60 writers | p50 / p99 / p99.9, ms | Bulk written / read, MB/s | Baseline / mean log write, µs | Median share |
+|---|---|---|---|---|
+| Target 2.5× | 5.1 / 33 / 53 | 50 / 1,651 | 568 / 1,435 | 0.27 |
+| 1.5×, steps of 256 instead of 512 KiB | 4.4 / 774 / 881 | 37 / 2,183 | 518 / 1,030 | 0.20 |
+| 1.5×, no readers | 2.6 / 15.6 / 27 | 163 / 0 | 505 / 937 | 0.37 |
+| *Second group:* no streams | 1.5 / 4.8 / 9.1 | | 467 / 447 | 2 |
+| 1.5×, uncached reads of weight 25 | 2.6 / 40 / 85 | 142 / 365 | 500 / 895 | 0.50 |
+| The same, no readers | 2.3 / 10.4 / 22 | 166 / 0 | 417 / 787 | 0.42 |
+| **1.2×, steps of 256 KiB**, uncached reads of weight 25 | 2.4 / 9.9 / 21 | 109 / 473 | 493 / 813 | 0.40 |
+
+The cause of the 774 ms is unknown. The run with 40 ms had 81 chain changes.
+
+The first group showed two wrong guesses about reads:
+
+- **A cached read is not free because its task is short.** At equal weights, readers took 2 GB/s, and their processor time probably raised the log's
+  write time enough to push bulk writes down to a quarter. Large reads now have a quarter of the weight of bulk writes.
+- **A read is not as large as it was requested.** With `read_ahead_kb` at 8,192, consecutive reads of 1 MiB, each through a new
+  descriptor, fetched 2, 4, 8, 0, 0, 0 and 8 MiB. Those bursts precede the log's next write, and the queue does not see them. So beside
+  a busy log a replica's first large read uses `O_DIRECT`, and a repeated one the page cache. Asking the kernel what is cached would need
+  a mapping, which Java cannot release promptly. Without readers only this change applies: 15.6 against 10.4 ms, on different machines.
+
+| 2,000 writers, target 1.5×, steps of 512 KiB | 1,000 flushes/s | p50 / p99 / p99.9, ms | Bulk written / read, MB/s |
+|---|---|---|---|
+| No streams | 175 | 18 / 80 / 111 | |
+| Streams | 119 | 26 / 412 / 647 | 39 / 656 |
+| *Second group:* no streams | 187 | 17 / 56 / 105 | |
+| Streams, uncached reads of weight 25 | 132 | 23 / 199 / 317 | 47 / 72 |
+
+In the last run the device was in a slow phase: it wrote 458 MB/s, log writes took 6.2 ms, and the median share was the minimum, then 0.04.
+The minimum is now 0.03, with steps of half the size. That combination was not measured with 2,000 writers.
