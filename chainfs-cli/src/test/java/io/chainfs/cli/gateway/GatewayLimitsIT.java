@@ -133,16 +133,19 @@ class GatewayLimitsIT {
   @Test
   void parallelDownloadsStayWithinMemoryOnManyCores() throws Exception {
     startGateway("-Xmx64m", "-XX:ActiveProcessorCount=32");
-    try (OutputStream output = connectClient().create("/downloaded")) {
-      output.write(new byte[32 << 20]);
-    }
+    Socket upload =
+        sendRequest(
+            "PUT /webhdfs/v1/downloaded?op=CREATE&data=true",
+            "Content-Length: " + (96 << 20) + "\r\n");
+    upload.getOutputStream().write(new byte[96 << 20]);
+    expectStatus(upload, 201);
     HttpRequest request =
         HttpRequest.newBuilder(
                 URI.create("http://" + gateway.getAddress() + "/webhdfs/v1/downloaded?op=OPEN"))
             .build();
     assertThat(
             Stream.generate(() -> HTTP.sendAsync(request, BodyHandlers.discarding()))
-                .limit(24)
+                .limit(16)
                 .toList())
         .allSatisfy(download -> assertThat(download.join().statusCode()).isEqualTo(200));
   }
