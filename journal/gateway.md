@@ -5,6 +5,8 @@
 Nothing outside the JVM could reach a cluster. Analysts need ranges and listings from Python, and ingest
 processes in other languages need the durable flush.
 
+[Resuming](gateway-resume.md) and [threads and memory](gateway-limits.md) were redesigned later.
+
 ## Choices
 
 None of the rejected options was built, so they have reasons and no figures.
