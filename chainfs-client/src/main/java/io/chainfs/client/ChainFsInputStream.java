@@ -9,7 +9,6 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.EOFException;
 import java.io.IOException;
@@ -91,35 +90,17 @@ public final class ChainFsInputStream extends InputStream {
       if (expectedBytes == 0) {
         return 0;
       }
-      fillBuffer(expectedBytes);
+      long offset = position.get();
+      if (!buffer.data.isReadable() && (offset < getLength() || isFileOpen())) {
+        buffer.data =
+            LoopCalls.call(loop, () -> cursor.read(offset, expectedBytes), ByteBuf::release);
+      }
       int byteCount = copyBytes(buffer.data, target);
-      advancePosition(byteCount);
+      position.lazySet(offset + byteCount);
+      if (!buffer.data.isReadable()) {
+        buffer.release();
+      }
       return byteCount == 0 ? -1 : byteCount;
-    } finally {
-      unlockPosition();
-    }
-  }
-
-  /**
-   * Like {@link #read(ByteBuffer)}, without a copy. The result is empty at EOF. Until it is closed
-   * it keeps up to 1 MiB outside the client's memory budget.
-   */
-  public SharedBytes readShared(int maxBytes) throws IOException {
-    lockPosition();
-    try {
-      checkOpen();
-      fillBuffer(maxBytes);
-      ByteBuf data = buffer.data;
-      int byteCount = Math.min(maxBytes, data.readableBytes());
-      // A composite would keep all of its parts.
-      ByteBuf part =
-          data instanceof CompositeByteBuf parts && byteCount > 0
-              ? parts.decompose(data.readerIndex(), byteCount).get(0)
-              : data.slice(data.readerIndex(), byteCount);
-      SharedBytes bytes = new SharedBytes(part.retain().nioBuffer(), part::release);
-      data.skipBytes(part.readableBytes());
-      advancePosition(part.readableBytes());
-      return bytes;
     } finally {
       unlockPosition();
     }
@@ -285,21 +266,6 @@ public final class ChainFsInputStream extends InputStream {
 
   FileChecksum computeChecksum(long maxLength) throws IOException {
     return LoopCalls.call(loop, () -> reader.computeChecksum(maxLength));
-  }
-
-  private void fillBuffer(int expectedBytes) throws IOException {
-    long offset = position.get();
-    if (!buffer.data.isReadable() && (offset < getLength() || isFileOpen())) {
-      buffer.data =
-          LoopCalls.call(loop, () -> cursor.read(offset, expectedBytes), ByteBuf::release);
-    }
-  }
-
-  private void advancePosition(int byteCount) {
-    position.lazySet(position.get() + byteCount);
-    if (!buffer.data.isReadable()) {
-      buffer.release();
-    }
   }
 
   private ReadCursor createRangeCursor(long fileOffset, ByteBuffer target) throws IOException {

@@ -48,7 +48,7 @@ public final class GatewayServer implements Closeable {
             new ArrayByteBufferPool(
                 0,
                 BUFFER_POOL_STEP_BYTES,
-                2 * GatewayLimits.BUFFER_BYTES,
+                GatewayLimits.LARGE_BUFFER_BYTES,
                 Integer.MAX_VALUE,
                 pooledBytes,
                 pooledBytes));

@@ -11,8 +11,7 @@ public record GatewayLimits(long memoryBytes, boolean tls) {
   /** The size of the buffers that every stream or request may hold. */
   public static final int BUFFER_BYTES = 32 << 10;
 
-  /** The most that a download keeps of the client's buffers, if it sends them without a copy. */
-  public static final int LARGE_BUFFER_BYTES = 1 << 20;
+  public static final int LARGE_BUFFER_BYTES = 256 << 10;
 
   private static final long MIN_MEMORY_BYTES = 60 << 20;
 
@@ -61,7 +60,7 @@ public record GatewayLimits(long memoryBytes, boolean tls) {
   }
 
   public int getLargeBufferCount() {
-    return (int) (memoryBytes / 8 / LARGE_BUFFER_BYTES);
+    return (int) (memoryBytes / 16 / LARGE_BUFFER_BYTES);
   }
 
   public long getPooledBufferBytes() {

@@ -1,7 +1,6 @@
 package io.chainfs.gateway.webhdfs;
 
 import io.chainfs.client.ChainFsInputStream;
-import io.chainfs.client.SharedBytes;
 import io.chainfs.gateway.support.GatewayLimits;
 import java.io.EOFException;
 import java.io.IOException;
@@ -21,7 +20,7 @@ final class ResponseBody {
   private final ChainFsInputStream input;
   private final Response response;
   private final Executor executor;
-  private final Semaphore largeBuffers;
+  private final ByteBuffer buffer;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private long remainingBytes;
 
@@ -30,34 +29,46 @@ final class ResponseBody {
       long length,
       Response response,
       Executor executor,
-      Semaphore largeBuffers) {
+      ByteBuffer buffer) {
     this.input = input;
     this.response = response;
     this.executor = executor;
-    this.largeBuffers = largeBuffers;
+    this.buffer = buffer;
     remainingBytes = length;
   }
 
-  /**
-   * Blocks on the calling thread and on {@code executor} while it reads the file. A write with a
-   * permit of {@code largeBuffers} sends the client's own buffer, and any other a small copy.
-   */
+  /** Blocks on the calling thread and on {@code executor} while it reads the file. */
   static CompletableFuture<Void> copyFromFile(
       ChainFsInputStream input,
       long length,
       Response response,
       Executor executor,
       Semaphore largeBuffers) {
-    ResponseBody body = new ResponseBody(input, length, response, executor, largeBuffers);
+    boolean large = length > GatewayLimits.BUFFER_BYTES && largeBuffers.tryAcquire();
+    RetainableByteBuffer buffer =
+        response
+            .getRequest()
+            .getComponents()
+            .getByteBufferPool()
+            .acquire(
+                large ? GatewayLimits.LARGE_BUFFER_BYTES : GatewayLimits.BUFFER_BYTES,
+                /* direct= */ true);
+    ResponseBody body = new ResponseBody(input, length, response, executor, buffer.getByteBuffer());
     body.sendBytes();
-    return body.result;
+    return body.result.whenComplete(
+        (unused, error) -> {
+          // A failed write may still use the buffer, so it must not be pooled again.
+          if (error == null) {
+            buffer.release();
+          }
+          largeBuffers.release(large ? 1 : 0);
+        });
   }
 
   private void sendBytes() {
     try {
       for (int writeCount = 1; remainingBytes > 0; writeCount++) {
-        CompletableFuture<Void> written =
-            largeBuffers.tryAcquire() ? sendSharedBytes() : sendCopy();
+        CompletableFuture<Void> written = sendBuffer();
         if (!written.isDone() || writeCount == MAX_WRITES_PER_TASK) {
           written
               .thenRunAsync(this::sendBytes, executor)
@@ -76,46 +87,12 @@ final class ResponseBody {
     }
   }
 
-  private CompletableFuture<Void> sendSharedBytes() throws IOException {
-    SharedBytes bytes;
-    try {
-      bytes = input.readShared((int) Math.min(remainingBytes, GatewayLimits.LARGE_BUFFER_BYTES));
-    } catch (IOException | RuntimeException e) {
-      largeBuffers.release();
-      throw e;
+  private CompletableFuture<Void> sendBuffer() throws IOException {
+    buffer.clear().limit((int) Math.min(remainingBytes, buffer.capacity()));
+    if (input.read(buffer) < 0) {
+      throw new EOFException("the file ended at offset=" + input.getPosition());
     }
-    return writeBuffer(bytes.getBuffer())
-        .whenComplete(
-            (unused, error) -> {
-              bytes.close();
-              largeBuffers.release();
-            });
-  }
-
-  private CompletableFuture<Void> sendCopy() throws IOException {
-    RetainableByteBuffer pooled =
-        response
-            .getRequest()
-            .getComponents()
-            .getByteBufferPool()
-            .acquire(GatewayLimits.BUFFER_BYTES, /* direct= */ true);
-    ByteBuffer buffer = pooled.getByteBuffer();
-    try {
-      input.read(buffer.clear().limit((int) Math.min(remainingBytes, buffer.capacity())));
-    } catch (IOException | RuntimeException e) {
-      pooled.release();
-      throw e;
-    }
-    return writeBuffer(buffer.flip()).whenComplete((unused, error) -> pooled.release());
-  }
-
-  /** Completes once the server no longer uses {@code buffer}. */
-  private CompletableFuture<Void> writeBuffer(ByteBuffer buffer) {
-    if (!buffer.hasRemaining()) {
-      return CompletableFuture.failedFuture(
-          new EOFException("the file ended at offset=" + input.getPosition()));
-    }
-    remainingBytes -= buffer.remaining();
+    remainingBytes -= buffer.flip().remaining();
     Callback.Completable written = new Callback.Completable(Callback.InvocationType.NON_BLOCKING);
     response.write(remainingBytes == 0, buffer, written);
     return written;
