@@ -40,3 +40,16 @@ needs the status of an unfinished upload.
   valid offset. The gateway answers `IOException`, as HDFS does.
 - Redirecting every `OPEN`, as HDFS does, would have given curl and the JDK's client an empty body instead of the file. Only the
   user agent `Ruby` is redirected. Ruby's gem was not available, so only that answer is tested.
+
+## Read rate: no gain
+
+A download is limited by one thread, which copies each buffer and writes it to the socket. Commit e8b95c4 sent the client's
+buffers without that copy. These are local diagnostics on a loaded host: three alternating rounds of six reads of 500 MB with curl.
+
+| | With the copy | Without |
+|---|---|---|
+| Median of each round, MB/s | 2,080, 1,828, 1,781 | 1,842, 2,067, 1,582 |
+| That thread's CPU time, ms per GB | 417, 475, 473 | 449, 408, 374 |
+
+The rates overlap, so the change was reverted. curl itself uses about 280 ms per GB. The ratio to the Java client was not measured
+again on a quiet host, and neither was the cost of the smaller socket buffers; locally, an upload's server threads used 545 ms per GB against 542.
