@@ -66,16 +66,16 @@ final class Reconciler {
   }
 
   /** {@code volumes} correspond to the scans. The store takes over the state's buffers. */
-  void restoreReplicas(ShardStore store, List<Volume> volumes) {
+  void restoreReplicas(ReplicaLifecycle replicas, List<Volume> volumes) {
     // The log's replicas come first, because they supersede files with the same replica ID.
     for (ReplayedReplica replica : state.replicasByInstanceId.values()) {
       Volume volume = replica.volume == null ? null : volumes.get(scans.indexOf(replica.volume));
-      store.restoreReplica(replica, volume, getHealth(replica.name));
+      replicas.restoreReplica(replica, volume, getHealth(replica.name));
     }
     for (int index = 0; index < scans.size(); index++) {
       for (ReplicaFileName name : scans.get(index).getSealedFiles()) {
         if (inShard.test(name)) {
-          store.restoreFile(
+          replicas.restoreFile(
               name,
               volumes.get(index),
               getHealth(name),
@@ -85,7 +85,7 @@ final class Reconciler {
       for (VolumeScan.OpenFile file : scans.get(index).getOpenFiles()) {
         if (inShard.test(file.name())
             && !state.replicasByInstanceId.containsKey(file.name().instanceId())) {
-          store.restoreFile(file.name(), volumes.get(index), Health.INTACT, /* deleted= */ true);
+          replicas.restoreFile(file.name(), volumes.get(index), Health.INTACT, /* deleted= */ true);
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.chainfs.storage.replica;
 
+import io.chainfs.storage.cache.ReplicaBuffer;
 import io.chainfs.storage.log.ExtentIndex;
 import io.chainfs.storage.log.RecordHandler;
 import io.chainfs.storage.volume.ReplicaFile;

@@ -5,6 +5,7 @@ import static io.chainfs.protocol.Checksums.CHUNK_BYTES;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.cache.RetainedRange;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.DiskFile;

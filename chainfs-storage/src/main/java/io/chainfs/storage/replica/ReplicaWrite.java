@@ -1,5 +1,6 @@
 package io.chainfs.storage.replica;
 
+import io.chainfs.storage.cache.RetainedRange;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.DiskFile;
 import io.chainfs.storage.log.LogRange;

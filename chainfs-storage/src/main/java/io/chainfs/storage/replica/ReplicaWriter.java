@@ -4,6 +4,9 @@ import static io.chainfs.protocol.Checksums.CHUNK_BYTES;
 import static io.chainfs.storage.volume.ReplicaFile.roundDownToChunk;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.storage.cache.PagePool;
+import io.chainfs.storage.cache.ReplicaBuffer;
+import io.chainfs.storage.cache.RetainedRange;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.log.LogRange;
 import io.chainfs.storage.log.SegmentedLog;

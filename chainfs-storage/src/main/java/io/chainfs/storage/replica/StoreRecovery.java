@@ -203,7 +203,8 @@ final class StoreRecovery {
                           createOrigin(shard, nodeState),
                           nodeState,
                           createDiskCloser(environment, closedShardCount, shardCount));
-                  reconciler.restoreReplicas(shard.getStore(), volumes.listVolumes());
+                  reconciler.restoreReplicas(
+                      shard.getStore().getLifecycle(), volumes.listVolumes());
                   return shard.getStore().commitRestoredState();
                 });
     return runForEach(listOtherShards(), restoration)

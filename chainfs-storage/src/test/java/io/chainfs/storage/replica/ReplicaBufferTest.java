@@ -2,6 +2,9 @@ package io.chainfs.storage.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.storage.cache.PagePool;
+import io.chainfs.storage.cache.ReplicaBuffer;
+import io.chainfs.storage.cache.RetainedRange;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;

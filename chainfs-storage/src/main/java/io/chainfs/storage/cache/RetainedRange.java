@@ -1,4 +1,4 @@
-package io.chainfs.storage.replica;
+package io.chainfs.storage.cache;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
@@ -7,14 +7,14 @@ import java.util.Collections;
 import java.util.List;
 
 /** Buffered bytes that the event loop retains and releases, and that an I/O thread may read. */
-final class RetainedRange {
+public final class RetainedRange {
   private final int start;
   private final List<ByteBuf> slices = new ArrayList<>(2);
   private final List<ByteBuffer> views = new ArrayList<>(2);
   private final List<Runnable> releaseActions = new ArrayList<>(2);
   private int length;
 
-  RetainedRange(int start) {
+  public RetainedRange(int start) {
     this.start = start;
   }
 
@@ -37,24 +37,24 @@ final class RetainedRange {
     length += slice.readableBytes();
   }
 
-  int getStart() {
+  public int getStart() {
     return start;
   }
 
-  int getLength() {
+  public int getLength() {
     return length;
   }
 
   /** Callers must not change the positions of the views. */
-  List<ByteBuffer> getViews() {
+  public List<ByteBuffer> getViews() {
     return views;
   }
 
-  List<ByteBuf> getSlices() {
+  public List<ByteBuf> getSlices() {
     return slices;
   }
 
-  void release() {
+  public void release() {
     releaseActions.forEach(Runnable::run);
   }
 }

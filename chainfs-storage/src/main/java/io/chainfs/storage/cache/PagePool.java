@@ -1,4 +1,4 @@
-package io.chainfs.storage.replica;
+package io.chainfs.storage.cache;
 
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.transport.EventLoop;
@@ -14,8 +14,8 @@ import java.util.List;
  * The first touch of new memory would otherwise stall the event loop for milliseconds. A page is an
  * integer, because a collection would have to copy an object for each.
  */
-final class PagePool {
-  static final int PAGE_BYTES = 32 << 10;
+public final class PagePool {
+  public static final int PAGE_BYTES = 32 << 10;
   static final int NO_PAGE = -1;
 
   /**
@@ -42,7 +42,7 @@ final class PagePool {
   private long allocatedBytes;
   private boolean allocating;
 
-  PagePool(EventLoop loop, Disk disk, long capacityBytes) {
+  public PagePool(EventLoop loop, Disk disk, long capacityBytes) {
     this.loop = loop;
     this.disk = disk;
     this.capacityBytes = capacityBytes;

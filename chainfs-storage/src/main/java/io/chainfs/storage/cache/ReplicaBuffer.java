@@ -1,7 +1,7 @@
-package io.chainfs.storage.replica;
+package io.chainfs.storage.cache;
 
 import static io.chainfs.protocol.Checksums.CHUNK_BYTES;
-import static io.chainfs.storage.replica.PagePool.NO_PAGE;
+import static io.chainfs.storage.cache.PagePool.NO_PAGE;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The last bytes of a replica, in memory. Appended bytes never change, so other threads may read
  * retained ranges.
  */
-final class ReplicaBuffer {
+public final class ReplicaBuffer {
   private static final int MIN_PAGE_BYTES = 1024;
 
   private static final int MIN_ARRAY_LENGTH = 2;
@@ -37,25 +37,25 @@ final class ReplicaBuffer {
   private int start;
   private int end;
 
-  ReplicaBuffer(ByteBufAllocator allocator) {
+  public ReplicaBuffer(ByteBufAllocator allocator) {
     this.allocator = allocator;
   }
 
   /** From now on, the buffer is confined to the pool's event loop. */
-  void attachPool(PagePool newPool) {
+  public void attachPool(PagePool newPool) {
     pool = newPool;
   }
 
   /** Returns the block offset of the first byte in memory. */
-  int getStart() {
+  public int getStart() {
     return start;
   }
 
-  int getEnd() {
+  public int getEnd() {
     return end;
   }
 
-  void appendCopy(ByteBuf data, int index, int byteCount) {
+  public void appendCopy(ByteBuf data, int index, int byteCount) {
     for (int copiedBytes = 0; copiedBytes < byteCount; ) {
       int remainingBytes = byteCount - copiedBytes;
       if (writableBytes == 0) {
@@ -88,7 +88,7 @@ final class ReplicaBuffer {
   }
 
   /** Retains the range, unless it is too short to justify keeping all of {@code data} alive. */
-  void appendRetained(ByteBuf data, int index, int byteCount) {
+  public void appendRetained(ByteBuf data, int index, int byteCount) {
     if (byteCount <= PagePool.PAGE_BYTES) {
       appendCopy(data, index, byteCount);
       return;
@@ -99,7 +99,7 @@ final class ReplicaBuffer {
   }
 
   /** Takes ownership of the bytes that precede {@link #getStart}. */
-  void prependBytes(ByteBuf bytes) {
+  public void prependBytes(ByteBuf bytes) {
     start -= bytes.writerIndex();
     movePages(1);
     setPage(--firstPageIndex, start, NO_PAGE, bytes);
@@ -140,7 +140,7 @@ final class ReplicaBuffer {
   }
 
   /** Retains the buffered bytes between two block offsets, which may lie outside the buffer. */
-  RetainedRange retainRange(int rangeStart, int rangeEnd) {
+  public RetainedRange retainRange(int rangeStart, int rangeEnd) {
     int firstOffset = Math.max(rangeStart, start);
     // Followers read the end, so the search starts there.
     int pageIndex = endPageIndex;
@@ -163,7 +163,7 @@ final class ReplicaBuffer {
   }
 
   /** Drops the bytes before {@code newStart}, which may exceed the end. */
-  void discardBefore(int newStart) {
+  public void discardBefore(int newStart) {
     if (newStart <= start) {
       return;
     }
@@ -183,7 +183,7 @@ final class ReplicaBuffer {
   }
 
   /** Drops all bytes, and continues at block offset {@code offset}. */
-  void reset(int offset) {
+  public void reset(int offset) {
     while (firstPageIndex < endPageIndex) {
       releaseFirstPage();
     }

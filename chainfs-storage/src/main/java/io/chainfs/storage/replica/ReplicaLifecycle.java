@@ -1,0 +1,182 @@
+package io.chainfs.storage.replica;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Shards;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.cache.PagePool;
+import io.chainfs.storage.log.CheckpointHeader;
+import io.chainfs.storage.log.RecordHandler;
+import io.chainfs.storage.log.SegmentedLog;
+import io.chainfs.storage.replica.StoredReplica.Health;
+import io.chainfs.storage.volume.ReplicaFileName;
+import io.chainfs.storage.volume.Volume;
+import io.chainfs.storage.volume.VolumeSet;
+import io.chainfs.transport.EventLoop;
+import io.netty.buffer.ByteBufAllocator;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, restores and deletes the replicas of one shard, and describes them in checkpoints. */
+final class ReplicaLifecycle {
+  private final EventLoop loop;
+  private final ByteBufAllocator allocator;
+  private final long storageId;
+  private final int shardCount;
+  private final StoredReplica.Owner owner;
+  private final SegmentedLog log;
+  private final VolumeSet volumes;
+  private final ReplicaIndex index;
+  private final LogResidents residents;
+  private final PagePool pages;
+  private final UnavailableReplicas unavailableReplicas;
+
+  ReplicaLifecycle(
+      EventLoop loop,
+      ByteBufAllocator allocator,
+      CheckpointHeader origin,
+      StoredReplica.Owner owner,
+      SegmentedLog log,
+      VolumeSet volumes,
+      ReplicaIndex index,
+      LogResidents residents,
+      PagePool pages,
+      UnavailableReplicas unavailableReplicas) {
+    this.loop = loop;
+    this.allocator = allocator;
+    this.owner = owner;
+    this.log = log;
+    this.volumes = volumes;
+    this.index = index;
+    this.residents = residents;
+    this.pages = pages;
+    this.unavailableReplicas = unavailableReplicas;
+    storageId = origin.storageId();
+    shardCount = origin.shardCount();
+  }
+
+  Replica createReplica(long replicaId, long blockId, long stamp) throws ChainFsException {
+    VolumePartition partition =
+        index
+            .choosePartition(0)
+            .orElseThrow(
+                () ->
+                    new ChainFsException(
+                        ErrorCode.NO_SPACE,
+                        "all data directories of storageId=%d are full or blocked"
+                            .formatted(storageId)));
+    ReplicaFileName name =
+        ReplicaFileName.createOpen(replicaId, blockId, loop.getRandom().nextLong());
+    StoredReplica replica = new StoredReplica(owner, partition, name, Health.INTACT);
+    if (index.get(replicaId) != null) {
+      throw replica.createError(ErrorCode.INVALID_ARGUMENT, "already exists");
+    }
+    if (Shards.getShardIndex(blockId, shardCount) != log.getLayout().shardIndex()) {
+      throw replica.createError(ErrorCode.INVALID_ARGUMENT, "belongs to another shard");
+    }
+    createWriter(replica, new ReplicaContent(allocator, stamp), false).recordCreation();
+    replica.addToPartition();
+    return replica;
+  }
+
+  private ReplicaWriter createWriter(
+      StoredReplica replica, ReplicaContent content, boolean hasFile) {
+    content.buffer.attachPool(pages);
+    ReplicaWriter writer = new ReplicaWriter(loop, log, residents, replica, content, hasFile);
+    replica.setWriter(writer);
+    residents.add(writer);
+    return writer;
+  }
+
+  /**
+   * Adds a replica from the log, and logs again the bytes that have no durable address.
+   *
+   * @param volume null if it has no file
+   */
+  void restoreReplica(
+      ReplayedState.ReplayedReplica replayed, @Nullable Volume volume, Health health) {
+    ReplicaContent content = replayed.content;
+    VolumePartition partition =
+        volume != null
+            ? index.getPartition(volume)
+            : index
+                .choosePartition(0)
+                .orElseGet(
+                    () ->
+                        index.getPartition(
+                            volumes.listVolumes().stream()
+                                .filter(candidate -> !candidate.isFailed())
+                                .findFirst()
+                                .orElseThrow()));
+    log.retainExtents(content.extents);
+    ReplicaWriter writer =
+        createWriter(
+            new StoredReplica(owner, partition, replayed.name, health),
+            content,
+            volume != null || content.fileLength > 0);
+    if (addRestoredReplica(writer.getReplica(), false)) {
+      writer.sync();
+      writer.updateState();
+      writer.requestRewrite(replayed.writeInterrupted ? content.recordedLength : 0);
+    }
+  }
+
+  /** Adds a finalized replica, or removes a file. */
+  void restoreFile(ReplicaFileName name, Volume volume, Health health, boolean deleted) {
+    StoredReplica existing = index.get(name.replicaId());
+    // The deletion of a second file of one instance would be logged as that of the instance.
+    if (existing == null || existing.getName().instanceId() != name.instanceId()) {
+      addRestoredReplica(
+          new StoredReplica(owner, index.getPartition(volume), name, health), deleted);
+    }
+  }
+
+  private boolean addRestoredReplica(StoredReplica replica, boolean deleted) {
+    if (deleted || index.get(replica.getReplicaId()) != null) {
+      discardReplica(replica);
+      return false;
+    }
+    replica.addToPartition();
+    if (replica.getHealth() != Health.INTACT) {
+      unavailableReplicas.addAtStart(replica);
+    }
+    return true;
+  }
+
+  void deleteReplica(long replicaId) {
+    StoredReplica replica = index.get(replicaId);
+    if (replica != null) {
+      replica.removeFromPartition();
+      unavailableReplicas.remove(replica);
+      discardReplica(replica);
+    }
+  }
+
+  private void discardReplica(StoredReplica replica) {
+    log.getEncoder().deleteReplica(replica.getName().instanceId());
+    ReplicaWriter writer = replica.getWriter();
+    VolumePartition partition = replica.getPartition();
+    if ((writer == null || !writer.canMove())
+        && volumes.listVolumes().contains(partition.getVolume())) {
+      partition.getDeletionQueue().add(replica);
+    }
+    if (writer != null) {
+      residents.remove(writer);
+    }
+    replica.markDeleted();
+  }
+
+  /** Deletions and damage come first, so that no prefix of a corrupt checkpoint lacks them. */
+  void writeRecords(RecordHandler records) {
+    for (Volume volume : volumes.listVolumes()) {
+      index
+          .getPartition(volume)
+          .getDeletionQueue()
+          .getReplicas()
+          .forEach(replica -> records.deleteReplica(replica.getName().instanceId()));
+    }
+    unavailableReplicas.writeRecords(records);
+    residents
+        .getWriters()
+        .forEach(
+            writer -> writer.getContent().writeRecords(writer.getReplica().getName(), records));
+  }
+}
