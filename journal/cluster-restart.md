@@ -36,6 +36,10 @@ Ratis sleeps for a random timeout and then looks whether a whole one has passed,
 A shorter timeout would also depose leaders after shorter pauses. `ElectionStarter` keeps the timeout, and starts one candidate as soon as a
 majority has waited that long.
 
+On the same loaded host, with TLS, the longest of 2,000 clients' calls then took 842 and 1,427 ms after a freeze, and 1,687 and 2,406 ms
+after a kill. One run before the changes had 4,979 ms after a kill. In the first run the fastest client waited about 550 ms, so the rest is
+probably the clients' handshakes with another member. No run on a quiet host compares the versions yet.
+
 ## Lease recovery
 
 A profile of the leader during 20 rounds of 2,000 recoveries showed no dominant cost in recovery itself: planning and finishing were each
