@@ -1,5 +1,6 @@
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.Spares;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.protocol.message.CommitRequest;
@@ -19,7 +20,8 @@ import java.util.function.Function;
 
 /**
  * Times the metadata steps of simultaneous chain changes, without any data. Each of 2,000 writers
- * has its own connection. In each round, those that use one node replace it, and then commit.
+ * has its own connection. In each round, some that use one node replace it, and then commit: 15 in
+ * the first two rounds, and then up to 500.
  *
  * <p>{@code java -cp "$(bin/build-runtime)/*" AllocationBurst.java HOST:PORT [ROUNDS]}
  */
@@ -50,6 +52,7 @@ final class AllocationBurst {
               .setHandle(handle)
               .setFlushing(true)
               .setCause("connection reset")
+              .addAllSpareStorageIds(Spares.listStorageIds(pipeline))
               .addSuspectStorageIds(suspectId);
       return channel
           .mutate(NamespaceMethods.ALLOCATE_PIPELINE, call -> request.setCall(call).build(), TIMEOUT)
@@ -89,7 +92,11 @@ final class AllocationBurst {
       Thread.sleep(500);
       double singleMillis = timeCalls(writers.subList(0, 1), Writer::commitPipeline);
       long suspectId = writers.get(round).pipeline.getMembers(0).getStorageId();
-      List<Writer> affected = writers.stream().filter(writer -> writer.usesNode(suspectId)).toList();
+      List<Writer> affected =
+          writers.stream()
+              .filter(writer -> writer.usesNode(suspectId))
+              .limit(round < 2 ? 15 : 500)
+              .toList();
       double allocationMillis = timeCalls(affected, writer -> writer.allocatePipeline(suspectId));
       double commitMillis = timeCalls(affected, Writer::commitPipeline);
       System.out.printf(
