@@ -14,6 +14,7 @@ import io.chainfs.transport.rpc.RpcClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -23,7 +24,8 @@ import java.util.function.Function;
  * has its own connection. In each round, some that use one node replace it, and then commit: 15 in
  * the first two rounds, and then up to 500.
  *
- * <p>{@code java -cp "$(bin/build-runtime)/*" AllocationBurst.java HOST:PORT [ROUNDS]}
+ * <p>{@code java -cp "$(bin/build-runtime)/*" AllocationBurst.java HOST:PORT [ROUNDS]}, on 12
+ * nodes that have run for 20 s. An inventory comparison would find the replicas absent.
  */
 final class AllocationBurst {
   private static final int WRITER_COUNT = 2000;
@@ -74,16 +76,17 @@ final class AllocationBurst {
 
   public static void main(String[] arguments) throws Exception {
     NettyTransport transport = NettyTransport.create("burst", 4, Throwable::printStackTrace);
+    Settings settings = Settings.of(Map.of("tls.directory", System.getProperty("tls.directory", "")));
     List<Writer> writers = new ArrayList<>();
     for (int index = 0; index < WRITER_COUNT; index++) {
       Writer writer = new Writer();
-      writer.network = transport.createNetwork(Settings.empty());
+      writer.network = transport.createNetwork(settings);
       writer.channel =
           new MetadataChannel(
-              writer.network.getEventLoop(), new RpcClient(writer.network), List.of(arguments[0]));
+              writer.network.getEventLoop(), new RpcClient(writer.network), List.of(arguments[0].split(",")));
       writers.add(writer);
     }
-    timeCalls(writers, Writer::createFile);
+    System.out.printf("connect_and_create_ms=%.0f%n", timeCalls(writers, Writer::createFile));
     timeCalls(writers, Writer::commitPipeline);
     for (int round = 0; round < (arguments.length > 1 ? Integer.parseInt(arguments[1]) : 6); round++) {
       Thread.sleep(1000);
