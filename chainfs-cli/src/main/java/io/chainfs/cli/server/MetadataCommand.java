@@ -6,9 +6,15 @@ import io.chainfs.config.Settings;
 import io.chainfs.metadata.server.MetadataBackup;
 import io.chainfs.metadata.server.MetadataRestore;
 import io.chainfs.metadata.server.MetadataServer;
+import io.chainfs.metadata.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -22,6 +28,9 @@ import picocli.CommandLine.ParameterException;
       "  chainfs metadata --config metadata.properties"
     })
 public final class MetadataCommand extends ServerCommand {
+  /** The warm-up must not compete with the replay of the log and the first election. */
+  private static final Duration WARM_UP_DELAY = Duration.ofSeconds(5);
+
   @Option(
       names = "--format",
       description =
@@ -69,7 +78,30 @@ public final class MetadataCommand extends ServerCommand {
     }
     MetadataServer server = MetadataServer.start(settings);
     try (Cleanup unused = Cleanup.register(server::close)) {
+      Thread warmUp = new Thread(() -> runWarmUp(settings), "warm-up");
+      warmUp.setDaemon(true);
+      CompletableFuture.delayedExecutor(WARM_UP_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(warmUp::start);
       server.awaitTermination();
+    }
+  }
+
+  /** Never fails, because the member also works without a warm-up. */
+  private static void runWarmUp(Settings settings) {
+    Logger logger = LoggerFactory.getLogger(WarmUp.class);
+    Runnable unmute = Logging.muteThreads(WarmUp.THREAD_NAME);
+    long startNanos = System.nanoTime();
+    try {
+      int changeCount = WarmUp.runWorkload(settings);
+      logger.info(
+          "Warmed up with chainChanges={} in durationMillis={}",
+          changeCount,
+          Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    } catch (IOException | RuntimeException e) {
+      logger.warn(
+          "The warm-up did not finish, so the first chain changes may be slow: {}", e.toString());
+    } finally {
+      unmute.run();
     }
   }
 }

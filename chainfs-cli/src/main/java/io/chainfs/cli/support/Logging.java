@@ -8,12 +8,14 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
 import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import ch.qos.logback.core.util.Duration;
 import ch.qos.logback.core.util.FileSize;
 import io.chainfs.metadata.audit.AuditLog;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
 
 /**
  * Configures Logback in code, which starts faster than an XML file. Logback finds this class
@@ -60,6 +63,31 @@ public final class Logging extends ContextAwareBase implements Configurator {
       Files.write(logFile, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
       redirectToFile(context, logFile, FileSize.valueOf(MAX_FILE_SIZE));
     }
+  }
+
+  /**
+   * Discards all records, audit included, of the threads with that prefix until the result runs.
+   */
+  public static Runnable muteThreads(String namePrefix) {
+    LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    TurboFilter filter =
+        new TurboFilter() {
+          @Override
+          public FilterReply decide(
+              Marker marker,
+              Logger logger,
+              Level level,
+              String format,
+              Object[] parameters,
+              Throwable error) {
+            return Thread.currentThread().getName().startsWith(namePrefix)
+                ? FilterReply.DENY
+                : FilterReply.NEUTRAL;
+          }
+        };
+    filter.start();
+    context.addTurboFilter(filter);
+    return () -> context.getTurboFilterList().remove(filter);
   }
 
   /** Enables the audit log. It goes to compressed daily files unless {@code auditFile} is null. */

@@ -1,0 +1,188 @@
+package io.chainfs.metadata.warmup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.chainfs.config.Settings;
+import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.service.MetadataService;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.HeartbeatRequest;
+import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.protocol.message.RegisterNodeRequest;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.netty.NettyTransport;
+import io.chainfs.transport.netty.PortReservations;
+import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.RpcClient;
+import io.chainfs.transport.rpc.RpcServer;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Changes chains on a temporary service with imaginary storage nodes, on loopback ports. A leader
+ * runs that code only after a failure, and would otherwise load and interpret it while flushes
+ * wait. See journal/standby-links.md.
+ */
+public final class WarmUp {
+  /** The prefix of the threads, whose log and audit records the caller must discard. */
+  public static final String THREAD_NAME = "metadata-warm-up";
+
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
+  static final int WRITER_COUNT = 32;
+  static final int ROUND_COUNT = 12;
+
+  private static final String CLUSTER_ID = "warm-up";
+  private static final int NODE_COUNT = 16;
+  private static final int RACK_COUNT = 4;
+  private static final long NODE_BYTES = 1L << 50;
+
+  private final MetadataChannel channel;
+  private final List<String> addresses;
+  private final List<WarmUpWriter> writers = new ArrayList<>();
+
+  /** The nodes up to this one have failed. */
+  private volatile long failedStorageId;
+
+  private WarmUp(Network network, List<String> addresses) {
+    this.addresses = addresses;
+    channel =
+        new MetadataChannel(
+            network.getEventLoop(), new RpcClient(network), addresses.subList(0, 1));
+  }
+
+  /** Blocks, and returns the number of committed continuations. */
+  public static int runWorkload(Settings serverSettings) throws IOException {
+    Settings settings =
+        Settings.of(
+            Map.of(
+                TransportSettings.TLS_DIRECTORY.key(),
+                serverSettings.get(TransportSettings.TLS_DIRECTORY)));
+    CompletableFuture<Integer> result = new CompletableFuture<>();
+    try (PortReservations ports = new PortReservations();
+        NettyTransport transport =
+            NettyTransport.create(THREAD_NAME, 2, serverSettings, result::completeExceptionally)) {
+      Network serviceNetwork = transport.createNetwork(settings);
+      Network connectionNetwork = transport.createNetwork(settings);
+      List<String> addresses = new ArrayList<>();
+      while (addresses.size() < NODE_COUNT) {
+        addresses.add(PortReservations.HOST + ":" + ports.reservePorts(1));
+      }
+      WarmUp warmUp = new WarmUp(connectionNetwork, addresses);
+      RpcServer server =
+          Tasks.await(
+              Tasks.submit(
+                  serviceNetwork.getEventLoop(),
+                  () ->
+                      warmUp.startService(
+                          serviceNetwork, connectionNetwork.getEventLoop(), settings)));
+      for (String address : addresses) {
+        connectionNetwork.listen(address, server::accept);
+      }
+      Tasks.startCall(connectionNetwork.getEventLoop(), warmUp::runRounds)
+          .handle(
+              (count, error) ->
+                  error == null ? result.complete(count) : result.completeExceptionally(error));
+      return Tasks.await(result);
+    }
+  }
+
+  /** Returns one server that answers for the service and for all nodes. */
+  private RpcServer startService(Network network, EventLoop connectionLoop, Settings settings) {
+    RpcServer server = new RpcServer(connectionLoop, network.getEventLoop());
+    CompletableFuture<Empty> done = completedFuture(Empty.getDefaultInstance());
+    server.register(
+        GroupMethods.GET_MEMBER_STATUS,
+        (peer, request) -> completedFuture(MemberStatus.getDefaultInstance()));
+    server.register(
+        StorageMethods.CHECK_READY,
+        (peer, authority) -> {
+          if (authority.getStorageId() <= failedStorageId) {
+            throw new ChainFsException(ErrorCode.UNAVAILABLE, "the node has failed");
+          }
+          return done;
+        });
+    server.register(StorageMethods.COPY_REPLICA, (peer, request) -> done);
+    server.register(StorageMethods.UPDATE_REPLICAS, (peer, request) -> done);
+    // An empty inventory would invalidate all replicas.
+    server.register(StorageMethods.LIST_REPLICAS, (peer, request) -> new CompletableFuture<>());
+    TransientLog log = new TransientLog(network.getEventLoop(), addresses.get(0));
+    new MetadataService(
+            network,
+            log,
+            new TransientStore(),
+            server,
+            settings,
+            CLUSTER_ID,
+            new SimpleMeterRegistry())
+        .start();
+    return server;
+  }
+
+  private CompletableFuture<Integer> runRounds() {
+    IntStream.range(0, WRITER_COUNT).forEach(index -> writers.add(new WarmUpWriter(channel)));
+    CompletableFuture<Void> rounds =
+        runAll(NODE_COUNT, this::startNode)
+            .thenCompose(
+                started ->
+                    runAll(WRITER_COUNT, index -> writers.get(index).createFile("/" + index)));
+    for (int count = 0; count < ROUND_COUNT; count++) {
+      int round = count;
+      rounds = rounds.thenCompose(finished -> runRound(round));
+    }
+    return rounds.thenApply(
+        finished -> writers.stream().mapToInt(WarmUpWriter::getContinuationCount).sum());
+  }
+
+  /** Every second round, another node fails. */
+  private CompletableFuture<Void> runRound(int round) {
+    failedStorageId = 1L + round / 2;
+    return runAll(WRITER_COUNT, index -> writers.get(index).changeChain(round, failedStorageId));
+  }
+
+  private CompletableFuture<?> startNode(int index) {
+    RegisterNodeRequest registration =
+        RegisterNodeRequest.newBuilder()
+            .setStorageId(index + 1L)
+            .setBootId(1)
+            .setAddress(addresses.get(index))
+            .setHost("host-" + index)
+            .setRack("rack-" + index % RACK_COUNT)
+            .setShardCount(2)
+            .build();
+    HeartbeatRequest.Builder heartbeat =
+        HeartbeatRequest.newBuilder()
+            .setClusterId(CLUSTER_ID)
+            .setStorageId(registration.getStorageId())
+            .setBootId(registration.getBootId())
+            .setLoad(
+                NodeLoad.newBuilder().setCapacityBytes(NODE_BYTES).setAvailableBytes(NODE_BYTES));
+    return channel
+        .call(MembershipMethods.REGISTER_NODE, registration, TIMEOUT)
+        .thenCompose(
+            response ->
+                channel.call(
+                    MembershipMethods.HEARTBEAT,
+                    heartbeat.setDurableSequence(response.getMinimumSequence()).build(),
+                    TIMEOUT));
+  }
+
+  private static CompletableFuture<Void> runAll(int count, IntFunction<CompletableFuture<?>> task) {
+    return CompletableFuture.allOf(
+        IntStream.range(0, count).mapToObj(task).toArray(CompletableFuture<?>[]::new));
+  }
+}
