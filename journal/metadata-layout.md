@@ -27,3 +27,10 @@ come from counting store accesses; the alternatives were not built.
 - `UpdateBlocks` added copy targets before it counted replicas, so a block that had recovered by
   itself consumed replica IDs that were never recorded. The property test found it: every issued ID
   must be deleted exactly once.
+
+## Duplicates older than the retry cache
+
+A paused member could relay a request after its result had expired, and the request ran again. A wall-clock time in the call would make a
+client with a wrong clock unusable, and keeping every client's watermark would grow without bound. A call therefore carries a past value of the
+cache's own clock, which the client learns with the member list. The refusal is stored like any result. So a client whose value was merely
+outdated knows that the call never ran, and repeats it under a new ID, unless its own wall clock shows that it was suspended.
