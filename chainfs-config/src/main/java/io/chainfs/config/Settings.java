@@ -20,7 +20,8 @@ public final class Settings {
   /**
    * Keys of release 0.2.0 that are ignored, so that one file serves an upgrade and its rollback.
    */
-  private static final Set<String> REMOVED_KEYS = Set.of("storage.bulk.disk.percent");
+  private static final Set<String> REMOVED_KEYS =
+      Set.of("client.write.log.block.size", "rebuild.budget", "storage.bulk.disk.percent");
 
   private final SortedMap<String, String> values;
 
