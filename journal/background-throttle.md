@@ -54,3 +54,5 @@ The first group showed two wrong guesses about reads:
 
 In the last run the device was in a slow phase: it wrote 458 MB/s, log writes took 6.2 ms, and the median share was the minimum, then 0.04.
 The minimum is now 0.03, with steps of half the size. That combination was not measured with 2,000 writers.
+
+No row was alternated with a00744f, and streams without logs were not timed after these changes.
