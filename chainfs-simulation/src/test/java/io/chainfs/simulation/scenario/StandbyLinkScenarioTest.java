@@ -16,8 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The links of a replacement chain exist before any member fails. */
 class StandbyLinkScenarioTest extends Scenario {
-  private static final Duration SETUP_DURATION = Duration.ofSeconds(4);
-  private static final Duration INTERVAL_BETWEEN_FAILURES = Duration.ofSeconds(4);
+  private static final Duration SETUP_DURATION = Duration.ofSeconds(2);
+  private static final Duration INTERVAL_BETWEEN_FAILURES = Duration.ofSeconds(2);
 
   StandbyLinkScenarioTest() {
     super(

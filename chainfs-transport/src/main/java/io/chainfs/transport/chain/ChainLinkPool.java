@@ -28,10 +28,8 @@ public final class ChainLinkPool {
   /** Longer than a log usually waits for its next file or block on the same link. */
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
-  // A short stream costs no standby link. When many streams start at once, the handshakes of their
-  // own links come first, because those have a short timeout.
-  private static final long MIN_STANDBY_DELAY_MILLIS = 1000;
-  private static final long MAX_STANDBY_DELAY_MILLIS = 3000;
+  /** The stream of a small file ends sooner, and so costs no connection. */
+  private static final Duration STANDBY_DELAY = Duration.ofMillis(250);
 
   private static final int MAX_BULK_STANDBY_LINKS_PER_PEER = 4;
 
@@ -184,8 +182,7 @@ public final class ChainLinkPool {
       if (!connectScheduled && listAvailableLinks().size() < getStandbyLinkCount()) {
         connectScheduled = true;
         loop.schedule(
-            Duration.ofMillis(
-                loop.getRandom().nextLong(MIN_STANDBY_DELAY_MILLIS, MAX_STANDBY_DELAY_MILLIS)),
+            STANDBY_DELAY,
             () -> {
               connectScheduled = false;
               connectStandbyLinks();
@@ -193,17 +190,16 @@ public final class ChainLinkPool {
       }
     }
 
-    /** Opens the missing standby links unless their delay is running, and returns all. */
+    /** Opens the standby links that are missing, and returns all. */
     List<ChainLink> connectStandbyLinks() {
       List<ChainLink> availableLinks = listAvailableLinks();
-      while (!connectScheduled && availableLinks.size() < getStandbyLinkCount()) {
+      while (availableLinks.size() < getStandbyLinkCount()) {
         ChainLink link = addLink();
         // The link then pings by itself, and so notices a peer that has restarted.
         link.sendPing();
         availableLinks.add(link);
       }
-      List<ChainLink> standbyLinks =
-          availableLinks.subList(0, Math.min(availableLinks.size(), getStandbyLinkCount()));
+      List<ChainLink> standbyLinks = availableLinks.subList(0, getStandbyLinkCount());
       standbyLinks.forEach(ChainLink::markStandby);
       return standbyLinks;
     }

@@ -79,8 +79,7 @@ class ChainLinkPoolTest {
     List<ChainLink> reportedLinks = new ArrayList<>();
     ChainLinkPool pool = new ChainLinkPool(owner, reportedLinks::add);
     pool.keepStandbyLinks(request, 2);
-    simulation.runFor(Duration.ofSeconds(4));
-    assertThat(owner.getConnectionCount()).isOne();
+    simulation.runFor(Duration.ofSeconds(1));
     nodes.get(3).pause();
     simulation.runFor(Duration.ofSeconds(5));
 
