@@ -44,3 +44,36 @@ a core, and JDK 17 has one per second that only cleans inline caches. `Guarantee
 the two kinds that were longest. A value of 0 was avoided, because older JDK 17 updates derive monitor deflation from it.
 
 A storage node's live heap was 16 to 43 MiB under these writers, so no object graph had to go.
+
+## With the final options
+
+JDK 17, one run per row on a separate 32-core machine, 12 nodes. Writers already continued in a new block after 40 ms of silence.
+Shares are from `--explain-above`, in percent.
+
+| Writers; window; threshold | Steal, cores | Longest node safepoint, ms | Flushes/s | p99, ms | Client pause | Node pause | Disk | Other |
+|---|---|---|---|---|---|---|---|---|
+| 60 with TLS; 30 s; 5 ms | 0.2 | 10.8 | 12k | 7.7 | 3 | 10 | 16 | 71 |
+| 2,000; 45 s; 25 ms | 0.2 | 32 | 169k | 148 | 10 | 38 | 29 | 23 |
+| 2,000; 14 s | 0.2 | 4.3 | 171k | 102 | | | | |
+| 2,000, G1 in the driver; 14 s | 2.2 | 7.0 | 136k | 142 | | | | |
+
+The targets of 5 and 10 ms are not met. In every run the longest safepoint was `ICBufferFull`, which JDK 25 does not have. JDK 17's
+experimental `InlineCacheBufferSize` may remove it, and was not tried. With 2,000 writers, safepoints are too rare to explain the late
+event loops, which more likely wait for a core. No run excluded a node as slow.
+
+## A new cluster's first seconds
+
+60 writers with TLS on 12 new nodes; the slowest writer's latency in each of the first seconds, in ms, from one run each:
+
+| Variant | Second 1, 2, 3, 4 | p99 of 6 s | Warm-up at start |
+|---|---|---|---|
+| Before | 80, 295, 71, 17 | 89 | 2.8 s |
+| Nodes that had served 8 s of load, with a new driver | 20, 21, 12, 11 | 8.4 | |
+| A warm-up with ten times the packets | 28, 25, 19, 12 | 14 | 9.0 s |
+| `CICompilerCount=2` on nodes; three compilers and early compilation in the driver | 32, 17, 20, 17 | 12 | 2.3 s |
+
+So the nodes were the cause, and not the cold client. Local nodes with under four cores each now get two compiler threads. That option was not
+measured without the driver's, which were not adopted. The longer warm-up would delay every restart. `PerMethodTrapLimit=0`, against deoptimization, did not help (153 against 82 ms).
+
+The first rolls of 2,000 logs still delay the slowest 1% of writers by 260 to 850 ms for two or three seconds. The warm-up now reads and deletes
+replicas, but the delay remains, also on nodes that have already rolled logs. The driver loads about 80 classes at that moment. The cause was not isolated.

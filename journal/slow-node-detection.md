@@ -173,3 +173,9 @@ The number of rules did not fall: two conditions on early heartbeats went, and t
 - **A bulk sample of 0 from nodes without bulk streams.** The median would be 0, and all members of a stream on hard disks outliers.
 
 One slow data disk excludes its whole node while a bulk stream uses it. Moving only that stream would need a second kind of request.
+
+## On real processes
+
+One run on a separate 32-core machine, with 40 writers on 8 nodes. Two nodes that paused for 20 ms of every 25 were both excluded; the slowest writer's
+latency in successive seconds was 79, 38 and 10 ms. A node that paused for 700 ms every 3 s cost one stall of 113 ms, in which its writers left by themselves, and was
+excluded after its second pause. No healthy node was excluded there or in 45 s of 2,000 writers. Ten healthy minutes were not run.

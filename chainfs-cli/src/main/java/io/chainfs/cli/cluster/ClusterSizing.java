@@ -198,6 +198,11 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
         oversubscribed || host.coreCount() <= 2
             ? createSerialOptions(heapBytes)
             : createConcurrentOptions(heapBytes));
+    if (!oversubscribed && host.coreCount() < 4 * spec.storageNodeCount()) {
+      // Each JVM sizes its compilers for the whole host, and together they starve the first
+      // flushes.
+      jvmOptions.add("-XX:CICompilerCount=2");
+    }
     if (isLargeCluster(spec.storageNodeCount() + spec.metadataNodeCount(), host.coreCount())) {
       jvmOptions.addAll(LARGE_CLUSTER_JVM_OPTIONS);
     }
