@@ -49,11 +49,15 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
           "-XX:Tier3MinInvocationThreshold=4",
           "-XX:Tier3CompileThreshold=100");
 
-  /** Fewer timer wake-ups, and later compilation of the code that only heartbeats run. */
+  /** Fewer timer wake-ups. */
   private static final List<String> LARGE_CLUSTER_JVM_OPTIONS =
+      List.of("-XX:AsyncDeflationInterval=60000", "-XX:GuaranteedSafepointInterval=60000");
+
+  /** Above this, compiling the code that only heartbeats run would occupy the host. */
+  private static final int LATE_COMPILATION_PROCESSES_PER_CORE = 16;
+
+  private static final List<String> LATE_COMPILATION_JVM_OPTIONS =
       List.of(
-          "-XX:AsyncDeflationInterval=60000",
-          "-XX:GuaranteedSafepointInterval=60000",
           "-XX:Tier3InvocationThreshold=1000",
           "-XX:Tier3MinInvocationThreshold=500",
           "-XX:Tier3CompileThreshold=10000");
@@ -205,6 +209,9 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     }
     if (isLargeCluster(spec.storageNodeCount() + spec.metadataNodeCount(), host.coreCount())) {
       jvmOptions.addAll(LARGE_CLUSTER_JVM_OPTIONS);
+      if (spec.storageNodeCount() > LATE_COMPILATION_PROCESSES_PER_CORE * host.coreCount()) {
+        jvmOptions.addAll(LATE_COMPILATION_JVM_OPTIONS);
+      }
     }
     return new NodeSizing(
         STORAGE_OVERHEAD_BYTES + heapBytes + directBytes,

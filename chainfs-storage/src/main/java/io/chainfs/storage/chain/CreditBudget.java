@@ -29,6 +29,9 @@ final class CreditBudget {
    */
   private static final int ADDED_BYTES_PER_SQUARE_ROOT = 16 << 10;
 
+  /** Fewer slow intervals may be the start of streams, or one failure. */
+  private static final int MIN_SLOW_INTERVAL_COUNT = 5;
+
   private final LongSupplier clock;
   private final Policy policy;
   private long totalBytes;
@@ -40,8 +43,9 @@ final class CreditBudget {
   private long baseLatencyNanos;
 
   private int backloggedClientCount;
+  private long slowIntervalCount;
   private boolean overloaded;
-  private long overloadEndNanos;
+  private long lastOverloadNanos;
 
   // The current interval.
   private long startNanos;
@@ -85,10 +89,10 @@ final class CreditBudget {
     neverBacklogged &= count == 0;
   }
 
-  /** Called when the total, and not a client's own limit, keeps a stream waiting. */
+  /** Called when bytes take longer than the policy's delay, or wait for the total budget. */
   void recordOverload() {
     overloaded = true;
-    overloadEndNanos = clock.getAsLong() + 2 * INTERVAL_NANOS + getDelayNanos();
+    lastOverloadNanos = clock.getAsLong();
   }
 
   /** Returns the delay while the group is overloaded, and otherwise 0. */
@@ -96,7 +100,8 @@ final class CreditBudget {
     if (unackedBytes > totalBytes) {
       recordOverload();
     }
-    overloaded = overloaded && clock.getAsLong() - overloadEndNanos < 0;
+    overloaded =
+        overloaded && clock.getAsLong() - lastOverloadNanos < 2 * INTERVAL_NANOS + getDelayNanos();
     return overloaded ? getDelayNanos() : 0;
   }
 
@@ -120,6 +125,10 @@ final class CreditBudget {
     long latencyNanos = (long) (unackedByteNanos / ackedBytes);
     long maxBaseNanos = baseLatencyNanos + (neverBacklogged ? baseLatencyNanos / 4 : 0);
     baseLatencyNanos = baseLatencyNanos == 0 ? latencyNanos : Math.min(latencyNanos, maxBaseNanos);
+    slowIntervalCount = getDelayNanos() > policy.totalDelay().toNanos() ? slowIntervalCount + 1 : 0;
+    if (slowIntervalCount >= MIN_SLOW_INTERVAL_COUNT) {
+      recordOverload();
+    }
     double bytesPerNano = (double) ackedBytes / intervalNanos;
     totalBytes =
         adjustBytes(

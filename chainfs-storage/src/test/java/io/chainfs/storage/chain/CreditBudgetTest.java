@@ -31,6 +31,7 @@ class CreditBudgetTest {
 
     assertThat(budget.getTotalBytes()).isCloseTo(4_000_000, withinPercentage(5));
     assertThat(budget.getClientBytes()).isCloseTo(4_000_000, withinPercentage(5));
+    assertThat(budget.getOverloadNanos()).isEqualTo(Duration.ofMillis(400).toNanos());
   }
 
   @Test
