@@ -1,5 +1,8 @@
 package io.chainfs.simulation.scenario;
 
+import java.util.Map;
+import java.util.Collections;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.client.PipelineRecovery;
@@ -37,6 +40,16 @@ class OverloadScenarioTest {
       this.expectedPercent = expectedPercent;
     }
 
+    /** Returns the capacity if one node forwards {@code forwardedShare} of all bytes. */
+    double computeCapacity(double forwardedShare) {
+      return CAPACITY_BYTES_PER_SECOND
+          * switch (this) {
+            case CPU -> 5.0 / 3 / (1 + forwardedShare);
+            case DISK -> 1;
+            case NETWORK -> 2.0 / 3 / forwardedShare;
+          };
+    }
+
     /** Each node receives and writes all bytes, and forwards two thirds of them. */
     void applyLimit(SimulatedCluster cluster, long bytesPerSecond) {
       long byteNanos = 1_000_000_000 / bytesPerSecond * 3 / 5;
@@ -52,7 +65,7 @@ class OverloadScenarioTest {
     }
   }
 
-  private final Simulation simulation = new Simulation(1);
+  private final Simulation simulation = new Simulation(Long.getLong("seed", 1));
   private final SimulatedCluster cluster =
       SimulatedCluster.start(
           simulation,
@@ -82,8 +95,9 @@ class OverloadScenarioTest {
     int seconds = 3;
     LongSummaryStatistics byteCounts = measureBytes(logs, Duration.ofSeconds(seconds));
 
-    assertThat(byteCounts.getSum() / seconds)
-        .isGreaterThan(CAPACITY_BYTES_PER_SECOND * resource.expectedPercent / 100);
+    assertThat(100.0 * byteCounts.getSum() / seconds)
+        .isGreaterThan(resource.computeCapacity(findLargestForwardedShare(logs)) * resource.expectedPercent)
+        .isLessThan(120.0 * CAPACITY_BYTES_PER_SECOND);
     assertThat((double) byteCounts.getMin()).isGreaterThan(byteCounts.getAverage() / 2);
     assertThat(recoveries).isEmpty();
     closeAndVerify(logs);
@@ -148,6 +162,14 @@ class OverloadScenarioTest {
     logs.forEach(PacedLog::startInterval);
     simulation.runFor(duration);
     return logs.stream().mapToLong(PacedLog::getIntervalBytes).summaryStatistics();
+  }
+
+  private double findLargestForwardedShare(List<PacedLog> logs) {
+    Map<StorageHost, Long> chainCounts =
+        logs.stream()
+            .flatMap(log -> cluster.locateLastBlock(log.getPath()).stream().limit(2))
+            .collect(Collectors.groupingBy(host -> host, Collectors.counting()));
+    return (double) Collections.max(chainCounts.values()) / logs.size();
   }
 
   private static Duration computeP99(List<PacedLog> logs) {

@@ -48,6 +48,10 @@ final class PacedLog {
         Duration.ofNanos(simulation.getRandom().nextLong(INTERVAL.toNanos())), this::writeRecord);
   }
 
+  String getPath() {
+    return path;
+  }
+
   void setRecordBytes(int recordBytes) {
     this.recordBytes = recordBytes;
   }

@@ -1,5 +1,6 @@
 package io.chainfs.transport.simulation;
 
+import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Shards;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TrafficClass;
@@ -25,7 +26,6 @@ public final class SimulatedNetwork {
   private static final long MAX_DELAY_NANOS = 300_000;
   private static final long MAX_RETRANSMISSION_NANOS = Duration.ofMillis(200).toNanos();
 
-  private static final int MAX_SEGMENT_BYTES = 1500;
 
   record Binding(Network.Acceptor acceptor) {
     SimulatedProcess process() {
@@ -90,8 +90,8 @@ public final class SimulatedNetwork {
   }
 
   /**
-   * Limits all output of a host together. As with the kernel's fair queue, a frame of one segment
-   * waits only for its own connection. A rate of 0 removes the limit.
+   * Limits all output of a host together. As with the kernel's fair queue, frames other than packets
+   * wait only for their own connection. A rate of 0 removes the limit.
    */
   public void setBandwidth(String source, long bytesPerSecond) {
     bandwidthsBySource.compute(
@@ -151,10 +151,13 @@ public final class SimulatedNetwork {
   }
 
   /** Returns the time until the last of the bytes has left {@code source}. */
-  long reserveBandwidth(String source, int byteCount) {
+  long reserveBandwidth(String source, SimulatedFrame frame) {
     BandwidthLimit limit = bandwidthsBySource.get(source);
-    long waitNanos = limit == null ? 0 : limit.reserveBytes(simulation.nanoTime(), byteCount);
-    return byteCount > MAX_SEGMENT_BYTES ? waitNanos : 0;
+    if (limit == null) {
+      return 0;
+    }
+    long waitNanos = limit.reserveBytes(simulation.nanoTime(), frame.getBytes().length);
+    return frame.getType() == FrameType.PACKET ? waitNanos : 0;
   }
 
   void bind(String address, List<Binding> shardBindings) {
