@@ -31,3 +31,66 @@ and stored 357. The p50 of 20 ordinary logs rose from 1.1 to 1.9 ms, and their p
 Three alternating runs with 492 MB/s offered. On e5083e0 the ordinary logs had a p99 of 36, 50 and 64 ms, and the greedy
 streams fell seconds behind. On 5d98cda the logs had 11, 13 and 12 ms, and the greedy streams 15 ms. That is three times
 the p99 of 60 logs alone. At this lower rate the greedy streams probably stay logs and share the log device's writes.
+
+# Credit from the service rate
+
+## Problem
+
+With four nodes pinned to one core, 1,500 writers of 1,000 B every 5 ms stored 1.0, 1.4 and 2.0 MB/s on 0.2.0, and some
+got nothing. That run and the counts below are diagnostics from a busy host, on tmpfs:
+
+```sh
+journal/programs/run-flow-control . /dev/shm/cluster 4 1500 blocking 0 15:100:0 '5:1000:0:$PIN 31' 10:1000:0 10:1000:0
+```
+
+In 6 s the nodes made 57,000 sends and 25,000 reads, but only 133 polls and 355 journal writes. Three causes:
+
+1. **Control traffic grew with the wait.** Every waiting stream got a stall report from each member every 50 ms, and its link a ping.
+   For 1,500 links that alone exceeds a core.
+2. **Every stream had credit at once,** so a loop's iteration took 360 ms, and a window of 4 to 29 KiB needed several of them.
+3. **Links between nodes starved.** A read into a partial frame's buffer fetches only that frame, and a socket had four reads per iteration.
+   One link had 1.2 MB unread, while each of 190 client sockets got the same service.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Smaller windows for all streams | Rejected: rate × 50 ms ÷ 1,125 streams is under 3 KB, and system calls then cost more than the bytes |
+| Every member admits streams in turn | Rejected: a tail would hold credit for a stream that waits at its head, and two nodes could wait for each other |
+| A token bucket per client, with a rate controlled by the loop's delay | Not built: it needs a signal each for CPU, disk and network, and a controller to tune |
+| Pings ahead of the output queue | Not built: the backlog is in the kernel's buffers. Acks and pongs use the direction that carries no data, and credit bounds the other |
+| Heads alone admit, from a budget of acked rate × delay | Kept: Little's law makes the delay the equilibrium for any bottleneck, without a congestion signal |
+
+## What each step gave
+
+`OverloadScenarioTest`, in virtual time: 100 or 150 logs on three nodes of 8 MB/s. Goodput is relative to a capacity that
+counts only the cost of bytes. The greedy case has 64 streams beside 15 logs whose p99 is 7 ms alone.
+
+| Step | CPU 10×: goodput, least share, rebuilds | Greedy: the others' p99 with CPU, disk, network as the limit, ms |
+|---|---|---|
+| Before | 0.52, 0.00, 52 | 73, 64, 48 |
+| Budget, admission, fewer stall reports | 0.67, 0.31, 58 | 14, 14, 23 |
+| Added bytes per √clients; acks report overload | 0.83, 0.63, 91 | 13, 12, 23 |
+| The budget starts at 256 KiB instead of its maximum | 0.81, 0.76, 26, all in the first 2 s | 29, 13, 18 |
+| Base latency rises only without a backlog; no idle windows for a waiting client | 0.78, 0.70, 16, all in the first 2 s | 11, 12, 11 |
+| Final, with the new detector, seeds 1 to 5 | 0.74 to 0.82, 0.83 to 0.93, 0 | 10 to 11, 11 to 13, 9 to 12 |
+
+In the final runs the disk and network cases had a goodput of 0.95 to 1.00, and the least share of any case was 0.52.
+
+On the busy host, admission alone raised the real goodput to 5 to 8 MB/s, and longer reads to 11 before false rebuilds set in.
+On a quiet host with a real disk, one run each, in two phases of 12 s:
+
+| Quantum | Goodput, MB/s | Least share | Rebuilds |
+|---|---|---|---|
+| 32 KiB (kept) | 40, 42 | 0.64, 0.69 | 0, 12 |
+| 64 KiB | 34, 36 | 0.28, 0.48 | 2, 5 |
+| 128 KiB | 35, 36 | 0.18, 0.39 | 3, 1 |
+
+## Wrong guesses
+
+- That larger quanta would save enough system calls to show. They only lengthened the round.
+- That heads behind one bottleneck would share it. Rate × delay keeps any ratio of their rates, and one writer had 0.14 of the mean.
+- That the latency of an interval with few unacked bytes is the base latency. The first interval of an overload looks like that,
+  and its latency then doubled a greedy client's window for good.
+- That a refused admission means overload. A hundred logs that each wrote 20 KB once held their admissions unused, and a frozen
+  member was then found after 1 s. Unused admissions may now fill only half of the budget.

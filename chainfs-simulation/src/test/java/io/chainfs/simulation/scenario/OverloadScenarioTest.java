@@ -1,8 +1,5 @@
 package io.chainfs.simulation.scenario;
 
-import java.util.Map;
-import java.util.Collections;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.client.PipelineRecovery;
@@ -14,9 +11,12 @@ import io.chainfs.transport.simulation.CpuCosts;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,7 +65,7 @@ class OverloadScenarioTest {
     }
   }
 
-  private final Simulation simulation = new Simulation(Long.getLong("seed", 1));
+  private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
       SimulatedCluster.start(
           simulation,
@@ -96,7 +96,8 @@ class OverloadScenarioTest {
     LongSummaryStatistics byteCounts = measureBytes(logs, Duration.ofSeconds(seconds));
 
     assertThat(100.0 * byteCounts.getSum() / seconds)
-        .isGreaterThan(resource.computeCapacity(findLargestForwardedShare(logs)) * resource.expectedPercent)
+        .isGreaterThan(
+            resource.computeCapacity(findLargestForwardedShare(logs)) * resource.expectedPercent)
         .isLessThan(120.0 * CAPACITY_BYTES_PER_SECOND);
     assertThat((double) byteCounts.getMin()).isGreaterThan(byteCounts.getAverage() / 2);
     assertThat(recoveries).isEmpty();

@@ -26,7 +26,6 @@ public final class SimulatedNetwork {
   private static final long MAX_DELAY_NANOS = 300_000;
   private static final long MAX_RETRANSMISSION_NANOS = Duration.ofMillis(200).toNanos();
 
-
   record Binding(Network.Acceptor acceptor) {
     SimulatedProcess process() {
       return (SimulatedProcess) selectAcceptor(TrafficClass.LOW_LATENCY).network();
@@ -90,8 +89,8 @@ public final class SimulatedNetwork {
   }
 
   /**
-   * Limits all output of a host together. As with the kernel's fair queue, frames other than packets
-   * wait only for their own connection. A rate of 0 removes the limit.
+   * Limits all output of a host together. As with the kernel's fair queue, frames other than
+   * packets wait only for their own connection. A rate of 0 removes the limit.
    */
   public void setBandwidth(String source, long bytesPerSecond) {
     bandwidthsBySource.compute(

@@ -47,8 +47,7 @@ final class SimulatedPipe {
 
   void sendData(SimulatedFrame frame, long delayNanos) {
     bytesInTransit += frame.getBytes().length;
-    addSegment(
-        Kind.DATA, frame, delayNanos + network.reserveBandwidth(source, frame));
+    addSegment(Kind.DATA, frame, delayNanos + network.reserveBandwidth(source, frame));
   }
 
   /** Discards a random suffix of the segments: those that had not left the sender's host. */
