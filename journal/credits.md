@@ -86,6 +86,15 @@ On a quiet host with a real disk, one run each, in two phases of 12 s:
 | 64 KiB | 34, 36 | 0.28, 0.48 | 2, 5 |
 | 128 KiB | 35, 36 | 0.18, 0.39 | 3, 1 |
 
+Two later runs with 32 KiB, on a newer main, were much worse: 6.8 and 16.7, and 8.0 and 13.5 MB/s. Their least share was 0 in the
+first phase and 0.62 and 0.51 in the second, with 870 and 880 rebuilds. The cause is not isolated. In the runs above, the nodes were already
+overloaded before they were pinned, so the writers had been told. In these they were not, and 250 to 350 writers changed chains within 4 s.
+The copies that follow such changes probably took much of the core. Other commits also lie between the two sets of runs.
+The core's peak was not measured again; against the earlier 69 MB/s, all runs miss 90%.
+
+One greedy client with 64 streams on 12 nodes, one run: the p99 of 60 other logs rose from 3.0 ms to 28 ms with 256 MB/s offered, and to
+15 ms with 768 MB/s, of which it stored 134. That misses 2×. The streams that still cause it have probably become bulk streams.
+
 ## Wrong guesses
 
 - That larger quanta would save enough system calls to show. They only lengthened the round.

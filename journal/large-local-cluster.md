@@ -101,3 +101,26 @@ No writer saw an error, every byte verified, and the history of `chainfs chaos` 
 violation. The host cannot carry a 5 ms interval on hundreds of JVMs: it stored 400,000 records/s, but
 in flushes of 1 MB, and writers replaced healthy nodes that waited for the disk. That run used the
 JVM's default timers and compilation thresholds.
+
+## The 5 ms cadence with credit from the service rate
+
+400 nodes and 2,000 writers on 32 cores, one run each, with one node killed and no rolling. The last two follow 20 s of 32 B records.
+
+```sh
+COMPILATION_TIME=20s journal/programs/run-main-job . DIRECTORY 400 --warmup 10s --duration 25s --roll-interval 0s --fault kill@18s
+```
+
+| Variant | Records/s | Flushes/s | p50 / p99, s | Errors | Recoveries |
+|---|---|---|---|---|---|
+| Cold, with the raised compilation thresholds; 20 + 40 s | 190,000 | 510 | 22 / 59 | 1,105 | 1,396 |
+| Default thresholds, and persistent latency reported as overload | 302,000 | 982 | 5.2 / 17.6 | 0 | 1,213 |
+| The same on tmpfs | 404,000 | 11,367 | 0.38 / 2.4 | 0 | 2,020 |
+
+All miss the target of a p99 of 2 s without false rebuilds. The host had no idle time, and nearly all recoveries blamed a healthy node,
+for silence or for its disk. The first run's errors were not inspected; it ended with a backlog of 25 s and a drain timeout of 20 s.
+
+- A profile of 75 nodes on six cores of a busy host showed half of the nodes' CPU time in the interpreter. The raised thresholds
+  now apply only above 16 nodes per core. That change was not measured apart from the other two, nor was the idle cost on 400 nodes.
+- A node with five logs rarely exceeds its budget in bytes, however long it waits for a core, so it also reports a long base latency.
+  That was not enough: the base is a minimum, while the waits that cause a suspicion are the longest ones.
+- Not run: 1,000 nodes at 50 ms.
