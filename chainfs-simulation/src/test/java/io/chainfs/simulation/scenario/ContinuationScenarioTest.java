@@ -85,6 +85,21 @@ class ContinuationScenarioTest extends Scenario {
     file.closeAndVerify();
   }
 
+  /** The flushed bytes have one copy until the repair of their block, which must start at once. */
+  @Test
+  void fileSurvivesCrashesBeforeDuringAndAfterClose() {
+    file.write(30_000);
+    chain.get(0).crash();
+    CompletableFuture<Long> close = file.startClose();
+    holdNextFrame(matchDataPacketTo(chain.get(1)));
+    chain.get(1).crash();
+    simulation.await(close);
+    simulation.runFor(Duration.ofMillis(500));
+    chain.get(2).crash();
+
+    assertThat(file.verifyContent()).isEqualTo(FLUSHED_BYTES + 30_000);
+  }
+
   @Test
   void wrongSuspicionCostsOneBlockRecordAndNoCopy() {
     chain.get(1).pause();

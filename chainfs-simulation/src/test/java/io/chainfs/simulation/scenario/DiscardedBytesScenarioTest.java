@@ -21,20 +21,28 @@ class DiscardedBytesScenarioTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void readerBeyondTheRecoveredLengthFails(long seed) {
-    new SeededScenario(seed).verifyReaderFails();
+    new SeededScenario(new ClusterOptions().disableContinuations(), seed)
+        .verifyReaderFails(Duration.ofMillis(100));
+  }
+
+  /** The writer crashes before it suspects the silent member. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void readerBeyondTheRecoveredLengthFailsWithDefaultSettings(long seed) {
+    new SeededScenario(new ClusterOptions(), seed).verifyReaderFails(Duration.ofMillis(25));
   }
 
   private static final class SeededScenario extends Scenario {
-    SeededScenario(long seed) {
-      super(new ClusterOptions().disableContinuations(), seed);
+    SeededScenario(ClusterOptions options, long seed) {
+      super(options, seed);
     }
 
-    void verifyReaderFails() {
+    void verifyReaderFails(Duration crashDelay) {
       file.writeAndFlush(1000);
       List<StorageHost> chain = file.locateChain();
       file.startFlush(500);
       holdNextFrame(matchDataPacketTo(chain.get(1)));
-      simulation.runFor(Duration.ofMillis(100));
+      simulation.runFor(crashDelay);
       file.getClient().crash();
       chain.forEach(StorageHost::restart);
       simulation.runUntil(() -> chain.stream().allMatch(StorageHost::isReady));

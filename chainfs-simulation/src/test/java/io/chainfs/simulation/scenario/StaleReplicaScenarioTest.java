@@ -17,12 +17,18 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(strings = {"next-block", "copy"})
 class StaleReplicaScenarioTest extends Scenario {
-  StaleReplicaScenarioTest() {
-    super(new ClusterOptions().disableContinuations());
+  private final boolean continuesInNextBlock;
+
+  StaleReplicaScenarioTest(String logRecovery) {
+    super(new ClusterOptions().set("client.write.log.recovery", logRecovery));
+    continuesInNextBlock = logRecovery.equals("next-block");
   }
 
   @Test
@@ -37,7 +43,7 @@ class StaleReplicaScenarioTest extends Scenario {
     stale.start();
     simulation.runUntil(stale::isReady);
 
-    assertThat(stale.listReplicas()).isEmpty();
+    assertNoStaleReplica(stale, 1000);
     assertThat(file.locateChain()).isEqualTo(chain).doesNotContain(stale);
     CompletableFuture<?> recovery = file.startLeaseRecovery();
     simulation.awaitFailure(cluster.getDefaultClient().readFile(file.getPath()));
@@ -72,7 +78,7 @@ class StaleReplicaScenarioTest extends Scenario {
 
     file.closeAndVerify();
     assertThat(file.locateChain()).containsExactlyInAnyOrderElementsOf(rebuiltChain);
-    assertThat(chain.get(0).listReplicas()).isEmpty();
+    assertNoStaleReplica(chain.get(0), 1000);
   }
 
   @Test
@@ -143,5 +149,12 @@ class StaleReplicaScenarioTest extends Scenario {
     file.verifyContent();
     simulation.await(file.startLeaseRecovery());
     file.verifyReplicas();
+  }
+
+  /** A former member may keep only a continued block, sealed at the length of the split. */
+  private void assertNoStaleReplica(StorageHost formerMember, long splitLength) {
+    assertThat(formerMember.listReplicas())
+        .hasSizeLessThanOrEqualTo(continuesInNextBlock ? 1 : 0)
+        .allMatch(replica -> replica.isSealed() && replica.getLength() == splitLength);
   }
 }

@@ -253,7 +253,7 @@ class StoreFaultTest {
     fixture.runBackgroundWork();
     assertThat(fixture.unavailableReplicaIds).containsExactly(1L);
     fixture.restartAfterPowerLoss();
-    assertOnlyUnavailable(List.of(1L));
+    assertOnlyDamaged(List.of(1L));
     verifyChunks(1, 8192, 9000, simulation.await(fixture.store.getReplica(1).read(8192, 9000)));
   }
 
@@ -278,7 +278,7 @@ class StoreFaultTest {
     fixture.flipBitOfLoggedBytes(1, 0);
     simulation.runFor(Duration.ofMinutes(75));
 
-    assertOnlyUnavailable(List.of(1L));
+    assertOnlyDamaged(List.of(1L));
   }
 
   @Test
@@ -315,7 +315,7 @@ class StoreFaultTest {
     assertThat(simulation.awaitFailure(fixture.getReplica(1).read(0, 10)).getCode())
         .isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
     fixture.assertIntact(2, 300);
-    assertOnlyUnavailable(List.of(1L));
+    assertOnlyDamaged(List.of(1L));
   }
 
   @Test
@@ -327,6 +327,18 @@ class StoreFaultTest {
     assertThat(simulation.awaitFailure(replica.sync()).getCode())
         .isEqualTo(ErrorCode.REPLICA_UNKNOWN);
     assertThat(replica.isDamaged()).isTrue();
+  }
+
+  @Test
+  void appendToRemovedFileIsNotAcknowledged() throws Exception {
+    Replica replica = fixture.createReplica(1, 9000, true);
+    fixture.getDataDisk().removeFile(fixture.getFileName(1));
+    appendContent(replica, 9000, true);
+
+    assertThat(simulation.awaitFailure(replica.sync()).getCode()).isEqualTo(ErrorCode.DISK_FAILED);
+    fixture.runBackgroundWork();
+    assertThat(replica.isAvailable()).isFalse();
+    assertThat(replica.getDurableLength()).isEqualTo(9000);
   }
 
   private void fillJournalDisk() {
@@ -344,6 +356,11 @@ class StoreFaultTest {
     List<String> names = listReplicaFiles(fixture.getDataDisk());
     assertThat(names).hasSizeBetween(1, 15);
     return names.stream().map(name -> ReplicaFileName.parse(name).replicaId()).toList();
+  }
+
+  private void assertOnlyDamaged(List<Long> expectedIds) {
+    assertOnlyUnavailable(expectedIds);
+    assertThat(fixture.store.listUnavailableReplicas()).allMatch(Replica::isDamaged);
   }
 
   private void assertOnlyUnavailable(List<Long> expectedIds) {
