@@ -3,10 +3,13 @@ package io.chainfs.bench.compare;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.MessageLite;
 import io.chainfs.bench.Report;
 import io.chainfs.bench.backend.BackendConfiguration;
 import io.chainfs.bench.support.JavaProcess;
+import io.chainfs.client.ChainFsClient;
 import io.chainfs.config.Units;
+import io.chainfs.protocol.message.Stall;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -30,6 +33,9 @@ final class DriverLauncher {
       List.of(
           Driver.class,
           Units.class,
+          ChainFsClient.class,
+          Stall.class,
+          MessageLite.class,
           CommandLine.class,
           Histogram.class,
           MpscAtomicArrayQueue.class,
