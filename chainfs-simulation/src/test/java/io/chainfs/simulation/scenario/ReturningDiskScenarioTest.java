@@ -2,6 +2,7 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
@@ -47,6 +48,26 @@ class ReturningDiskScenarioTest extends Scenario {
     listDisks(diskIndex).forEach(disk -> disk.setReadsFailed(false));
     file.writeAndFlush(1000);
     file.closeAndVerify();
+  }
+
+  @Test
+  void replicasThatWereSealedBeforeTheirBlockReturn() {
+    file.startClose();
+    holdNextFrame(frame -> frame.isRequest(NamespaceMethods.COMMIT));
+    simulation.runFor(Duration.ofSeconds(3));
+    file.getClient().crash();
+    restartHosts();
+    listDisks(1).forEach(disk -> disk.setReadsFailed(true));
+    hosts.forEach(
+        host -> host.listReplicas().forEach(replica -> replica.read(0, (int) replica.getLength())));
+    simulation.runFor(OUTAGE_DURATION);
+    assertThat(file.locateChain()).isEmpty();
+
+    listDisks(1).forEach(disk -> disk.setReadsFailed(false));
+
+    simulation.await(file.startLeaseRecovery());
+    simulation.runFor(REPAIR_DURATION);
+    assertThat(file.verifyReplicas()).isEqualTo(FLUSHED_LENGTH);
   }
 
   @Test

@@ -164,7 +164,8 @@ final class InventoryComparison {
         runtime.countEvent(LeaderEvent.INVENTORY_DAMAGED);
         differences.addDamagedReplicaIds(replicaId);
       }
-    } else if (block.getSealed()) {
+    } else if (block.getSealed() || report.getSealed()) {
+      // A writer seals replicas before their block, and no registration reports a sealed replica.
       if (!valid) {
         runtime.countEvent(LeaderEvent.INVENTORY_RETURNED);
         differences.addIntactReplicaIds(replicaId);

@@ -41,6 +41,11 @@ final class InventoryScheduler implements NodeRegistry.Listener {
     long dueMillis;
     long countCheckMillis;
 
+    /**
+     * At the start of the last comparison. Only a comparison finds a quarantined replica's length.
+     */
+    long quarantinedCount;
+
     Schedule(Node node, long dueMillis) {
       this.node = node;
       this.dueMillis = dueMillis;
@@ -119,7 +124,10 @@ final class InventoryScheduler implements NodeRegistry.Listener {
       if (countCheckDue) {
         schedule.countCheckMillis = nowMillis + COUNT_CHECK_INTERVAL_MILLIS;
       }
-      if (nowMillis >= schedule.dueMillis || (countCheckDue && hasCountMismatch(schedule.node))) {
+      if (nowMillis >= schedule.dueMillis
+          || (countCheckDue
+              && (hasCountMismatch(schedule.node)
+                  || getQuarantinedCount(schedule.node) > schedule.quarantinedCount))) {
         startComparison(schedule, false);
       }
     }
@@ -130,9 +138,13 @@ final class InventoryScheduler implements NodeRegistry.Listener {
     StateView view = runtime.getView();
     return node.getLoad().getStreamCount() == 0
         && view.getDeletionBacklog(node.getStorageId()) == 0
-        && view.getReplicaCount(node.getStorageId())
-                + requireNonNull(view.getNode(node.getStorageId())).getQuarantinedReplicaCount()
+        && view.getReplicaCount(node.getStorageId()) + getQuarantinedCount(node)
             != node.getLoad().getReplicaCount();
+  }
+
+  private long getQuarantinedCount(Node node) {
+    return requireNonNull(runtime.getView().getNode(node.getStorageId()))
+        .getQuarantinedReplicaCount();
   }
 
   private void startComparison(Schedule schedule, boolean urgent) {
@@ -141,6 +153,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
         new InventoryComparison(runtime, nodeClient, updateSender, schedule.node);
     schedule.comparison = comparison;
     schedule.urgent = urgent;
+    schedule.quarantinedCount = getQuarantinedCount(schedule.node);
     // A copy that the node confirmed before a restart must be valid by now, or it escapes the
     // check.
     runtime.runAfter(batcher.awaitSubmittedUpdates(), () -> queueNextPage(schedule, comparison));

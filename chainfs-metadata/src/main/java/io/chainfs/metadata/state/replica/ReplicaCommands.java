@@ -93,7 +93,8 @@ public final class ReplicaCommands {
     }
     for (long replicaId : command.getIntactReplicaIdsList()) {
       BlockRecord block = tables.blocks.findBlockOfReplica(storageId, replicaId);
-      if (block != null && block.getSealed()) {
+      if (block != null
+          && (block.getSealed() || supportsUnavailableReplicas(tables.counters.getSummary()))) {
         revalidateReplica(block, Blocks.getReplica(block, replicaId));
       }
     }
