@@ -368,6 +368,7 @@ final class BlockWriter {
         committed = getStream().getPipeline();
         blockStart = getStream().getBlockStart();
         afterFailure = false;
+        timeout.recordCommit();
         context.suspects().removeMembers(committed);
         countAcks(range.toBlockLength(demand.sendLength));
       }

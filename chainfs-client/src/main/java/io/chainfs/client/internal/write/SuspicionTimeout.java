@@ -20,6 +20,9 @@ final class SuspicionTimeout {
   /** Whether the current wait has had a replacement that was not worth an early change. */
   private boolean declined;
 
+  /** Until then the chain's members may run cold code or handshakes, which resemble a freeze. */
+  private boolean committed;
+
   /** The time at which the whole burst is available again. */
   private long refillEndNanos;
 
@@ -34,6 +37,7 @@ final class SuspicionTimeout {
   long getNanos(long ackedBytes) {
     boolean early =
         !demand.bulk
+            && committed
             && !declined
             && (ackedBytes == 0 || context.options().continuations())
             && refillEndNanos - context.loop().nanoTime() <= (BURST_COUNT - 1) * REFILL_NANOS;
@@ -47,6 +51,10 @@ final class SuspicionTimeout {
         (ackedBytes > 0 && replacement.getContinuedBlockId() == 0)
             || current.getMembersList().stream()
                 .allMatch(member -> ChainFault.containsNode(replacement.getMembersList(), member));
+  }
+
+  void recordCommit() {
+    committed = true;
   }
 
   void recordProgress() {
