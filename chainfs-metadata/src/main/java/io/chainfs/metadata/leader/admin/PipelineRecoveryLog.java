@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /** Logs each pipeline recovery, timed from the writer's first allocation to its commit. */
 public final class PipelineRecoveryLog {
-  private record Start(long timeMillis, long oldStamp, String suspectAddress, String cause) {}
+  private record Start(
+      long timeMillis, long ackedLength, long oldStamp, String suspectAddress, String cause) {}
 
   private static final Logger logger = LoggerFactory.getLogger(PipelineRecoveryLog.class);
   private static final int RETAINED_RECOVERY_COUNT = 50;
@@ -42,16 +43,22 @@ public final class PipelineRecoveryLog {
                 .removeIf(blockId -> runtime.getView().getBlock(blockId) == null));
   }
 
-  /** An allocation with a cause starts a recovery, unless the block is already in one. */
+  /**
+   * An allocation with a cause starts a recovery, unless the block has been in one since its last
+   * ack.
+   */
   public void recordAllocation(BlockRecord block, AllocatePipelineRequest request) {
     String cause = request.getCause();
-    if (cause.isEmpty() || startsByBlockId.containsKey(block.getBlockId())) {
+    Start previous = startsByBlockId.get(block.getBlockId());
+    if (cause.isEmpty()
+        || (previous != null && previous.ackedLength() == request.getAckedLength())) {
       return;
     }
     startsByBlockId.put(
         block.getBlockId(),
         new Start(
             runtime.getTimeMillis(),
+            request.getAckedLength(),
             block.getStamp() == 0 ? block.getPendingStamp() : block.getStamp(),
             findSuspectAddress(block, request),
             replaceControlCharacters(
