@@ -34,6 +34,8 @@ A deleted replica is also unreferenced. The deletion queue is ordered by positio
 for it to drain and lists the page again. A delayed request could also create a replica after its
 deletion; `RepairTest` showed that with an abandoned copy. Tombstones in metadata would cost a row per
 rebuild for hours. The node instead remembers its last 4,096 deleted unsealed IDs.
+That was too few when 2,000 writers retried their first pipelines on an overloaded host, so the node also creates no replica
+up to the highest ID that it has forgotten. See [independent-check.md](independent-check.md).
 
 ## When an open replica is provably intact
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the store's replicas and their volatile state in step, and collects damage reports. */
 public final class ReplicaTable {
-  private static final int MAX_TOMBSTONE_COUNT = 4096;
+  static final int MAX_TOMBSTONE_COUNT = 4096;
 
   private final ReplicaStore store;
   private final Map<Long, ActiveReplica> activeReplicas = new HashMap<>();
@@ -27,6 +27,12 @@ public final class ReplicaTable {
 
   /** Recently deleted unsealed replicas, which a delayed request must not create again. */
   private final Set<Long> tombstones = new LinkedHashSet<>();
+
+  /**
+   * No replica up to this ID is created, because its tombstone may have been evicted. A writer
+   * whose pending pipeline is that old allocates another.
+   */
+  private long maxEvictedTombstoneId;
 
   private final Set<Long> withheldReplicaIds = new HashSet<>();
   private Runnable damageListener = () -> {};
@@ -102,12 +108,14 @@ public final class ReplicaTable {
   }
 
   public Replica getOrCreate(long replicaId, long blockId, long stamp) throws ChainFsException {
-    if (tombstones.contains(replicaId)) {
-      throw new ChainFsException(ErrorCode.STALE_STAMP, "replicaId=" + replicaId + " is deleted");
+    if (store.getReplica(replicaId) != null) {
+      return getTrusted(replicaId, 0);
     }
-    return store.getReplica(replicaId) == null
-        ? store.createReplica(replicaId, blockId, stamp)
-        : getTrusted(replicaId, 0);
+    if (replicaId <= maxEvictedTombstoneId || tombstones.contains(replicaId)) {
+      throw new ChainFsException(
+          ErrorCode.STALE_STAMP, "replicaId=" + replicaId + " is deleted or too old to be created");
+    }
+    return store.createReplica(replicaId, blockId, stamp);
   }
 
   /** Checks that a writer with {@code stamp} is newer than the replica, and stops its appender. */
@@ -143,7 +151,9 @@ public final class ReplicaTable {
     if ((replica == null || !replica.isSealed())
         && tombstones.add(replicaId)
         && tombstones.size() > MAX_TOMBSTONE_COUNT) {
-      tombstones.remove(tombstones.iterator().next());
+      long evictedId = tombstones.iterator().next();
+      tombstones.remove(evictedId);
+      maxEvictedTombstoneId = Math.max(maxEvictedTombstoneId, evictedId);
     }
     CompletableFuture<Void> result = store.deleteReplica(replicaId);
     deactivate(replicaId, ErrorCode.STALE_STAMP, "is deleted");
