@@ -3,7 +3,7 @@
 The simulator and the fault test were written together with the system, so they can share its wrong
 assumptions. This check is model-written, by a model that wrote none of the rewritten engine, node, writer, failure
 handling or metadata before it. It made two of the fixes below. The check of release 0.1.0, with its ten defects, is
-this file at e5083e0.
+this file at e5083e0. The [last section](#the-check-of-030) is the check of 0.3.0, and the others are that of 0.2.0.
 
 ## Promises
 
@@ -121,3 +121,65 @@ with their sources. Only the findings above deviated from the documents.
   `FOLLOW` and TLS.
 - That a concat's added bytes appear at once: the checker accepts a prefix of them, as for an append.
 - A single replica's content, which the public API cannot address.
+
+## The check of 0.3.0
+
+Model-made, by a model that wrote none of the changes since a00744f. It made the one fix below. The last checked commit is 4cad340.
+
+### Added promises
+
+`programs/PolicyCheck.java` runs beside the audit, and judges each round itself. No planted bug has shown that its checks can fail.
+
+| Promise | Check |
+|---|---|
+| After a move to the trash returns, no later byte is flushed. A restore returns every flushed byte. | `checkTrash` |
+| A reader of a replaced file gets one whole version, never an older or a discarded one, and no listing shows a staged file | `checkReplacement`. A read whose version is replaced meanwhile may fail with `FILE_NOT_FOUND`. |
+| Open logs never exceed a byte quota, lose no flushed byte to it, and release their reservations | `checkQuota` |
+| An open reader keeps its length and its bytes across continuations | `checkFollower`, and P2 of both recorders |
+| An unmounted node writes nothing to its mount point, and loses nothing | The audit's new fault `unmount`, on all six nodes at once |
+| Only a restore or an old or damaged disk fills the quarantine | `admin quarantine` after each audit, and the leader's log after the other runs |
+
+Merged journal records, asynchronous RocksDB writes and lease recovery have no check of their own. P1, P3 and P7 cover them across kills of all servers.
+
+### Runs
+
+One shared host with a load average of 40 to 120, so no stall was judged. Journals were limited to 128 or 256 MiB, except in the upgrade.
+
+| Commit | Run | Writers | Flushes | Violations | Quarantine |
+|---|---|---|---|---|---|
+| 2b4a2e4 | `audit-rolling-upgrade` from 0.2.0, 420 s | 10 per release | 1,542,517 | 0; all eight followers match | Empty |
+| 2b4a2e4 | Audit, 190 s, the eleven earlier faults | 100 | 1,565,039 | 0 | 45, on the two rolled-back and damaged nodes |
+| 2b4a2e4 | Audit, 130 s, two unmounts, no lost data | 100 | 795,488 | 0 | Empty |
+| 0756b19 with the fix | Audit, 160 s, ten faults | 100 | 1,519,017 | 0 | 211, on the two rolled-back and damaged nodes |
+| 0756b19 with the fix | `chaos`, 130 s, all faults, seed 751371260 | 100 | 1,628,361 | 0 | Three nodes, each time after a rollback or corruption |
+| 4cad340 | Audit, 125 s, two kills of all servers, no lost data | 100 | 742,463 | 0 | Empty |
+| 4cad340 | `chaos`, 120 s, no lost data, seed 847711699 | 100 | 933,521 | 0 | Empty |
+
+`PolicyCheck` ran beside the last three audits: 1,238 rounds of the trash, 213 of replacement, 419 of quotas and 33 followed logs with 105 continuations, without a violation.
+
+### Finding: deleted replicas were created again
+
+`programs/RestartLoad.java restart` with 2,000 logs quarantined 320 and about 1,700 replicas in two runs on 2b4a2e4. The restart only ran the inventory.
+In the first run all of them held the one record of a file from the cold start, when writers retried their first pipelines about 18,000 times within 20 s.
+That is more deletions per node than its 4,096 tombstones, so a delayed `OpenStream` created a deleted replica again. No data was lost.
+
+A node now creates no replica up to the highest ID that it has evicted. `ReplicaTableTest` fails without that. The same load then quarantined none, in one run
+that also had 0756b19 and still used 18,677 stamps. With no tombstones at all, so that this limit alone refuses, 500 simulator seeds pass.
+A writer's first flush can still take 12 s in that cold start.
+
+One suspicion was wrong: that a writer could apply the lengths of a continuation to the old block after a restore. It stops with `LEASE_LOST`, as `RestoredWriterIT` shows.
+
+### Edited fault tests
+
+| Test | Change | Result |
+|---|---|---|
+| `StaleReplicaScenarioTest`, `DiscardedBytesScenarioTest` | Ran only with the block rebuild, which is not the default | Both recoveries now |
+| `fileSurvivesCrashesBeforeDuringAndAfterClose` | The same | Added with continuations. Its third crash comes 500 ms after the close, because a close does not wait for the continued block's copy. |
+| Three checksum cases of `StoreFaultTest` | Accepted an unavailable replica | Require a damaged one again |
+| `appendToRemovedFileIsNotAcknowledged` | Replaced by a truncated file | Restored beside it |
+| Holds of 25 ms for 100 ms, lower bounds in `SlowMemberScenarioTest`, the pause of all members, waits for a continued block's repair | Follow from the 40 ms detector and continuations | Accepted |
+| Tests of 8 MiB log blocks, precopies, `BulkReadPacer` and paged reports of a failed volume | Their mechanisms were replaced | Accepted |
+| The planted unsynced rewrite expects `NoUnprovenDamage` | That check ends the run before `Liveness` | Accepted |
+
+The edits to tests of the gateway, Hadoop, transport, security and the metadata state were not reviewed. No run had a real power loss or separate machines,
+and only `RestartLoad` used TLS.
