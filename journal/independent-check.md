@@ -159,9 +159,9 @@ One shared host with a load average of 40 to 120, so no stall was judged. Journa
 
 ### Finding: deleted replicas were created again
 
-`programs/RestartLoad.java restart` with 2,000 logs quarantined 320 and about 1,700 replicas in two runs on 2b4a2e4. The restart only ran the inventory.
+`programs/RestartLoad.java restart` with 2,000 logs quarantined 320 replicas on 2b4a2e4 and 1,698 on 409d1bc. The restart only ran the inventory.
 In the first run all of them held the one record of a file from the cold start, when writers retried their first pipelines about 18,000 times within 20 s.
-That is more deletions per node than its 4,096 tombstones, so a delayed `OpenStream` created a deleted replica again. No data was lost.
+By estimate, that is more deletions per node than its 4,096 tombstones, so a delayed `OpenStream` created a deleted replica again. No data was lost.
 
 A node now creates no replica up to the highest ID that it has evicted. `ReplicaTableTest` fails without that. The same load then quarantined none, in one run
 that also had 0756b19 and still used 18,677 stamps. With no tombstones at all, so that this limit alone refuses, 500 simulator seeds pass.
