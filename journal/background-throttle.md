@@ -56,3 +56,5 @@ In the last run the device was in a slow phase: it wrote 458 MB/s, log writes to
 The minimum is now 0.03, with steps of half the size. That combination was not measured with 2,000 writers.
 
 No row was alternated with a00744f, and streams without logs were not timed after these changes.
+
+The switches of these trials are in [background-throttle-switches.patch](programs/background-throttle-switches.patch).
