@@ -2,6 +2,7 @@ package io.chainfs.cli.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.chainfs.bench.support.Directories;
 import io.chainfs.cli.cluster.LocalCluster;
@@ -14,6 +15,7 @@ import io.chainfs.client.error.LeaseLostException;
 import io.chainfs.metadata.server.MetadataBackup;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +39,8 @@ class RestoredWriterIT {
       new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()))
           .expectSuccess("admin", "backup", backupDirectory);
       file.listHolders(CLUSTER, 0).get(2).kill();
+      // Otherwise the next bytes may still reach the old block, and survive the restore.
+      await().atMost(Duration.ofMinutes(1)).until(() -> file.locateBlock(0).getSealed());
       file.writeBytes(output, 300);
       output.flush();
 
