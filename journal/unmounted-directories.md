@@ -39,3 +39,19 @@ delay doubles up to 16 s for a disk that keeps failing.
   failed at seed 0: that error was not retryable, so deleting a surplus segment stopped a node with an unmounted journal.
 - Seed 60 was a wrong expectation. A crash can undo a deletion whose file is gone, and that replica stays unavailable until it
   is deleted again.
+
+## A start without any disk
+
+A node whose disks are all unmounted has no state that could refuse the start. It formatted the mount points, displaced its
+former self at the leader, and acknowledged files that the next mount hid.
+
+| Option | Verdict |
+|---|---|
+| Require `--format` for every new node | Closes the case fully, but breaks every documented way to add a node. |
+| Keep the identity outside the data directories | Needs a second writable place, which containers lack. |
+| Refuse only if the address's owner holds replicas | Fails after repair has emptied the owner, which a restart loop waits for. |
+| **Refuse a node that has never joined at the address of any known node** | Chosen. The owner's record stays until it is replaced or decommissioned, so the refusal needs no state on the node. |
+
+The declaration is the same `replaced` file. A new node keeps it until its registration, so a crash in between needs no second one.
+The check is the leader's and not the state machine's, so level 2 applies entries as before. It does not cover a machine that
+also has a new address, or a wrongly declared node that is left in the mount point: that is a known node.

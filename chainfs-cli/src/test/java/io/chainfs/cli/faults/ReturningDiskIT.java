@@ -149,8 +149,14 @@ class ReturningDiskIT {
   @Test
   void openFileReturnsAfterAStartWithoutAnyDisk() throws IOException {
     killNodes();
-    unmountDisks("journal");
+    List<Path> journalMountPoints = unmountDisks("journal");
     unmountDisks("data");
+    assertThatThrownBy(cluster::start).hasMessageContaining("Mount its disks");
+
+    killNodes();
+    for (Path mountPoint : journalMountPoints) {
+      Files.createFile(mountPoint.resolve("replaced"));
+    }
     cluster.start();
     assertThatThrownBy(() -> file.verifyContent(reader)).isInstanceOf(IOException.class);
 

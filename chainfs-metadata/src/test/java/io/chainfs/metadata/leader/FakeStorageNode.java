@@ -156,6 +156,7 @@ final class FakeStorageNode {
         .setAddress(address)
         .setHost(host)
         .setRack(rack)
+        .setDeclaredReplacement(true)
         .setDurableSequence(durableSequence)
         .addAllOpenReplicas(
             replicas.values().stream().filter(replica -> !replica.getSealed()).toList());

@@ -130,18 +130,17 @@ public final class StorageHost extends SimulatedHost {
                     .whenComplete((closed, error) -> exit(error)));
   }
 
-  /** Stops the host and empties its disks. It restarts under a new storage ID. */
+  /** Stops the host and replaces its disks. It restarts under a new storage ID. */
   public void wipe() {
     crash();
     disks.forEach(SimulatedDisk::wipe);
+    getJournalDisk().declareReplaced();
   }
 
-  /**
-   * Stops the host. Until {@link #mountDisks}, it finds an empty directory in place of the disk.
-   */
-  public void unmountDisk(SimulatedDisk disk) {
+  /** Stops the host. Until {@link #mountDisks}, it finds the returned empty directory instead. */
+  public SimulatedDisk unmountDisk(SimulatedDisk disk) {
     crash();
-    mountPoints.putIfAbsent(disk, new SimulatedDisk(disk.getName(), 0));
+    return mountPoints.computeIfAbsent(disk, unused -> new SimulatedDisk(disk.getName(), 0));
   }
 
   /** Stops the host if a disk was unmounted. */

@@ -285,9 +285,13 @@ final class DiskFaults {
     }
   }
 
-  /** The node joins as a new one, whose replicas vanish when the disks are mounted. */
+  /** After a wrong declaration, the node joins as a new one, whose replicas vanish later. */
   private void unmountAllDisks(Injection injection) {
     StorageHost host = chooseDamagedHost(injection);
+    SimulatedDisk mountPoint = host.unmountDisk(host.getJournalDisk());
+    if (cluster.getSimulation().getSeed() % 2 == 0) {
+      mountPoint.declareReplaced();
+    }
     startWithoutDisks(injection, host, host.getDisks());
   }
 

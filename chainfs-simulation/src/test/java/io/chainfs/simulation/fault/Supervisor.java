@@ -3,6 +3,7 @@ package io.chainfs.simulation.fault;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.SimulatedHost;
@@ -62,7 +63,10 @@ final class Supervisor {
   private void restartExitedNodes() {
     for (StorageHost host : cluster.getStorageHosts()) {
       if (host.getExitCause().isPresent()) {
-        if (!host.hasUnmountedDisk() && !host.hasOpenedStore() && wipeCandidates.remove(host)) {
+        boolean refused =
+            !host.hasOpenedStore()
+                || host.getExitCause().get().getCode() == ErrorCode.STORAGE_ID_IN_USE;
+        if (!host.hasUnmountedDisk() && refused && wipeCandidates.remove(host)) {
           host.wipe();
         }
         startHost(host);

@@ -124,6 +124,56 @@ class ReturningDiskScenarioTest extends Scenario {
   }
 
   @Test
+  void nodeWithoutAnyDiskIsRefusedAlsoAfterRestarts() {
+    hosts.forEach(host -> host.getDisks().forEach(host::unmountDisk));
+    for (int count = 0; count < 3; count++) {
+      hosts.forEach(StorageHost::start);
+      simulation.runFor(REPAIR_DURATION);
+      for (StorageHost host : hosts) {
+        assertThat(host.getExitCause().orElseThrow()).hasMessageContaining("Mount its disks");
+      }
+    }
+
+    hosts.forEach(StorageHost::mountDisks);
+    restartHosts();
+    file.writeAndFlush(1000);
+    file.closeAndVerify();
+  }
+
+  @Test
+  void declarationOfANewNodeLastsUntilItsRegistration() {
+    StorageHost host = hosts.get(0);
+    host.wipe();
+    host.start();
+    simulation.runUntil(host::hasOpenedStore);
+    host.crash();
+
+    host.start();
+    simulation.runUntil(host::isReady);
+    assertThat(host.getJournalDisk().listFiles()).doesNotContain("replaced");
+  }
+
+  @Test
+  void fileInHiddenDirectoriesReturnsFromACopyAtAnotherAddress() {
+    file.closeAndVerify();
+    hosts.forEach(StorageHost::crash);
+    List<SimulatedDisk> disks = hosts.stream().flatMap(host -> host.getDisks().stream()).toList();
+    List<SimulatedDisk.Snapshot> intactDisks = declareReplaced(disks);
+    restartHosts();
+    ScenarioFile hiddenFile = new ScenarioFile(cluster, "hidden");
+    hiddenFile.writeAndFlush(1000);
+    hiddenFile.closeAndVerify();
+    hosts.forEach(StorageHost::crash);
+    StorageHost copy = cluster.startCopy(hosts.get(0));
+
+    mountDisks(disks, intactDisks);
+    simulation.runFor(REPAIR_DURATION);
+    assertThat(copy.isReady()).isTrue();
+    assertThat(hiddenFile.verifyReplicas()).isEqualTo(1000);
+    assertThat(file.verifyReplicas()).isEqualTo(FLUSHED_LENGTH);
+  }
+
+  @Test
   void olderJournalDecidesNoLengthEvenIfOnlyTheMarkersKnowTheLaterOne() {
     hosts.forEach(StorageHost::crash);
     List<SimulatedDisk.Snapshot> oldJournals =

@@ -78,6 +78,7 @@ final class Registration {
             .setRack(settings.get(NodeSettings.RACK))
             .setDurableSequence(store.getDurableSequence())
             .setJournalLost(store.isJournalLost())
+            .setDeclaredReplacement(store.isDeclaredReplacement())
             .setWitnessedLogIndex(access.getWitnessedLogIndex())
             .setExpectedBootId(0)
             .setLoad(load)

@@ -37,9 +37,6 @@ record JournalScan(
         directory.delete(name);
       }
     }
-    if (isDeclaredReplaced()) {
-      KnownDirectories.removeDeclaration(directory);
-    }
     return this;
   }
 }

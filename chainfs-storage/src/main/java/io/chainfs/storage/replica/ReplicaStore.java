@@ -52,6 +52,12 @@ public interface ReplicaStore {
    */
   boolean isJournalLost();
 
+  /**
+   * Returns whether the node had not joined a cluster at its start, and an operator has declared
+   * its journal directory replaced. {@link #completeRegistration} removes that declaration.
+   */
+  boolean isDeclaredReplacement();
+
   /** Returns false while the journal's directory is unmounted or inaccessible. Thread-safe. */
   boolean isJournalAvailable();
 

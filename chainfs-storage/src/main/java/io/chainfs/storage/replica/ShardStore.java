@@ -5,6 +5,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.storage.cache.PagePool;
+import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.RetryableIoException;
 import io.chainfs.storage.log.CheckpointHeader;
 import io.chainfs.storage.log.Checkpointer;
@@ -13,6 +14,7 @@ import io.chainfs.storage.log.RecordHandler;
 import io.chainfs.storage.log.SegmentedLog;
 import io.chainfs.storage.stall.StallHistory;
 import io.chainfs.storage.volume.JournalMonitor;
+import io.chainfs.storage.volume.KnownDirectories;
 import io.chainfs.storage.volume.Volume;
 import io.chainfs.storage.volume.VolumeSet;
 import io.chainfs.transport.EventLoop;
@@ -57,6 +59,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private @Nullable ChainFsException stopCause;
   private @Nullable CompletableFuture<Void> closed;
   private boolean started;
+  private boolean declaredReplacement;
 
   /**
    * @param diskCloser called once by each shard, when it needs the disks no longer
@@ -151,6 +154,10 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
             error -> CompletableFuture.failedFuture(stopCause == null ? error : stopCause));
   }
 
+  void setDeclaredReplacement() {
+    declaredReplacement = true;
+  }
+
   /** Starts the background work, after every shard has committed its restored state. */
   CompletableFuture<Void> start(List<ShardStore> stores) {
     started = true;
@@ -242,7 +249,20 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
 
   @Override
   public CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence) {
-    return nodeState.completeRegistration(clusterId, minimumSequence);
+    CompletableFuture<Void> recorded = nodeState.completeRegistration(clusterId, minimumSequence);
+    return declaredReplacement ? recorded.thenCompose(unused -> removeDeclaration()) : recorded;
+  }
+
+  private CompletableFuture<Void> removeDeclaration() {
+    return logVolume
+        .getDisk()
+        .call(loop, Disk.Queue.WRITE, KnownDirectories::removeDeclaration)
+        .thenRun(() -> declaredReplacement = false);
+  }
+
+  @Override
+  public boolean isDeclaredReplacement() {
+    return declaredReplacement;
   }
 
   @Override

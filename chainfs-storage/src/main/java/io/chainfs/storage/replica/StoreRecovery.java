@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -284,13 +285,21 @@ final class StoreRecovery {
 
   private CompletableFuture<List<ReplicaStore>> startStores(JournalScan journal) {
     List<ShardStore> stores = shards.stream().map(Shard::getStore).toList();
-    List<VolumeScan> declared =
-        scans.stream().filter(scan -> scan.isDeclaredReplaced() && !scan.isFailed()).toList();
+    List<Disk> declared =
+        scans.stream()
+            .filter(scan -> scan.isDeclaredReplaced() && !scan.isFailed())
+            .map(VolumeScan::getDisk)
+            .filter(disk -> !disk.getName().equals(journalDisk.getName()))
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (journal.isDeclaredReplaced() && stores.get(0).getClusterId().isEmpty()) {
+      // A new node needs the declaration until the leader has accepted it.
+      stores.get(0).setDeclaredReplacement();
+    } else if (journal.isDeclaredReplaced()) {
+      declared.add(journalDisk);
+    }
     return call(journalDisk, directory -> journal.removeObsoleteFiles(shardCount))
         .thenCompose(
-            unused ->
-                runForEach(
-                    declared, scan -> call(scan.getDisk(), KnownDirectories::removeDeclaration)))
+            unused -> runForEach(declared, disk -> call(disk, KnownDirectories::removeDeclaration)))
         .thenCompose(
             unused ->
                 runForEach(shards, shard -> shard.runStep(() -> shard.getStore().start(stores))))

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.bench.ClusterControl;
 import io.chainfs.bench.ClusterControl.Node;
+import io.chainfs.bench.ClusterControl.NodeRole;
 import io.chainfs.bench.chaos.history.Event;
 import io.chainfs.bench.chaos.history.Event.FaultInjected;
 import io.chainfs.bench.chaos.history.Event.NodeFailed;
@@ -73,6 +74,9 @@ public final class NodeController {
 
   void wipeDisk(Node node) throws IOException {
     DataDirectories.deleteContents(node.dataDirectory());
+    if (node.role() == NodeRole.STORAGE) {
+      Files.createFile(node.dataDirectory().resolve("replaced"));
+    }
     corruptedNodes.remove(node.name());
   }
 
