@@ -16,15 +16,25 @@ Only the chosen one was built.
 | Compare the offset with the length | An idle writer's offset equals the length after a recovery too. |
 | Pass the lease epoch | A closed file has no lease, and the end of a connection closes the file. A resume whose answer is lost also leaves the writer with an old epoch. |
 | A token from the gateway | The gateway cannot tell whether a client will return it, so every file would also accept resumes without one. |
-| **A random ID from the writer, in the inode** | Chosen. Both steps of a resume, the recovery and the append, are conditional on it, so an intervention between them refuses the second. It costs each other file 3 bytes. |
+| **A random ID from the writer, in the inode** | Chosen. Both steps of a resume, the recovery and the append, are conditional on it, so an intervention between them refuses the second. Other files store nothing. |
 
 - A lease expiry also ends the right to resume, as it does for a Java writer. `append_log.py` therefore notices a lost
   connection while it waits for input.
-- Writers without an ID keep working. The inode stores an offset that no earlier writer can have reached. This cannot
-  tell two such writers apart if the file was replaced and has grown past the old offset; only the comparison of resent bytes
-  then refuses the old one, after it has fenced the new one. Refusing them all would have broken every released client.
-- A file that was last opened below feature level 3 has no record, and its first resume is accepted. Otherwise finalizing
-  the upgrade would end every running writer at its next reconnect.
+- A resume without an ID is refused, and so is every resume at feature level 2. `Resume` is a method of its own, because a leader of
+  0.2.0 would ignore a new field of `Append` and grant the lease.
+
+## Compatibility rules that were removed
+
+The first version (until 28fe848) kept 0.2.0's clients working, and each of its rules broke P3.
+
+| Rule | Counterexample |
+|---|---|
+| Without an ID, the inode stores an offset that no earlier writer can have reached | The file is replaced and grows past the old offset. The old writer fences the new one, or appends behind it. |
+| `offset` without `recover` appends to any closed file | The same, and a writer continues after `recover-lease`. |
+| A file last opened at level 2 accepts its first resume, and level 2 accepts all | B13 itself |
+
+Nothing in such a request differs from that of the successor's own resume, so no rule on the server can be right. The cost of refusing
+is that every stream ends once during the upgrade.
 
 ## Wrong guess
 

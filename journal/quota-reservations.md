@@ -39,6 +39,22 @@ trashed bytes and the command instead.
 | Cleanup after a kill | An inode without a name, freed with its lease | Expiring temporary names: visible meanwhile, and a guess about age |
 | Publication | A call of its own | Part of the close, which saves a commit, but try-with-resources would publish a partial file |
 | Two creators without overwrite | The first holds the name until its lease ends | The first to finish wins, which is what users reported as the defect |
-| Two replacements | Both proceed, and each gets the old length as credit | Refusing the second: a retry after a kill would wait 60 s |
+| Two replacements | Both proceed. The oldest gets the current length of the replaced file as credit | Refusing the second: a retry after a kill would wait 60 s even without a quota |
+
+The first version stored the old length in each staged file. Eight replacements of one file then held eight times its length outside the
+quota, and so did a loop that staged a replacement and renamed or deleted the old file. The credit is now derived: it follows every change of
+the directory entry, and passes to the next replacement when the oldest ends. A rename of the old file can leave the count above
+the quota, by bytes that were already stored; no block is added and no longer file is published until it is below again. (The first attempt
+took a counted staged file for paid, so that its publication was no growth. An existing test caught that.)
+
+## Feature level 2
+
+The state machine must behave as in 0.2.0, so only the leader and the client can add checks.
+
+| Defect | Chosen | Rejected |
+|---|---|---|
+| A killed uploader's temporary file stays | The client renames the file before it closes it, and the leader deletes a file with such a name when its lease expires | Refusing `put` until finalization: users would stay on 0.2.0's gateway, which makes a replaced 0600 file world-readable. A name derived from the path: a paused uploader would publish its successor's incomplete file. |
+| Two renames in flight move a protected directory below a policy, or a file is backdated | The leader runs the check of `rm -r` for all such calls of ordinary users while any policy exists | Suspending expiry: the moved files would expire after finalization |
+| Parallel writers exceed a quota | Unchanged: the quota keeps 0.2.0's definition until finalization | Reserving in the leader, which needs a second, serialized allocation path, and stops running logs before the operator has raised the quotas. Refusing a second writer stops them too. |
 
 The first version of `put` registered its signal handler after the creation; the test that interrupts it found the gap.

@@ -142,8 +142,7 @@ public final class ChainFsClient implements Closeable {
   /**
    * Appends to a closed file or creates an absent one, so that {@link #resume} can continue it.
    *
-   * @param writerId a new random ID. With null, only offsets above the file's current length
-   *     identify this writer, unless it creates the file.
+   * @param writerId a new random ID, or null for a writer that never resumes
    */
   public ChainFsOutputStream openResumable(String path, @Nullable UUID writerId)
       throws IOException {
@@ -156,20 +155,17 @@ public final class ChainFsClient implements Closeable {
 
   /**
    * Continues a file of {@link #openResumable} at its end, and fences that writer's earlier stream.
-   * Fails with {@code LEASE_LOST} if any other recovery, writer or edit has intervened. A refused
-   * call fences nobody.
+   * Fails with {@code LEASE_LOST} if any other recovery, writer or edit has intervened, and with
+   * {@code UNSUPPORTED_VERSION} below feature level 3. A refused call fences nobody.
    *
    * @param offset a length that a flush of this writer has returned, or at which it started
    */
-  public ChainFsOutputStream resume(String path, @Nullable UUID writerId, long offset)
-      throws IOException {
+  public ChainFsOutputStream resume(String path, UUID writerId, long offset) throws IOException {
     PathArguments.checkEncoding(path);
     ResumableWriters writers = new ResumableWriters(client, metadataTimeout);
     return new ChainFsOutputStream(
         LoopCalls.call(
-            loop,
-            () -> writers.resumeFile(path, Objects.toString(writerId, ""), offset),
-            FileWriter::close));
+            loop, () -> writers.resumeFile(path, writerId.toString(), offset), FileWriter::close));
   }
 
   /** Opens a file with a length that covers every flush that returned before this call. */

@@ -4,12 +4,15 @@ import io.chainfs.client.error.Errors;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.client.error.PermissionDeniedException;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.TemporaryPaths;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Stages a file under a temporary name, for a cluster below feature level 3. */
+/**
+ * Stages a file under a temporary name, for a cluster below feature level 3. The file stays open
+ * for as long as it has that name, so that the leader deletes it if the lease expires.
+ */
 final class RenamedStagedFile implements StagedFile {
   private final ChainFsClient client;
   private final String path;
@@ -25,7 +28,7 @@ final class RenamedStagedFile implements StagedFile {
     this.path = path;
     this.options = options;
     this.replaced = replaced;
-    temporaryPath = path.replaceFirst("[^/]*/*\\z", ".chainfs-" + UUID.randomUUID() + ".partial");
+    temporaryPath = TemporaryPaths.createSibling(path);
     output = client.create(temporaryPath, replaced == null ? options : options.withMode(0600));
   }
 
@@ -52,11 +55,12 @@ final class RenamedStagedFile implements StagedFile {
 
   @Override
   public void publish(boolean keepAttributes) throws IOException {
-    output.close();
+    output.flush();
     if (replaced != null) {
       client.setMode(temporaryPath, keepAttributes ? copyOwnership(replaced) : options.mode());
     }
     client.rename(temporaryPath, path, options.overwrite());
+    output.close();
   }
 
   @Override

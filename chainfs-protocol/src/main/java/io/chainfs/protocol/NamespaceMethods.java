@@ -56,6 +56,15 @@ public final class NamespaceMethods {
   public static final RpcMethod<AppendRequest, OpenWriterResponse> APPEND =
       new RpcMethod<>(
           101, "Append", Role.USER, AppendRequest.parser(), OpenWriterResponse.parser());
+
+  /**
+   * An append that fails with {@code LEASE_LOST} unless {@code writer_id} names the file's last
+   * writer, and only its own resumes have recovered the lease. Needs feature level 3.
+   */
+  public static final RpcMethod<AppendRequest, OpenWriterResponse> RESUME =
+      new RpcMethod<>(
+          143, "Resume", Role.USER, AppendRequest.parser(), OpenWriterResponse.parser());
+
   public static final RpcMethod<AllocatePipelineRequest, Pipeline> ALLOCATE_PIPELINE =
       new RpcMethod<>(
           102, "AllocatePipeline", Role.USER, AllocatePipelineRequest.parser(), Pipeline.parser());

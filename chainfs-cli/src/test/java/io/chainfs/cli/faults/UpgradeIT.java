@@ -18,6 +18,7 @@ import io.chainfs.client.FileStatus;
 import io.chainfs.client.Quota;
 import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.LeaseHeldException;
+import io.chainfs.client.error.PathExistsException;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.metadata.server.MetadataBackup;
 import io.chainfs.metadata.server.MetadataServer;
@@ -31,6 +32,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -109,6 +111,7 @@ class UpgradeIT {
       if (formatVersion >= 2) {
         verifyPoliciesAndTrash(client);
         verifyReplacement(client);
+        verifyResumeIsRefused(client);
       }
     }
 
@@ -215,6 +218,16 @@ class UpgradeIT {
     return directory.resolve("expected" + path);
   }
 
+  /** Feature level 2 records no writer ID, so a resume could fence a successor. */
+  private static void verifyResumeIsRefused(ChainFsClient client) throws IOException {
+    UUID writerId = UUID.randomUUID();
+    try (ChainFsOutputStream output = client.openResumable("/resumed", writerId)) {
+      assertThatThrownBy(() -> client.resume("/resumed", writerId, 0))
+          .hasMessageContaining("needs featureLevel=3");
+      output.write(1);
+    }
+  }
+
   /** The upgrade is not finalized, so the client has to stage files under a temporary name. */
   private static void verifyReplacement(ChainFsClient client) throws IOException {
     client.create("/replaced/file", CreateOptions.DEFAULT.withMode(0640)).close();
@@ -229,6 +242,12 @@ class UpgradeIT {
         .singleElement()
         .extracting(FileStatus::length, FileStatus::mode)
         .containsExactly(10L, 0640);
+    try (StagedFile first = client.createStaged("/replaced/new", CreateOptions.DEFAULT);
+        StagedFile second = client.createStaged("/replaced/new", CreateOptions.DEFAULT)) {
+      first.getOutput().close();
+      first.publish();
+      assertThatThrownBy(second::publish).isInstanceOf(PathExistsException.class);
+    }
     assertThatThrownBy(() -> client.createStaged("/open/small", options))
         .isInstanceOf(LeaseHeldException.class);
   }

@@ -19,7 +19,8 @@ class StreamEndpointIT extends GatewayTestBase {
 
   @Test
   void resumesAfterGatewayCrashWithoutDuplicates() throws Exception {
-    try (StreamClient writer = connectStream("/resumed?op=APPEND")) {
+    String target = "/resumed?op=APPEND&writer=" + WRITER_ID;
+    try (StreamClient writer = connectStream(target)) {
       writer.awaitAck(0);
       writer.sendRecord("one,");
       writer.sendRecord("two,");
@@ -28,10 +29,10 @@ class StreamEndpointIT extends GatewayTestBase {
     }
     gateway.start();
     assertThat(readText("/resumed")).isEqualTo("one,two,");
-    try (StreamClient writer = connectStream("/resumed?op=APPEND&offset=4")) {
+    try (StreamClient writer = connectStream("/resumed?op=APPEND")) {
       writer.expectError("LEASE_HELD");
     }
-    try (StreamClient writer = connectStream("/resumed?op=APPEND&offset=4&recover=true")) {
+    try (StreamClient writer = connectStream(target + "&offset=4")) {
       writer.awaitAck(4);
       writer.sendRecord("tw");
       writer.awaitAck(6);
@@ -45,13 +46,34 @@ class StreamEndpointIT extends GatewayTestBase {
     assertThat(readText("/resumed")).isEqualTo("one,two,three");
   }
 
-  /** The first form is that of 0.2.0. */
+  /** The offset of a writer of 0.2.0 is also valid in the file that has replaced its own. */
   @ParameterizedTest
-  @ValueSource(strings = {"recover=true", "writer=" + WRITER_ID})
-  void refusedResumeFencesNobody(String identity) throws Exception {
-    String path = "/fenced-" + identity.length();
-    String resume = path + "?op=APPEND&" + identity + "&offset=";
-    try (StreamClient writer = connectStream(path + "?op=APPEND&" + identity)) {
+  @ValueSource(strings = {"offset=4&recover=true", "offset=4"})
+  void refusesResumeWithoutWriterId(String parameters) throws Exception {
+    String path = "/anonymous-" + parameters.length();
+    try (StreamClient writer = connectStream(path + "?op=APPEND")) {
+      writer.sendRecord("one,");
+      writer.awaitAck(4);
+    }
+    client.delete(path);
+    try (StreamClient successor = connectStream(path + "?op=APPEND")) {
+      successor.sendRecord("two,");
+      successor.awaitAck(4);
+      expectRefusal(path + "?op=APPEND&" + parameters, "INVALID_ARGUMENT");
+      successor.sendRecord("three");
+      successor.awaitAck(9);
+    }
+    await().atMost(TIMEOUT).until(() -> !client.getStatus(path).open());
+    expectRefusal(path + "?op=APPEND&" + parameters, "INVALID_ARGUMENT");
+    assertThat(readText(path)).isEqualTo("two,three");
+  }
+
+  @Test
+  void refusedResumeFencesNobody() throws Exception {
+    String path = "/fenced";
+    String target = path + "?op=APPEND&writer=" + WRITER_ID;
+    String resume = target + "&recover=true&offset=";
+    try (StreamClient writer = connectStream(target)) {
       writer.sendRecord("one,");
       writer.awaitAck(4);
       expectRefusal(resume + 99, "INVALID_ARGUMENT");
@@ -100,16 +122,20 @@ class StreamEndpointIT extends GatewayTestBase {
 
   @Test
   void refusesGapsAndDifferentBytes() throws Exception {
-    writeText("/conflict", "other");
-    try (StreamClient writer = connectStream("/conflict?op=APPEND&offset=6")) {
+    String target = "/conflict?op=APPEND&writer=" + WRITER_ID;
+    try (StreamClient writer = connectStream(target)) {
+      writer.sendRecord("other");
+      writer.awaitAck(5);
+    }
+    try (StreamClient writer = connectStream(target + "&offset=6")) {
       writer.expectError("INVALID_ARGUMENT");
     }
-    try (StreamClient writer = connectStream("/conflict?op=APPEND&offset=0")) {
+    try (StreamClient writer = connectStream(target + "&offset=0")) {
       writer.awaitAck(0);
       writer.sendRecord("otter, and more");
       writer.expectError("INVALID_ARGUMENT");
     }
-    try (StreamClient writer = connectStream("/absent?op=APPEND&offset=1")) {
+    try (StreamClient writer = connectStream("/absent?op=APPEND&offset=1&writer=" + WRITER_ID)) {
       writer.expectError("FILE_NOT_FOUND");
     }
     await().atMost(TIMEOUT).until(() -> !client.getStatus("/conflict").open());

@@ -2,7 +2,6 @@ package io.chainfs.gateway.stream;
 
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
-import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Exchange;
 import java.io.IOException;
@@ -24,24 +23,18 @@ record AppendTarget(String path, @Nullable UUID writerId, @Nullable Long offset,
   }
 
   ChainFsOutputStream openOutput(ChainFsClient client) throws IOException {
-    if (offset != null && writerId != null) {
+    if (offset != null) {
+      if (writerId == null) {
+        throw new IllegalArgumentException(
+            "offset needs writer=UUID, on the first connection too, to prove that no other writer came between");
+      }
       return client.resume(path, writerId, offset);
     }
-    try {
-      if (offset != null && recover) {
-        // The resume of 0.2.0, which has no writer ID.
-        return client.resume(path, null, offset);
-      }
-      if (offset != null) {
-        // An open file is refused below, whatever its length.
-        var status = client.getStatus(path, LengthMode.SEALED);
-        Exchange.checkOffset(path, offset, status.open() ? offset : status.length());
-      } else if (recover) {
+    if (recover) {
+      try {
         client.recoverLease(path);
-      }
-    } catch (PathNotFoundException e) {
-      if (offset != null && offset > 0) {
-        throw e;
+      } catch (PathNotFoundException e) {
+        // The file is created below.
       }
     }
     return client.openResumable(path, writerId);

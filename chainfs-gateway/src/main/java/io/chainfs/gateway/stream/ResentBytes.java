@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes between a resuming writer's offset and the file's length. They are compared instead of
- * only skipped, because another writer may have appended them, and an ack would then be false.
+ * only skipped, because the ack of other bytes would be false.
  */
 final class ResentBytes implements AutoCloseable {
   private final String path;

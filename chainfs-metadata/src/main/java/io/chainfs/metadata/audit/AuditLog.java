@@ -67,6 +67,7 @@ public final class AuditLog {
       case CREATE_STAGED ->
           recordMutation(caller, "CreateStaged", command.getCreateStaged().getRequest());
       case PUBLISH -> recordMutation(caller, "Publish", command.getPublish().getPath());
+      case RESUME -> recordMutation(caller, "Append", command.getResume().getPath());
       case APPEND -> recordMutation(caller, "Append", command.getAppend().getPath());
       case CREATE_DIRECTORIES ->
           recordMutation(caller, "CreateDirectories", command.getCreateDirectories());

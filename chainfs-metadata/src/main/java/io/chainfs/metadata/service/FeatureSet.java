@@ -22,6 +22,8 @@ record FeatureSet(VersionRange levels, Map<Command.OperationCase, Integer> comma
               3,
               Command.OperationCase.PUBLISH,
               3,
+              Command.OperationCase.RESUME,
+              3,
               Command.OperationCase.DISCARD,
               3));
 

@@ -37,6 +37,7 @@ import io.chainfs.protocol.message.PurgeTrashRequest;
 import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.protocol.message.RenameRequest;
+import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.RpcServer;
 import java.util.List;
@@ -84,6 +85,7 @@ final class NamespaceHandlers {
         NamespaceMethods.PUBLISH,
         NamespaceMethods.DISCARD,
         NamespaceMethods.APPEND,
+        NamespaceMethods.RESUME,
         NamespaceMethods.ALLOCATE_PIPELINE,
         NamespaceMethods.COMMIT,
         NamespaceMethods.RECORD_VISIBLE_LENGTH,
@@ -127,7 +129,14 @@ final class NamespaceHandlers {
             proposeCommand(
                 createCommand(peer, request.getCall())
                     .setDiscard(request.toBuilder().clearCall())));
-    registerHandler(NamespaceMethods.APPEND, this::appendFile);
+    registerHandler(
+        NamespaceMethods.APPEND,
+        (peer, request) ->
+            openWriter(createCommand(peer, request.getCall()).setAppend(planAppend(request))));
+    registerHandler(
+        NamespaceMethods.RESUME,
+        (peer, request) ->
+            openWriter(createCommand(peer, request.getCall()).setResume(planAppend(request))));
     registerHandler(
         NamespaceMethods.ALLOCATE_PIPELINE,
         (peer, request) -> nodesReady.thenCompose(ready -> allocatePipeline(peer, request)));
@@ -150,12 +159,7 @@ final class NamespaceHandlers {
                 createCommand(peer, request.getCall())
                     .setCreateDirectories(request.toBuilder().clearCall())));
     registerHandler(NamespaceMethods.RENAME, this::renamePath);
-    registerHandler(
-        NamespaceMethods.SET_ATTRIBUTES,
-        (peer, request) ->
-            proposeCommand(
-                createCommand(peer, request.getCall())
-                    .setSetAttributes(request.toBuilder().clearCall())));
+    registerHandler(NamespaceMethods.SET_ATTRIBUTES, this::setAttributes);
 
     registerHandler(
         NamespaceMethods.SET_QUOTA,
@@ -289,19 +293,14 @@ final class NamespaceHandlers {
     return create;
   }
 
-  private CompletableFuture<OpenWriterResponse> appendFile(
-      PeerIdentity peer, AppendRequest request) {
-    AppendCommand.Builder append =
-        AppendCommand.newBuilder()
-            .setPath(request.getPath())
-            .setFirstBlockCapacity(request.getFirstBlockCapacity())
-            .addAllStorageIds(
-                chooseFirstPipeline(
-                    Limits.resolveCapacity(request.getFirstBlockCapacity(), defaultBlockSize)));
-    if (request.hasClaim()) {
-      append.setClaim(request.getClaim());
-    }
-    return openWriter(createCommand(peer, request.getCall()).setAppend(append));
+  private AppendCommand.Builder planAppend(AppendRequest request) {
+    return AppendCommand.newBuilder()
+        .setWriterId(request.getWriterId())
+        .setPath(request.getPath())
+        .setFirstBlockCapacity(request.getFirstBlockCapacity())
+        .addAllStorageIds(
+            chooseFirstPipeline(
+                Limits.resolveCapacity(request.getFirstBlockCapacity(), defaultBlockSize)));
   }
 
   private List<Long> chooseFirstPipeline(long blockSize) {
@@ -414,11 +413,34 @@ final class NamespaceHandlers {
   private CompletableFuture<Empty> renamePath(PeerIdentity peer, RenameRequest request) {
     Command.Builder command =
         createCommand(peer, request.getCall()).setRename(request.toBuilder().clearCall());
-    return state.getReader().needsSubtreeCheck(command.getCaller(), request)
-        ? subtreeGuard
-            .proposeAfterCheck(command.setSubtreeChecked(true).build(), request.getSource())
-            .thenApply(result -> Empty.getDefaultInstance())
+    return needsCheckAtLevel2(command)
+            || state.getReader().needsSubtreeCheck(command.getCaller(), request)
+        ? proposeAfterCheck(command.setSubtreeChecked(true), request.getSource())
         : proposeCommand(command);
+  }
+
+  private CompletableFuture<Empty> setAttributes(PeerIdentity peer, SetAttributesRequest request) {
+    Command.Builder command =
+        createCommand(peer, request.getCall()).setSetAttributes(request.toBuilder().clearCall());
+    return request.hasModificationTimeMillis() && needsCheckAtLevel2(command)
+        ? proposeAfterCheck(command, request.getPath())
+        : proposeCommand(command);
+  }
+
+  /**
+   * At feature level 2 the state machine cannot refuse a change that makes files expire, and the
+   * leader cannot tell which changes will: commands in flight may still move either path.
+   */
+  private boolean needsCheckAtLevel2(Command.Builder command) {
+    return command.getCaller().getRestricted()
+        && state.getSummary().getFormatVersion() <= 2
+        && state.getReader().hasRetentionRules();
+  }
+
+  private CompletableFuture<Empty> proposeAfterCheck(Command.Builder command, String path) {
+    return subtreeGuard
+        .proposeAfterCheck(command.build(), path)
+        .thenApply(result -> Empty.getDefaultInstance());
   }
 
   private CompletableFuture<Empty> proposeCommand(Command.Builder command) {

@@ -97,7 +97,7 @@ final class CommandDispatcher {
       case CREATE_STAGED -> result.setWriter(namespace.createStagedFile(command, timeMillis));
       case PUBLISH -> namespace.publishFile(caller, command.getPublish(), timeMillis);
       case DISCARD -> namespace.discardFile(caller, command.getDiscard());
-      case APPEND -> result.setWriter(namespace.appendFile(command));
+      case APPEND, RESUME -> result.setWriter(namespace.appendFile(command));
       case ALLOCATE_PIPELINE ->
           result.setPipeline(writers.allocatePipeline(caller, command.getAllocatePipeline()));
       case COMMIT -> writers.commitWrite(caller, command.getCommit(), timeMillis);

@@ -68,6 +68,7 @@ public final class Prefetcher {
     return switch (command.getOperationCase()) {
       case CREATE -> List.of(command.getCreate().getRequest().getPath());
       case CREATE_STAGED -> List.of(command.getCreateStaged().getRequest().getPath());
+      case RESUME -> List.of(command.getResume().getPath());
       case APPEND -> List.of(command.getAppend().getPath());
       case CREATE_DIRECTORIES -> List.of(command.getCreateDirectories().getPath());
       case RENAME -> List.of(command.getRename().getSource(), command.getRename().getDestination());

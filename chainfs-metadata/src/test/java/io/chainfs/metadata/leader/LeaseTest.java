@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.TemporaryPaths;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.RenewLeasesRequest;
@@ -30,6 +31,15 @@ class LeaseTest {
     assertThat(cluster.getSummary().getOpenFileCount()).isEqualTo(1);
     assertThat(cluster.getEventCount(LeaderEvent.LEASE_RECOVERED)).isEqualTo(2000);
     cluster.assertReplicated("/1999", 300);
+  }
+
+  @Test
+  void expiryDeletesTheTemporaryFileOfAKilledUploader() {
+    cluster.writeOpenFile("/file", 1, 1, 1);
+    cluster.writeOpenFile(TemporaryPaths.createSibling("/file"), 1, 1, 1);
+    cluster.runForSeconds(70);
+    assertThat(cluster.getSummary().getFileCount()).isOne();
+    cluster.assertReplicated("/file", 1);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.Role;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.VersionRange;
@@ -19,8 +20,12 @@ import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.RenameRequest;
+import io.chainfs.protocol.message.RetentionRule;
+import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.protocol.message.SetRetentionRequest;
 import io.chainfs.protocol.message.UpgradeRequest;
 import io.chainfs.protocol.message.UpgradeStatus;
+import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;
@@ -113,6 +118,51 @@ class RollingUpgradeTest {
   }
 
   @Test
+  void concurrentRenamesCannotExpireProtectedFilesBeforeFinalization() throws IOException {
+    MetadataChannel user = startUserWithRetentionRule();
+    CompletableFuture<Empty> first = renamePath(user, "/shared/protected", "/shared/renamed");
+    CompletableFuture<Empty> second = renamePath(user, "/shared/renamed", "/expiring/moved");
+    simulation.runUntil(() -> first.isDone() && second.isDone());
+    assertThat(second).isCompletedExceptionally();
+    simulation.await(renamePath(user, "/shared/own", "/expiring/own"));
+  }
+
+  @Test
+  void backdatingNeedsTheAccessToDeleteBeforeFinalization() throws IOException {
+    MetadataChannel user = startUserWithRetentionRule();
+    SetAttributesRequest.Builder request =
+        SetAttributesRequest.newBuilder().setPath("/expiring/protected/file");
+    simulation.await(
+        channel.mutate(
+            NamespaceMethods.CREATE,
+            call ->
+                CreateRequest.newBuilder()
+                    .setCall(call)
+                    .setPath(request.getPath())
+                    .setCreateParents(true)
+                    .build(),
+            TIMEOUT));
+    simulation.await(
+        channel.mutate(
+            NamespaceMethods.SET_ATTRIBUTES,
+            call -> request.clone().setCall(call).setOwner("user").build(),
+            TIMEOUT));
+    simulation.await(
+        channel.mutate(
+            NamespaceMethods.SET_ATTRIBUTES,
+            call ->
+                request.clone().setCall(call).setPath("/expiring/protected").setMode(0755).build(),
+            TIMEOUT));
+    assertThat(
+            simulation.awaitFailure(
+                user.mutate(
+                    NamespaceMethods.SET_ATTRIBUTES,
+                    call -> request.setCall(call).setModificationTimeMillis(0).build(),
+                    TIMEOUT)))
+        .hasMessageContaining("needs write access");
+  }
+
+  @Test
   void oldOrSilentStorageNodePreventsFinalization() throws IOException {
     SimulatedProcess node = simulation.startProcess("storage-1");
     RpcServer server = new RpcServer(node.getEventLoop());
@@ -130,6 +180,53 @@ class RollingUpgradeTest {
         .hasMessageContaining("does not answer");
     simulation.await(finalizeUpgrade(true));
     assertThat(leaderContext.createAuthority(1).getFeatureLevel()).isEqualTo(3);
+  }
+
+  private MetadataChannel startUserWithRetentionRule() throws IOException {
+    restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    for (String path : List.of("/shared/own", "/expiring", "/shared/protected/child")) {
+      int mode = path.contains("protected") ? 0700 : 0777;
+      simulation.await(
+          channel.mutate(
+              NamespaceMethods.CREATE_DIRECTORIES,
+              call ->
+                  CreateDirectoriesRequest.newBuilder()
+                      .setCall(call)
+                      .setPath(path)
+                      .setMode(mode)
+                      .build(),
+              TIMEOUT));
+    }
+    simulation.await(
+        channel.mutate(
+            NamespaceMethods.SET_RETENTION,
+            call ->
+                SetRetentionRequest.newBuilder()
+                    .setCall(call)
+                    .setPath("/expiring")
+                    .setRetention(RetentionRule.newBuilder().setMaxAgeMillis(1000))
+                    .build(),
+            TIMEOUT));
+    SimulatedProcess user = simulation.startProcess("user");
+    user.setIdentity(new PeerIdentity("user", List.of(), Role.USER, true));
+    MetadataChannel userChannel =
+        new MetadataChannel(user.getEventLoop(), new RpcClient(user), ADDRESSES);
+    // Finds the leader, so that later calls arrive together.
+    simulation.await(renamePath(userChannel, "/shared/own", "/shared/own"));
+    return userChannel;
+  }
+
+  private static CompletableFuture<Empty> renamePath(
+      MetadataChannel caller, String source, String destination) {
+    return caller.mutate(
+        NamespaceMethods.RENAME,
+        call ->
+            RenameRequest.newBuilder()
+                .setCall(call)
+                .setSource(source)
+                .setDestination(destination)
+                .build(),
+        TIMEOUT);
   }
 
   private CompletableFuture<Empty> runWriter() {
@@ -153,15 +250,7 @@ class RollingUpgradeTest {
   }
 
   private CompletableFuture<Empty> renameDirectory() {
-    return channel.mutate(
-        NamespaceMethods.RENAME,
-        call ->
-            RenameRequest.newBuilder()
-                .setCall(call)
-                .setSource("/0")
-                .setDestination("/renamed")
-                .build(),
-        TIMEOUT);
+    return renamePath(channel, "/0", "/renamed");
   }
 
   private CompletableFuture<UpgradeStatus> finalizeUpgrade(boolean skipUnreachable) {

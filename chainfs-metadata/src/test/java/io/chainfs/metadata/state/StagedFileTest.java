@@ -32,7 +32,7 @@ class StagedFileTest {
     OpenWriterResponse first = stageFile(true, 10);
     OpenWriterResponse second = stageFile(true, 20);
     fixture.reloadState();
-    assertThat(fixture.getUsage("/directory").getReservedBytes()).isEqualTo(9 + 19);
+    assertThat(fixture.getUsage("/directory").getReservedBytes()).isEqualTo(9 + 20);
     assertThat(fixture.locateBlocks(PATH).getFile().getSealedLength()).isOne();
 
     fixture.applyCommand(publishFile(second));
@@ -41,6 +41,46 @@ class StagedFileTest {
     assertThat(fixture.locateBlocks(PATH).getFile().getSealedLength()).isEqualTo(10);
     assertThat(fixture.getUsage("/directory").getReservedBytes()).isZero();
     assertThat(fixture.loadTable(Table.BLOCKS)).hasSize(1);
+  }
+
+  @Test
+  void concurrentReplacementsShareOneCredit() throws ChainFsException {
+    fixture.createClosedFile(PATH, 10);
+    fixture.applyCommand(Commands.setQuota("/directory", 10, 10));
+    OpenWriterResponse first = stageFile(true, 10);
+    OpenWriterResponse second = fixture.applyCommand(createStagedFile(true)).getWriter();
+    assertThat(second.hasPipeline()).isFalse();
+
+    fixture.applyCommand(publishFile(first));
+    assertThat(fixture.addBlock(second.getHandle(), 0).getCapacity()).isEqualTo(10);
+    assertThat(fixture.getUsage("/directory").getReservedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rename", "delete", "truncate"})
+  void creditEndsWithTheReplacedBytes(String cause) throws ChainFsException {
+    fixture.createClosedFile(PATH, 10);
+    stageFile(true, 10);
+    fixture.applyCommand(
+        switch (cause) {
+          case "rename" -> Commands.renamePath(PATH, "/directory/kept", false);
+          case "delete" -> Commands.deletePath(PATH, false);
+          default -> Commands.truncateFile(PATH, 0);
+        });
+    assertThat(fixture.getUsage("/directory").getReservedBytes()).isEqualTo(10);
+    fixture.reloadState();
+    assertThat(fixture.getUsage("/directory").getReservedBytes()).isEqualTo(10);
+  }
+
+  @Test
+  void renamedFileGivesNoSecondCredit() {
+    fixture.createClosedFile(PATH, 10);
+    fixture.applyCommand(Commands.setQuota("/directory", 10, 10));
+    stageFile(true, 10);
+    fixture.applyCommand(Commands.renamePath(PATH, "/directory/kept", false));
+    Command.Builder replacement = createStagedFile(true);
+    replacement.getCreateStagedBuilder().getRequestBuilder().setPath("/directory/kept");
+    assertThat(fixture.applyCommand(replacement).getWriter().hasPipeline()).isFalse();
   }
 
   @Test

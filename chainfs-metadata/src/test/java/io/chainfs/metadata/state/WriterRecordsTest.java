@@ -10,17 +10,15 @@ import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.StartRecoveryCommand;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.message.OpenWriterResponse;
-import io.chainfs.protocol.message.WriterClaim;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class WriterRecordsTest {
   private static final String PATH = "/file";
-  private static final WriterClaim RESUME = createResumeClaim("first", 100);
+  private static final String WRITER_ID = "first";
 
   private StateFixture fixture = new StateFixture();
 
@@ -28,8 +26,7 @@ class WriterRecordsTest {
     return List.of(
         Commands.startRecovery(PATH, 0),
         Commands.appendFile(PATH),
-        createAppend(createClaim("second")),
-        createAppend(createClaim("")),
+        createAppend("second"),
         Commands.createFile(PATH, true),
         Commands.truncateFile(PATH, 99),
         Commands.concatFiles(PATH, "/other"));
@@ -41,32 +38,32 @@ class WriterRecordsTest {
     fixture.createClosedFile("/other", 1);
     fixture.applyCommand(Commands.sealAndClose(createFile("first"), 100));
     fixture.applyCommand(intervention);
-    assertResumeRefused(RESUME);
+    assertResumeRefused(WRITER_ID);
   }
 
   @Test
   void resumesAfterItsOwnRecoveryWithSeveralAttempts() {
     OpenWriterResponse writer = createFile("first");
-    fixture.assertRefused(createAppend(RESUME), LEASE_HELD);
-    OpenFile first = fixture.applyCommand(createRecovery(RESUME)).getOpenFile();
+    fixture.assertRefused(createResume(WRITER_ID), LEASE_HELD);
+    OpenFile first = fixture.applyCommand(createRecovery(WRITER_ID)).getOpenFile();
     OpenFile second =
         fixture
             .applyCommand(createRecovery(getHandle(first), first.getRecoveryStamp()))
             .getOpenFile();
     finishRecovery(second, writer);
     fixture.applyCommand(
-        Commands.sealAndClose(fixture.applyCommand(createAppend(RESUME)).getWriter(), 5));
+        Commands.sealAndClose(fixture.applyCommand(createResume(WRITER_ID)).getWriter(), 5));
     fixture.reloadState();
-    fixture.applyCommand(createAppend(RESUME));
+    fixture.applyCommand(createResume(WRITER_ID));
   }
 
   @Test
   void refusesResumeWhoseRecoveryAnotherCallerHasJoined() {
     OpenWriterResponse writer = createFile("first");
-    OpenFile recovery = fixture.applyCommand(createRecovery(RESUME)).getOpenFile();
+    OpenFile recovery = fixture.applyCommand(createRecovery(WRITER_ID)).getOpenFile();
     fixture.applyCommand(Commands.startRecovery(PATH, 0));
     finishRecovery(recovery, writer);
-    assertResumeRefused(RESUME);
+    assertResumeRefused(WRITER_ID);
   }
 
   @Test
@@ -74,44 +71,38 @@ class WriterRecordsTest {
     OpenWriterResponse writer = createFile("first");
     finishRecovery(
         fixture.applyCommand(createRecovery(writer.getHandle(), 0)).getOpenFile(), writer);
-    assertResumeRefused(RESUME);
+    assertResumeRefused(WRITER_ID);
   }
 
   @Test
-  void identifiesWriterWithoutIdByOffsetAboveItsStart() {
+  void refusesResumeWithoutWriterId() {
     fixture.applyCommand(Commands.sealAndClose(createFile(""), 100));
-    OpenWriterResponse successor = fixture.applyCommand(createAppend(createClaim(""))).getWriter();
-    assertResumeRefused(createResumeClaim("", 100));
-    assertResumeRefused(createResumeClaim("first", 101));
-    fixture.applyCommand(Commands.sealAndClose(successor, 1));
-    fixture.applyCommand(createAppend(createResumeClaim("", 101)));
+    fixture.assertRefused(createResume(""), LEASE_LOST);
+    assertResumeRefused(WRITER_ID);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"first", ""})
-  void writerOfLevelTwoResumesAfterFinalization(String writerId) {
+  @Test
+  void writerOfLevelTwoCannotResumeAfterFinalization() {
     fixture = new StateFixture(2);
-    WriterClaim claim = createResumeClaim(writerId, 100);
-    OpenWriterResponse writer = createFile(writerId);
-    finishRecovery(fixture.applyCommand(createRecovery(claim)).getOpenFile(), writer);
-    fixture.applyCommand(
-        Commands.sealAndClose(fixture.applyCommand(createAppend(claim)).getWriter(), 5));
-    fixture.applyCommand(Commands.truncateFile(PATH, 100));
-    assertThat(fixture.loadTable(Table.DIRECTORY_ENTRIES)).isNotEmpty().noneMatch(Inode::hasWriter);
+    fixture.applyCommand(Commands.sealAndClose(createFile(WRITER_ID), 100));
+    fixture.applyCommand(createAppend(WRITER_ID));
+    assertThat(fixture.loadTable(Table.DIRECTORY_ENTRIES))
+        .extracting(Inode::getWriterId)
+        .containsOnly("");
 
     fixture.formatVersion = 3;
-    fixture.applyCommand(createAppend(claim));
-    assertResumeRefused(createResumeClaim("second", 100));
+    fixture.applyCommand(Commands.createDirectories("/finalized"));
+    assertResumeRefused(WRITER_ID);
   }
 
-  private void assertResumeRefused(WriterClaim claim) {
-    fixture.assertRefused(createAppend(claim), LEASE_LOST);
-    fixture.assertRefused(createRecovery(claim), LEASE_LOST);
+  private void assertResumeRefused(String writerId) {
+    fixture.assertRefused(createResume(writerId), LEASE_LOST);
+    fixture.assertRefused(createRecovery(writerId), LEASE_LOST);
   }
 
   private OpenWriterResponse createFile(String writerId) {
     Command.Builder command = Commands.createFile(PATH);
-    command.getCreateBuilder().getRequestBuilder().setClaim(createClaim(writerId));
+    command.getCreateBuilder().getRequestBuilder().setWriterId(writerId);
     OpenWriterResponse writer = fixture.applyCommand(command).getWriter();
     fixture.applyCommand(Commands.commitPipeline(writer.getHandle(), 0, writer.getPipeline(), 100));
     return writer;
@@ -130,23 +121,20 @@ class WriterRecordsTest {
         .build();
   }
 
-  private static WriterClaim createClaim(String writerId) {
-    return WriterClaim.newBuilder().setWriterId(writerId).build();
-  }
-
-  private static WriterClaim createResumeClaim(String writerId, long offset) {
-    return createClaim(writerId).toBuilder().setResumeOffset(offset).build();
-  }
-
-  private static Command.Builder createAppend(WriterClaim claim) {
+  private static Command.Builder createAppend(String writerId) {
     Command.Builder command = Commands.appendFile(PATH);
-    command.getAppendBuilder().setClaim(claim);
+    command.getAppendBuilder().setWriterId(writerId);
     return command;
   }
 
-  private static Command.Builder createRecovery(WriterClaim claim) {
+  private static Command.Builder createResume(String writerId) {
+    return Command.newBuilder().setResume(createAppend(writerId).getAppend());
+  }
+
+  private static Command.Builder createRecovery(String writerId) {
     return Command.newBuilder()
-        .setStartRecovery(StartRecoveryCommand.newBuilder().setPath(PATH).setClaim(claim));
+        .setStartRecovery(
+            StartRecoveryCommand.newBuilder().setPath(PATH).setResumingWriterId(writerId));
   }
 
   private static Command.Builder createRecovery(WriterHandle handle, long supersededStamp) {

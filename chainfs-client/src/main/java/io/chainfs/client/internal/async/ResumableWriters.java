@@ -7,11 +7,12 @@ import io.chainfs.client.LengthMode;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.AppendRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.RecoverLeaseRequest;
-import io.chainfs.protocol.message.WriterClaim;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -23,19 +24,17 @@ public record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
 
   /** Appends to a closed file, or creates an absent one. */
   public CompletableFuture<FileWriter> openFile(String path, String writerId) {
-    return openFile(path, WriterClaim.newBuilder().setWriterId(writerId).build(), 1);
+    return openFile(path, writerId, 1);
   }
 
   /** Checks {@code offset} first, because a refused resume must not fence anyone. */
   public CompletableFuture<FileWriter> resumeFile(String path, String writerId, long offset) {
-    WriterClaim claim =
-        WriterClaim.newBuilder().setWriterId(writerId).setResumeOffset(offset).build();
     return client
         .getStatus(path, LengthMode.FLUSHED)
         .thenCompose(
             status ->
                 status.directory() || status.lengthIsLowerBound() || offset <= status.length()
-                    ? resumeFile(path, claim, 1)
+                    ? resumeFile(path, writerId, 1)
                     : failedFuture(
                         new ChainFsException(
                             ErrorCode.INVALID_ARGUMENT,
@@ -43,32 +42,35 @@ public record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
                                 .formatted(offset, status.length(), path))));
   }
 
-  private CompletableFuture<FileWriter> openFile(String path, WriterClaim claim, int attempt) {
+  private CompletableFuture<FileWriter> openFile(String path, String writerId, int attempt) {
     return handleError(
-        appendFile(path, claim),
+        appendFile(NamespaceMethods.APPEND, path, writerId),
         ErrorCode.FILE_NOT_FOUND,
         attempt,
         () ->
             handleError(
-                createFile(path, claim),
+                createFile(path, writerId),
                 ErrorCode.FILE_ALREADY_EXISTS,
                 attempt,
-                () -> openFile(path, claim, attempt + 1)));
+                () -> openFile(path, writerId, attempt + 1)));
   }
 
-  private CompletableFuture<FileWriter> resumeFile(String path, WriterClaim claim, int attempt) {
+  /** Only a cluster that checks {@code resuming_writer_id} answers a resume with LEASE_HELD. */
+  private CompletableFuture<FileWriter> resumeFile(String path, String writerId, int attempt) {
     return handleError(
-        appendFile(path, claim),
+        appendFile(NamespaceMethods.RESUME, path, writerId),
         ErrorCode.LEASE_HELD,
         attempt,
         () ->
-            recoverLease(path, claim).thenCompose(closed -> resumeFile(path, claim, attempt + 1)));
+            recoverLease(path, writerId)
+                .thenCompose(closed -> resumeFile(path, writerId, attempt + 1)));
   }
 
-  private CompletableFuture<Void> recoverLease(String path, WriterClaim claim) {
+  private CompletableFuture<Void> recoverLease(String path, String writerId) {
     return client
         .recoverLease(
-            RecoverLeaseRequest.newBuilder().setPath(path).setClaim(claim), recoveryTimeout)
+            RecoverLeaseRequest.newBuilder().setPath(path).setResumingWriterId(writerId),
+            recoveryTimeout)
         .thenCompose(
             status ->
                 status.closed()
@@ -76,16 +78,17 @@ public record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
                     : failedFuture(status.createTimeoutError(path, recoveryTimeout)));
   }
 
-  private CompletableFuture<FileWriter> appendFile(String path, WriterClaim claim) {
-    AppendRequest.Builder request = AppendRequest.newBuilder().setPath(path).setClaim(claim);
+  private CompletableFuture<FileWriter> appendFile(
+      RpcMethod<AppendRequest, OpenWriterResponse> method, String path, String writerId) {
+    AppendRequest.Builder request = AppendRequest.newBuilder().setPath(path).setWriterId(writerId);
     return client
-        .mutate(NamespaceMethods.APPEND, call -> request.setCall(call).build())
+        .mutate(method, call -> request.setCall(call).build())
         .thenCompose(client.getWriteSession()::openWriter);
   }
 
-  private CompletableFuture<FileWriter> createFile(String path, WriterClaim claim) {
+  private CompletableFuture<FileWriter> createFile(String path, String writerId) {
     CreateRequest.Builder request =
-        CreateRequest.newBuilder().setPath(path).setCreateParents(true).setClaim(claim);
+        CreateRequest.newBuilder().setPath(path).setCreateParents(true).setWriterId(writerId);
     return client
         .mutate(NamespaceMethods.CREATE, call -> request.setCall(call).build())
         .thenCompose(client.getWriteSession()::openWriter);

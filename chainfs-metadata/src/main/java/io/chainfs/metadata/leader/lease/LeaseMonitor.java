@@ -12,6 +12,8 @@ import io.chainfs.metadata.service.RequestClass;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.TemporaryPaths;
+import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.RenewLeasesRequest;
 import io.chainfs.protocol.message.RenewLeasesResponse;
 import io.chainfs.protocol.message.WriterHandle;
@@ -125,6 +127,12 @@ public final class LeaseMonitor {
     runtime.countEvent(LeaderEvent.LEASE_EXPIRED);
     // The start of the recovery cancels the timer. If the proposal fails, the lease expires again.
     restartTimer(fileId);
+    String path = runtime.getView().getPath(fileId);
+    if (path != null && TemporaryPaths.isTemporary(path)) {
+      runtime.propose(
+          Command.newBuilder().setDelete(DeleteRequest.newBuilder().setPath(path)),
+          RequestClass.RECOVERY);
+    }
     runtime.propose(
         Command.newBuilder()
             .setStartRecovery(

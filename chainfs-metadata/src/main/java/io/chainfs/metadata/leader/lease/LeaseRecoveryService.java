@@ -201,7 +201,7 @@ public final class LeaseRecoveryService {
             .setStartRecovery(
                 StartRecoveryCommand.newBuilder()
                     .setPath(request.getPath())
-                    .setClaim(request.getClaim()));
+                    .setResumingWriterId(request.getResumingWriterId()));
     return runtime
         .propose(command, RequestClass.RECOVERY)
         .thenCompose(

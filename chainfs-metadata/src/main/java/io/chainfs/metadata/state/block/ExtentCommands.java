@@ -72,10 +72,6 @@ public final class ExtentCommands {
   private void storeFile(ResolvedPath resolved, Inode file, long timeMillis) {
     namespace.updateInode(
         resolved.getLastEntry(),
-        tables
-            .writerRecords
-            .revokeResumption(file.toBuilder())
-            .setModificationTimeMillis(timeMillis)
-            .build());
+        file.toBuilder().clearWriterId().setModificationTimeMillis(timeMillis).build());
   }
 }

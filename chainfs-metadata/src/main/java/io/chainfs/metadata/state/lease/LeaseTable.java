@@ -53,6 +53,8 @@ public final class LeaseTable {
     this.namespace = namespace;
     this.notifications = notifications;
     this.tree = new OpenFileTree(namespace);
+    namespace.setEntryListener(
+        entry -> assignCredit(new Destination(entry.parentId(), entry.name())));
     for (OpenFile file : records.loadTable(Table.OPEN_FILES)) {
       files.put(file.getFileId(), file);
       indexFile(file);
@@ -202,6 +204,7 @@ public final class LeaseTable {
       stagedFileIds.computeIfPresent(
           new Destination(file.getStaging()),
           (unused, ids) -> ids.remove(fileId) && ids.isEmpty() ? null : ids);
+      assignCredit(new Destination(file.getStaging()));
     }
     records.delete(Table.OPEN_FILES.createKey(fileId));
     tree.removeFile(fileId);
@@ -231,6 +234,17 @@ public final class LeaseTable {
       stagedFileIds
           .computeIfAbsent(new Destination(file.getStaging()), unused -> new TreeSet<>())
           .add(file.getFileId());
+      assignCredit(new Destination(file.getStaging()));
+    }
+  }
+
+  /** The current length of a file is the quota credit of only its oldest staged replacement. */
+  private void assignCredit(Destination destination) {
+    Set<Long> fileIds = stagedFileIds.get(destination);
+    if (fileIds != null) {
+      Inode replaced = namespace.findChild(destination.directoryId(), destination.name());
+      tree.setCreditBytes(
+          fileIds.iterator().next(), replaced == null ? 0 : replaced.getSealedLength());
     }
   }
 }

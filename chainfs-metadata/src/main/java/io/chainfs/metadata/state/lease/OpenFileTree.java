@@ -37,8 +37,10 @@ public final class OpenFileTree {
 
   private final Map<Long, Usage> usages = new HashMap<>();
 
-  /** By file ID. Negative while a staged file is shorter than the file that it replaces. */
+  /** By file ID: the reserved bytes minus the credit. */
   private final Map<Long, Long> fileBytes = new HashMap<>();
+
+  private final Map<Long, Long> creditBytes = new HashMap<>();
 
   OpenFileTree(Namespace namespace) {
     this.namespace = namespace;
@@ -53,13 +55,13 @@ public final class OpenFileTree {
     } else {
       attachInode(fileId);
     }
-    fileBytes.put(fileId, -file.getStaging().getReplacedLength());
     addUsage(fileId, 1, 0);
   }
 
   void removeFile(long fileId) {
     addUsage(fileId, -1, -getUsage(fileId).reservedBytes());
     fileBytes.remove(fileId);
+    creditBytes.remove(fileId);
     detachInode(fileId);
   }
 
@@ -68,6 +70,16 @@ public final class OpenFileTree {
       long totalBytes = fileBytes.merge(fileId, byteCount, Long::sum);
       addUsage(fileId, 0, Math.max(0, totalBytes) - getUsage(fileId).reservedBytes());
     }
+  }
+
+  void setCreditBytes(long fileId, long byteCount) {
+    addFileBytes(fileId, getCreditBytes(fileId) - byteCount);
+    creditBytes.put(fileId, byteCount);
+  }
+
+  /** Returns how many bytes of a staged file need no quota, because it will free as many. */
+  public long getCreditBytes(long fileId) {
+    return creditBytes.getOrDefault(fileId, 0L);
   }
 
   public Usage getUsage(long fileId) {

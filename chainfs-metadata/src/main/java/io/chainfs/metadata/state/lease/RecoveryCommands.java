@@ -110,7 +110,8 @@ public final class RecoveryCommands {
         tables.leases.listStagedFiles(resolved).stream()
             .filter(
                 file ->
-                    !command.getClaim().hasResumeOffset() && Permissions.mayUseLease(caller, file))
+                    command.getResumingWriterId().isEmpty()
+                        && Permissions.mayUseLease(caller, file))
             .toList();
     files.forEach(reclaimer::releaseStagedFile);
     return !files.isEmpty();
@@ -135,9 +136,10 @@ public final class RecoveryCommands {
     if (file == null || !Permissions.mayUseLease(caller, file)) {
       Permissions.checkAccess(caller, inode, Permissions.WRITE, resolved.path());
     }
-    tables.writerRecords.checkClaim(resolved, command.getClaim());
-    if (!command.getClaim().hasResumeOffset()) {
+    if (command.getResumingWriterId().isEmpty()) {
       tables.writerRecords.revokeResumption(resolved.getLastEntry());
+    } else {
+      WriterRecords.checkResume(resolved, command.getResumingWriterId());
     }
     releaseStagedFiles(caller, command, resolved);
     return file;

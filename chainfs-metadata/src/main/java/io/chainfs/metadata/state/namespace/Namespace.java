@@ -14,6 +14,7 @@ import io.chainfs.protocol.message.FileInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The directory tree. An inode is stored in its directory entry, so a listing is one scan. */
@@ -36,10 +37,16 @@ public final class Namespace {
 
   private final RecordStore records;
   private final UsageTable usage;
+  private Consumer<DirectoryEntry> entryListener = entry -> {};
 
   public Namespace(RecordStore records, UsageTable usage) {
     this.usage = usage;
     this.records = records;
+  }
+
+  /** {@code listener} runs after an entry was stored or removed. */
+  public void setEntryListener(Consumer<DirectoryEntry> listener) {
+    entryListener = listener;
   }
 
   public static FileInfo createFileInfo(String path, Inode inode, boolean open) {
@@ -75,8 +82,7 @@ public final class Namespace {
         break;
       }
       Permissions.checkAccess(caller, entry.inode(), Permissions.EXECUTE, path);
-      Inode child =
-          records.get(Table.DIRECTORY_ENTRIES, DirectoryEntry.createKey(entry.getFileId(), name));
+      Inode child = findChild(entry.getFileId(), name);
       if (child == null) {
         break;
       }
@@ -128,6 +134,10 @@ public final class Namespace {
     Key key = DirectoryEntry.createKey(link.getParentId(), link.getName());
     return new DirectoryEntry(
         link.getParentId(), link.getName(), records.getExisting(Table.DIRECTORY_ENTRIES, key));
+  }
+
+  public @Nullable Inode findChild(long directoryId, String name) {
+    return records.get(Table.DIRECTORY_ENTRIES, DirectoryEntry.createKey(directoryId, name));
   }
 
   public @Nullable InodeLink findLink(long fileId) {
@@ -187,12 +197,14 @@ public final class Namespace {
     }
     records.delete(entry.getKey());
     records.delete(Table.INODE_LINKS.createKey(entry.getFileId()));
+    entryListener.accept(entry);
   }
 
   /** {@code entry} must have the stored length of its file. */
   public void updateInode(DirectoryEntry entry, Inode inode) {
     usage.addLength(entry, inode.getSealedLength() - entry.inode().getSealedLength());
     records.put(Table.DIRECTORY_ENTRIES, entry.getKey(), inode);
+    entryListener.accept(entry);
   }
 
   private void addChildCount(DirectoryEntry directory, int delta, long timeMillis) {

@@ -18,6 +18,7 @@ import io.chainfs.metadata.state.Tables;
 import io.chainfs.metadata.state.deletion.Reclaimer;
 import io.chainfs.metadata.state.deletion.TrashCommands;
 import io.chainfs.metadata.state.lease.WriterCommands;
+import io.chainfs.metadata.state.lease.WriterRecords;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
@@ -86,7 +87,6 @@ public final class NamespaceCommands {
             .setDirectoryId(parent.getFileId())
             .setName(resolved.path().getLastName())
             .setOverwrite(create.getRequest().getOverwrite())
-            .setReplacedLength(getReplacedLength(resolved))
             .build();
     return writers.grantLease(
         command,
@@ -112,11 +112,12 @@ public final class NamespaceCommands {
     DirectoryEntry parent = resolved.requireParent();
     Permissions.checkAccess(caller, parent.inode(), Permissions.WRITE, resolved.path());
     DirectoryEntry staged = tables.getEntry(file);
-    long addedBytes =
-        staged.inode().getSealedLength()
-            - getReplacedLength(resolved)
-            - tables.leases.getTree().getUsage(file.getFileId()).reservedBytes();
-    tables.quotas.checkGrowth(resolved, List.of(), addedBytes, countMissingEntries(resolved));
+    tables.quotas.checkGrowth(
+        resolved,
+        List.of(),
+        staged.inode().getSealedLength() - getReplacedLength(resolved),
+        countMissingEntries(resolved),
+        tables.leases.getTree().getUsage(file.getFileId()).reservedBytes());
 
     Inode.Builder inode = staged.inode().toBuilder().setModificationTimeMillis(timeMillis);
     if (resolved.exists()) {
@@ -139,13 +140,15 @@ public final class NamespaceCommands {
   }
 
   public OpenWriterResponse appendFile(Command command) throws ChainFsException {
-    AppendCommand append = command.getAppend();
+    AppendCommand append = command.hasResume() ? command.getResume() : command.getAppend();
     ResolvedPath resolved = namespace.resolvePath(command.getCaller(), append.getPath());
-    tables.writerRecords.checkClaim(resolved, append.getClaim());
+    String writerId = tables.writerRecords.acceptWriterId(append.getWriterId());
+    if (command.hasResume()) {
+      WriterRecords.checkResume(resolved, writerId);
+    }
     tables.leases.requireClosedFile(command.getCaller(), resolved, Permissions.WRITE);
     tables.leases.checkCapacity();
-    tables.writerRecords.recordAppend(
-        resolved.getLastEntry(), append.hasClaim() ? append.getClaim() : null);
+    tables.writerRecords.storeWriterId(resolved.getLastEntry(), writerId);
     return writers.grantLease(
         command,
         resolved.path(),
@@ -316,7 +319,7 @@ public final class NamespaceCommands {
       tables.leases.checkNotStaged(resolved);
     }
     tables.leases.checkCapacity();
-    tables.writerRecords.checkClaim(resolved, request.getClaim());
+    tables.writerRecords.acceptWriterId(request.getWriterId());
     tables.quotas.checkGrowth(resolved, List.of(), 0, countMissingEntries(resolved));
     return resolved;
   }
@@ -344,11 +347,11 @@ public final class NamespaceCommands {
   }
 
   private Inode createFileInode(
-      Caller caller, DirectoryEntry parent, CreateRequest request, long timeMillis) {
+      Caller caller, DirectoryEntry parent, CreateRequest request, long timeMillis)
+      throws ChainFsException {
     Inode file =
-        tables
-            .writerRecords
-            .recordCreation(createInode(caller, parent, getFileMode(request), timeMillis), request)
+        createInode(caller, parent, getFileMode(request), timeMillis)
+            .setWriterId(tables.writerRecords.acceptWriterId(request.getWriterId()))
             .setBlockSize(request.getBlockSize())
             .build();
     tables.counters.addInodeCount(file, 1);

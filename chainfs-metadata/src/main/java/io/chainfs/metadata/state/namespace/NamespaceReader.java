@@ -227,6 +227,10 @@ public final class NamespaceReader {
     }
   }
 
+  public boolean hasRetentionRules() {
+    return tables.retention.hasRules();
+  }
+
   public SubtreeCheck createSubtreeCheck(Caller caller, String path) {
     return new SubtreeCheck(tables.namespace, caller, path);
   }

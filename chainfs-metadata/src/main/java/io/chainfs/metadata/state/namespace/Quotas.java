@@ -57,6 +57,17 @@ public final class Quotas {
   public void checkGrowth(
       ResolvedPath destination, List<ResolvedPath> movedPaths, long byteDelta, long entryDelta)
       throws ChainFsException {
+    checkGrowth(destination, movedPaths, byteDelta, entryDelta, 0);
+  }
+
+  /** {@code releasedBytes} is a reservation below the same ancestors that the change ends. */
+  void checkGrowth(
+      ResolvedPath destination,
+      List<ResolvedPath> movedPaths,
+      long byteDelta,
+      long entryDelta,
+      long releasedBytes)
+      throws ChainFsException {
     int ancestorCount = Math.min(destination.entries().size(), destination.path().getDepth());
     for (int depth = 0; depth < ancestorCount; depth++) {
       long directoryId = destination.entries().get(depth).getFileId();
@@ -81,7 +92,7 @@ public final class Quotas {
         }
       }
       QuotaLimits quota = usage.getQuota();
-      long reservedBytes = getReservedBytes(directoryId);
+      long reservedBytes = getReservedBytes(directoryId) - releasedBytes;
       if (addedBytes > 0
           && quota.hasMaxBytes()
           && countStoredBytes(usage) + reservedBytes + addedBytes > quota.getMaxBytes()) {
@@ -115,10 +126,11 @@ public final class Quotas {
       long fileOffset =
           requireNonNull(namespace.findEntry(fileId)).inode().getSealedLength() + openBytes;
       long ownBytes =
-          file.hasStaging() ? fileOffset - file.getStaging().getReplacedLength() : openBytes;
+          file.hasStaging() ? fileOffset - leases.getTree().getCreditBytes(fileId) : openBytes;
       long othersBytes = getReservedBytes(id) - getReservedBytes(fileId);
       long availableBytes =
-          Math.max(0, usage.getQuota().getMaxBytes() - countStoredBytes(usage) - othersBytes)
+          Math.max(0, usage.getQuota().getMaxBytes() - countStoredBytes(usage))
+              - othersBytes
               - ownBytes;
       if (availableBytes <= 0) {
         throw createByteError(id, ownBytes, othersBytes, requireNonNull(leases.findPath(fileId)));

@@ -5,7 +5,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
-/** Checks, one page at a time, that a caller may unlink every entry below a directory. */
+/** Checks, one page at a time, that a caller may unlink a path and every entry below it. */
 public final class SubtreeCheck {
 
   private final Namespace namespace;
@@ -26,6 +26,7 @@ public final class SubtreeCheck {
     if (path == null) {
       ResolvedPath resolved = namespace.resolvePath(caller, pathText);
       walk.addDirectory(resolved.requireEntry().inode());
+      resolved.checkUnlink(caller);
       path = resolved.path();
     }
     FilePath root = path;
