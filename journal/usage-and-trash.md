@@ -37,7 +37,7 @@ reading; only the chosen ones were built.
 | Question | Chosen | Rejected |
 |---|---|---|
 | Stopping a trashed file's writer | The leader proposes ordinary lease recoveries, 256 at a time, and answers at the first fence of each chain. This needs no new command, so it works at feature level 2. | Starting the recoveries inside the delete, which is unbounded and changes level 2. Waiting for the close, which needs three nodes. Deleting a replica, which loses flushed bytes. |
-| What a retried call waits for | From level 3 its cached result names the inodes. At level 2 it waits for the whole trash. | Always the whole trash: one unreachable chain would block every `rm`. A lookup by path, which a purge or a second deletion defeats. |
+| What a call waits for | The unfenced deletions whose path overlaps its own (`DeletionBarrier`). They are stored from level 3, follow the moves of their ancestors, and end with a command. | Always the whole trash: one unreachable chain would block every `rm`. Inodes in the cached result (first version): a second caller found the path absent, or deleted its parent, without waiting. Fencing before the unlink: it needs two commands under one call ID, new writers can starve it, and level 2 cannot enforce it. |
 | Retention's permissions | A move below a stricter rule passes the check of `rm -r`. The state machine refuses an unchecked one, which closes the race with other renames. Backdating a file needs the access to unlink it. | Checking at expiry with the mover's identity, which would have to be stored per directory and would leave files that silently never expire. |
 | Hadoop's trash | A trash root that does not exist: the client turns a rename below it into a move to the trash. Hadoop's shell and Python's `hdfs` both use only `mkdirs` and `rename` there. | A `TrashPolicy` class, which needs client configuration and does not reach WebHDFS. A root named `/.Trash`: Hadoop deletes permanently every path that starts with the root's string, such as `/.Trash-1000`. |
 

@@ -20,6 +20,8 @@ record FeatureSet(VersionRange levels, Map<Command.OperationCase, Integer> comma
               3,
               Command.OperationCase.CREATE_STAGED,
               3,
+              Command.OperationCase.FINISH_DELETION,
+              3,
               Command.OperationCase.PUBLISH,
               3,
               Command.OperationCase.RESUME,

@@ -10,12 +10,15 @@ import io.chainfs.protocol.RpcMethod;
 import io.chainfs.transport.PeerIdentity;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that exists only while this member leads. */
 final class Leadership {
   private final ServiceDependencies dependencies;
   private final LeadershipContext context;
   private final Leader leader;
+  private final WriterFencer fencer;
+  private final DeletionBarrier deletionBarrier;
   private final ReclaimDriver reclaimDriver;
   private final NamespaceMaintenance maintenance;
   private final PendingFutures pendingCalls = new PendingFutures();
@@ -31,11 +34,12 @@ final class Leadership {
     context = new LeadershipContext(dependencies, state);
     leader = leaderFactory.startLeader(context);
     reclaimDriver = new ReclaimDriver(context, state);
-    WriterFencer fencer = new WriterFencer(context, state, leader);
+    fencer = new WriterFencer(context, state, leader);
+    deletionBarrier = new DeletionBarrier(state, fencer);
     CompletableFuture<Void> nodesReady =
         afterOutage ? leader.awaitStorageNodes() : CompletableFuture.completedFuture(null);
-    new NamespaceHandlers(context, state, leader, fencer).registerHandlers(nodesReady);
-    maintenance = new NamespaceMaintenance(context, state.getReader(), fencer);
+    new NamespaceHandlers(context, state, leader).registerHandlers(nodesReady);
+    maintenance = new NamespaceMaintenance(context, state.getReader());
     UpgradeHandler upgrades = new UpgradeHandler(context, dependencies.features());
     context.register(GroupMethods.UPGRADE, (peer, request) -> upgrades.handleUpgrade(request));
     new ReachabilityMonitor(dependencies.log(), context).scheduleRound();
@@ -54,7 +58,7 @@ final class Leadership {
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> handleCall(
       RpcMethod<Q, R> method, PeerIdentity peer, Q request) throws ChainFsException {
     CompletableFuture<R> handled = context.getHandler(method).handle(peer, request);
-    if (handled.isDone()) {
+    if (handled.isDone() && deletionBarrier.isOpen()) {
       return handled;
     }
     CompletableFuture<R> call = new CompletableFuture<>();
@@ -64,13 +68,26 @@ final class Leadership {
           if (closed) {
             return;
           }
-          if (error == null) {
-            call.complete(response);
+          if (deletionBarrier.isOpen()) {
+            completeCall(call, response, error);
           } else {
-            call.completeExceptionally(error);
+            deletionBarrier
+                .awaitFences(request, error)
+                .whenComplete(
+                    (fenced, fenceError) ->
+                        completeCall(call, response, fenceError == null ? error : fenceError));
           }
         });
     return call;
+  }
+
+  private static <R> void completeCall(
+      CompletableFuture<R> call, R response, @Nullable Throwable error) {
+    if (error == null) {
+      call.complete(response);
+    } else {
+      call.completeExceptionally(error);
+    }
   }
 
   void completeEntry(LogEntry entry, List<CommandResult> results) {
@@ -80,6 +97,7 @@ final class Leadership {
 
   void close() {
     closed = true;
+    fencer.close();
     maintenance.close();
     leader.close();
     context.close();

@@ -61,18 +61,15 @@ final class NamespaceHandlers {
   private final LeaderContext context;
   private final MetadataState state;
   private final Leader leader;
-  private final WriterFencer fencer;
   private final QueryBatcher queryBatcher;
   private final SubtreeGuard subtreeGuard;
   private final long defaultBlockSize;
   private @Nullable BlockTokens tokens;
 
-  NamespaceHandlers(
-      LeadershipContext context, MetadataState state, Leader leader, WriterFencer fencer) {
+  NamespaceHandlers(LeadershipContext context, MetadataState state, Leader leader) {
     this.context = context;
     this.state = state;
     this.leader = leader;
-    this.fencer = fencer;
     this.queryBatcher = new QueryBatcher(context, state.getPrefetcher());
     this.subtreeGuard = new SubtreeGuard(context, state.getReader());
     this.defaultBlockSize = context.getSettings().get(ServiceSettings.BLOCK_SIZE);
@@ -379,35 +376,14 @@ final class NamespaceHandlers {
         request.getRecursive() && command.getCaller().getRestricted()
             ? subtreeGuard.proposeAfterCheck(command, request.getPath())
             : context.propose(command, requestClass);
-    return applied
-        .thenCompose(
-            result ->
-                result.getDeletedFileId() != 0
-                    ? fencer.fenceWriters(result.getDeletedFileId())
-                    : useTrash ? fenceTrashAtLevel2() : CompletableFuture.completedFuture(null))
-        .thenApply(fenced -> Empty.getDefaultInstance());
+    return applied.thenApply(result -> Empty.getDefaultInstance());
   }
 
   private CompletableFuture<PurgeTrashResponse> purgeTrash(
       PeerIdentity peer, PurgeTrashRequest request) {
-    Command.Builder command =
-        createCommand(peer, request.getCall()).setPurgeTrash(request.getSelection());
-    return fenceTrashAtLevel2()
-        .thenCompose(fenced -> proposeBulkCommand(command))
-        .thenCompose(
-            result ->
-                CompletableFuture.allOf(
-                        result.getPurgedFileIdsList().stream()
-                            .map(fencer::fenceWriters)
-                            .toArray(CompletableFuture<?>[]::new))
-                    .thenApply(fenced -> result.getPurge()));
-  }
-
-  /** At feature level 2, no result names the entries of the trash that contain open files. */
-  private CompletableFuture<Void> fenceTrashAtLevel2() {
-    return state.getSummary().getFormatVersion() <= 2
-        ? fencer.fenceWriters(WriterFencer.TRASH_ID)
-        : CompletableFuture.completedFuture(null);
+    return proposeBulkCommand(
+            createCommand(peer, request.getCall()).setPurgeTrash(request.getSelection()))
+        .thenApply(CommandResult::getPurge);
   }
 
   private CompletableFuture<Empty> renamePath(PeerIdentity peer, RenameRequest request) {

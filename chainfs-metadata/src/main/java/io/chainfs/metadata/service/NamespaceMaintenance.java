@@ -33,17 +33,13 @@ final class NamespaceMaintenance {
   private @Nullable RetentionScan retentionScan;
   private boolean closed;
 
-  NamespaceMaintenance(LeaderContext context, NamespaceReader reader, WriterFencer fencer) {
+  NamespaceMaintenance(LeaderContext context, NamespaceReader reader) {
     this.context = context;
     this.reader = reader;
     interval = context.getSettings().get(ServiceSettings.EXPIRY_INTERVAL);
     trashRetention = context.getSettings().get(ServiceSettings.TRASH_RETENTION);
     jobs =
-        List.of(
-            new Job(this::countUsage),
-            new Job(this::expireTrash),
-            new Job(this::expireFiles),
-            new Job(() -> fencer.recoverLeasesInTrash().thenApply(started -> interval)));
+        List.of(new Job(this::countUsage), new Job(this::expireTrash), new Job(this::expireFiles));
   }
 
   void close() {

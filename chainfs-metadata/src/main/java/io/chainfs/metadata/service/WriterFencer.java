@@ -7,13 +7,17 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.StartRecoveryCommand;
+import io.chainfs.metadata.message.UnfencedDeletion;
 import io.chainfs.metadata.state.MetadataState;
-import io.chainfs.metadata.state.namespace.Namespace;
+import io.chainfs.metadata.state.deletion.UnfencedDeletions;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.WriterHandle;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,34 +25,100 @@ import java.util.concurrent.CompletableFuture;
  * flushed bytes. Any other loses its replicas.
  */
 final class WriterFencer {
-  /** Selects all entries of the trash. */
-  static final long TRASH_ID = Namespace.NO_PARENT_ID;
-
   private static final int PAGE_SIZE = 256;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
-  private final LeaderContext context;
+  private final LeadershipContext context;
   private final MetadataState state;
   private final Leader leader;
 
-  WriterFencer(LeaderContext context, MetadataState state, Leader leader) {
+  /** The next or running attempt for each deletion ID, or the one that has succeeded. */
+  private final Map<Long, CompletableFuture<Void>> attempts = new HashMap<>();
+
+  WriterFencer(LeadershipContext context, MetadataState state, Leader leader) {
     this.context = context;
     this.state = state;
     this.leader = leader;
+    state.getUnfencedDeletions().attachLeader(deletion -> scheduleAttempt(deletion, Duration.ZERO));
+    if (state.getSummary().getFormatVersion() < UnfencedDeletions.STORAGE_LEVEL) {
+      state.addUnknownDeletions();
+    }
   }
 
-  /** Completes once no writer at or below the deleted inode can complete another flush. */
-  CompletableFuture<Void> fenceWriters(long deletedFileId) {
+  /** Completes once no writer of the deletion can complete another flush, or fails for now. */
+  CompletableFuture<Void> awaitFence(long deletionId) {
+    return attempts.getOrDefault(deletionId, completedFuture(null));
+  }
+
+  void close() {
+    state.getUnfencedDeletions().detachLeader();
+  }
+
+  private void scheduleAttempt(UnfencedDeletion deletion, Duration delay) {
+    CompletableFuture<Void> attempt = new CompletableFuture<>();
+    attempts.put(deletion.getDeletionId(), attempt);
+    context
+        .getEventLoop()
+        .sleep(delay)
+        .thenCompose(
+            due -> context.isClosed() ? completedFuture(null) : fenceWriters(deletion.getFileId()))
+        .whenComplete(
+            (fenced, error) -> {
+              if (context.isClosed()) {
+                return;
+              }
+              if (error == null) {
+                attempt.complete(null);
+                finishDeletion(deletion);
+              } else {
+                scheduleAttempt(deletion, RETRY_DELAY);
+                attempt.completeExceptionally(error);
+              }
+            });
+  }
+
+  private void finishDeletion(UnfencedDeletion deletion) {
+    long id = deletion.getDeletionId();
+    if (id < 0) {
+      state.getUnfencedDeletions().removeDeletion(id);
+      attempts.remove(id);
+      return;
+    }
+    context
+        .propose(Command.newBuilder().setFinishDeletion(id).build(), RequestClass.NAMESPACE)
+        .whenComplete(
+            (result, error) -> {
+              if (error == null) {
+                attempts.remove(id);
+              } else if (!context.isClosed()) {
+                context.getEventLoop().schedule(RETRY_DELAY, () -> finishDeletion(deletion));
+              }
+            });
+  }
+
+  private CompletableFuture<Void> fenceWriters(long deletedFileId) {
     List<OpenFile> files = state.listOpenFilesInTrash(deletedFileId);
     return startRecoveries(files, 0)
         .thenCompose(started -> leader.awaitFences(files))
         // A purge may have ended those recoveries before their fences.
         .thenCompose(fenced -> revokeLeases(deletedFileId))
-        .thenCompose(revoked -> fenceBlocks(deletedFileId, 0));
+        .thenCompose(
+            revoked ->
+                deletedFileId == UnfencedDeletions.ALL_FILES
+                    ? fenceInodes(state.listRevokedFileIds())
+                    : fenceBlocks(deletedFileId, 0));
   }
 
-  /** Covers the deletions whose client has not repeated its call to this leader. */
-  CompletableFuture<Void> recoverLeasesInTrash() {
-    return startRecoveries(state.listOpenFilesInTrash(TRASH_ID), 0);
+  private CompletableFuture<Void> fenceInodes(List<Long> deletedFileIds) {
+    int count = Math.min(deletedFileIds.size(), PAGE_SIZE);
+    return count == 0
+        ? completedFuture(null)
+        : CompletableFuture.allOf(
+                deletedFileIds.subList(0, count).stream()
+                    .map(fileId -> fenceBlocks(fileId, 0))
+                    .toArray(CompletableFuture<?>[]::new))
+            .thenCompose(
+                fenced -> fenceInodes(deletedFileIds.subList(count, deletedFileIds.size())));
   }
 
   private CompletableFuture<Void> startRecoveries(List<OpenFile> files, int startIndex) {

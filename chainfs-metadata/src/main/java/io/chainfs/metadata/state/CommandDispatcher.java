@@ -116,8 +116,9 @@ final class CommandDispatcher {
       case SET_RETENTION -> retention.setRetention(caller, command.getSetRetention(), timeMillis);
       case EXPIRE_FILES -> retention.expireFiles(command.getExpireFiles(), timeMillis);
       case RESTORE_TRASH -> namespace.restoreEntry(caller, command.getRestoreTrash(), timeMillis);
-      case PURGE_TRASH -> result.mergeFrom(trash.purgeEntries(caller, command.getPurgeTrash()));
+      case PURGE_TRASH -> result.setPurge(trash.purgeEntries(caller, command.getPurgeTrash()));
       case EXPIRE_TRASH -> trash.expireEntries(command.getExpireTrash());
+      case FINISH_DELETION -> tables.unfencedDeletions.removeDeletion(command.getFinishDeletion());
       case COUNT_USAGE -> tables.usage.runScanStep();
       case RECLAIM -> reclaimer.runStep();
       case START_RECOVERY ->

@@ -13,9 +13,12 @@ import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.deletion.Reclaimer;
+import io.chainfs.metadata.state.deletion.UnfencedDeletions;
 import io.chainfs.metadata.state.lease.OpenBlocks;
+import io.chainfs.metadata.state.lease.OpenFileTree;
 import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
+import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.RecordStore;
@@ -91,7 +94,12 @@ public final class MetadataState implements StateView {
   public List<CommandResult> applyEntry(long index, LogEntry entry, StateListener listener) {
     checkFormatVersion("a log entry", entry.getFormatVersion());
     prefetcher.prefetchEntry(entry);
+    int previousLevel = tables.counters.getFeatureLevel();
     tables.counters.beginEntry(entry);
+    if (previousLevel < UnfencedDeletions.STORAGE_LEVEL
+        && entry.getFormatVersion() >= UnfencedDeletions.STORAGE_LEVEL) {
+      addUnknownDeletions();
+    }
     tables.audit.beginEntry(index, entry.getTimeMillis());
     // A member that replays an entry of version 1 must store the same rows as the earlier release.
     if (entry.getFormatVersion() > 1) {
@@ -118,9 +126,32 @@ public final class MetadataState implements StateView {
     return tables.leases.getTree().hasDeletedFiles() || reclaimer.hasWork();
   }
 
-  /** Returns whether the inode is permanently deleted, and is or contains an open file. */
+  public UnfencedDeletions getUnfencedDeletions() {
+    return tables.unfencedDeletions;
+  }
+
+  /** Records as unfenced whatever may have been deleted without an {@code UnfencedDeletion}. */
+  public void addUnknownDeletions() {
+    if (containsDeletedOpenFiles(UnfencedDeletions.ALL_FILES)
+        || !listOpenFilesInTrash(UnfencedDeletions.ALL_FILES).isEmpty()
+        || !listRevokedFileIds().isEmpty()) {
+      tables.unfencedDeletions.addUnknownDeletions();
+    }
+  }
+
+  /** Returns whether the inode is permanently deleted or in the trash. */
+  public boolean isDeleted(long fileId) {
+    ResolvedPath resolved = tables.namespace.findPath(fileId);
+    return resolved == null || resolved.isInTrash();
+  }
+
+  /**
+   * Returns whether the inode, or with {@code fileId} 0 any inode, is permanently deleted, and is
+   * or contains an open file.
+   */
   public boolean containsDeletedOpenFiles(long fileId) {
-    return tables.leases.getTree().isUnlinked(fileId);
+    OpenFileTree tree = tables.leases.getTree();
+    return fileId == UnfencedDeletions.ALL_FILES ? tree.hasDeletedFiles() : tree.isUnlinked(fileId);
   }
 
   /** Lists the open files of an entry of the trash, or with {@code fileId} 0 of all entries. */
@@ -128,6 +159,11 @@ public final class MetadataState implements StateView {
     return tables.leases.getTree().listOpenFileIdsInTrash(fileId).stream()
         .map(tables.leases.getFiles()::get)
         .toList();
+  }
+
+  /** Lists the inodes for which {@link #listRevokedBlocks} has a result. */
+  public List<Long> listRevokedFileIds() {
+    return tables.revokedBlocks.listDeletedFileIds();
   }
 
   /** Lists the committed open blocks that a recent delete removed, in ascending order of ID. */

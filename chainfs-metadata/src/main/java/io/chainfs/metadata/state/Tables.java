@@ -10,6 +10,7 @@ import io.chainfs.metadata.state.block.FileBlockIndex;
 import io.chainfs.metadata.state.deletion.RetentionTable;
 import io.chainfs.metadata.state.deletion.RevokedBlocks;
 import io.chainfs.metadata.state.deletion.TrashTable;
+import io.chainfs.metadata.state.deletion.UnfencedDeletions;
 import io.chainfs.metadata.state.lease.LeaseTable;
 import io.chainfs.metadata.state.lease.WriterRecords;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
@@ -42,6 +43,7 @@ public final class Tables {
   public final Quarantine quarantine;
   public final BlockTable blocks;
   public final FileBlockIndex fileBlocks;
+  public final UnfencedDeletions unfencedDeletions;
   public final RevokedBlocks revokedBlocks;
 
   Tables(KeyValueStore store, int cacheCapacity) {
@@ -62,7 +64,8 @@ public final class Tables {
     blocks =
         new BlockTable(records, counters, replicas, quarantine, repairs, leases, notifications);
     fileBlocks = new FileBlockIndex(records, blocks);
-    revokedBlocks = new RevokedBlocks(records, counters);
+    unfencedDeletions = new UnfencedDeletions(records, counters);
+    revokedBlocks = new RevokedBlocks(records, counters, unfencedDeletions);
   }
 
   /** Returns the entry of an open file that is not deleted. */

@@ -13,9 +13,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.deletion.Reclaimer;
+import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
@@ -172,6 +174,13 @@ class NamespaceTest {
     fixture.finishReclaim();
     assertThat(fixture.state.getSummary().getFileCount()).isEqualTo(1);
 
+    // The blocks outlive their retention until the deletion is fenced.
+    fixture.advanceClock(RetryCache.RETENTION);
+    fixture.advanceClock(Duration.ZERO);
+    for (long id :
+        fixture.state.getUnfencedDeletions().findOverlappingIds(new FilePath(List.of()))) {
+      fixture.applyCommand(Command.newBuilder().setFinishDeletion(id));
+    }
     fixture.advanceClock(RetryCache.RETENTION.minusMinutes(1));
     assertThat(fixture.loadTable(Table.REVOKED_BLOCKS)).hasSameSizeAs(writers);
     fixture.advanceClock(Duration.ofMinutes(1));

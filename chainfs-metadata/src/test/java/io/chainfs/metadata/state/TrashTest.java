@@ -11,6 +11,8 @@ import io.chainfs.metadata.message.ExpireTrashCommand;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import io.chainfs.metadata.state.deletion.TrashTable;
+import io.chainfs.metadata.state.deletion.UnfencedDeletions;
+import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ListTrashResponse;
 import io.chainfs.protocol.message.OpenWriterResponse;
@@ -88,14 +90,20 @@ class TrashTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void resultsNameTheEntriesWithOpenFilesFromFeatureLevel3(int level) {
+  void deletionOfAnOpenFileIsStoredFromFeatureLevel3(int level) throws ChainFsException {
     StateFixture levelFixture = new StateFixture(level);
-    long fileId = levelFixture.createFile("/log").getHandle().getFileId();
+    levelFixture.createFile("/logs/log");
 
-    assertThat(levelFixture.applyCommand(Commands.moveToTrash("/log")).getDeletedFileId())
-        .isEqualTo(level == 2 ? 0 : fileId);
-    assertThat(levelFixture.applyCommand(Commands.purgeTrash("/")).getPurgedFileIdsList())
-        .isEqualTo(level == 2 ? List.of() : List.of(fileId));
+    levelFixture.applyCommand(Commands.moveToTrash("/logs/log"));
+    levelFixture.applyCommand(Commands.purgeTrash("/"));
+
+    UnfencedDeletions deletions = levelFixture.state.getUnfencedDeletions();
+    for (String path : List.of("/", "/logs", "/logs/log", "/logs/log/child")) {
+      assertThat(deletions.findOverlappingIds(FilePath.parse(path))).hasSize(level == 2 ? 0 : 1);
+    }
+    for (String path : List.of("/log", "/logs/lo", "/logs/log2")) {
+      assertThat(deletions.findOverlappingIds(FilePath.parse(path))).isEmpty();
+    }
   }
 
   @Test

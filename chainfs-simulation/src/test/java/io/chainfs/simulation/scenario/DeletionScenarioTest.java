@@ -2,18 +2,22 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.client.LengthMode;
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No flush succeeds after a deletion of its file has been confirmed. */
@@ -73,10 +77,7 @@ class DeletionScenarioTest extends Scenario {
             .toList();
     logs.forEach(log -> log.writeAndFlush(100));
     isolateStorageFromMetadata();
-    CompletableFuture<?> delete =
-        useTrash
-            ? client.moveToTrash("/logs", /* recursive= */ true)
-            : client.delete("/logs", /* recursive= */ true);
+    CompletableFuture<?> delete = deletePath("/logs", useTrash);
     simulation.runFor(Duration.ofMillis(3));
     cluster.changeLeader();
     simulation.runFor(Duration.ofSeconds(1));
@@ -85,6 +86,51 @@ class DeletionScenarioTest extends Scenario {
     network.heal();
     simulation.await(delete);
     assertFenced(logs.toArray(ScenarioFile[]::new));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void noOtherCallConfirmsADeletionBeforeItsFence(boolean useTrash, boolean changeLeader) {
+    ScenarioFile log = new ScenarioFile(cluster, "app/logs/current", 0, 1000);
+    log.writeAndFlush(100);
+    simulation.await(client.createDirectories("/other", 0755));
+    simulation.await(client.createDirectories("/replacement", 0755));
+    isolateStorageFromMetadata();
+    deletePath(log.getPath(), useTrash);
+    simulation.runFor(Duration.ofSeconds(1));
+    if (changeLeader) {
+      cluster.changeLeader();
+    }
+
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    List<Supplier<CompletableFuture<?>>> confirmations =
+        List.of(
+            () -> deletePath(log.getPath(), useTrash),
+            () -> client.getStatus(log.getPath(), LengthMode.FLUSHED),
+            () -> client.recoverLease(log.getPath(), Duration.ofSeconds(30)),
+            () -> client.purgeTrash(TrashSelection.newBuilder().setPath("/app").build()),
+            () -> client.purgeTrash(TrashSelection.newBuilder().setPath("/").build()),
+            () -> client.rename("/replacement", log.getPath(), /* overwrite= */ true),
+            () -> client.rename("/app", "/moved", /* overwrite= */ false),
+            () -> deletePath("/moved/logs", useTrash),
+            () -> deletePath("/moved", !useTrash));
+    for (Supplier<CompletableFuture<?>> confirmation : confirmations) {
+      calls.add(confirmation.get());
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    simulation.await(deletePath("/other", useTrash));
+    assertThat(calls).noneMatch(CompletableFuture::isDone);
+
+    network.heal();
+    simulation.runUntil(() -> calls.stream().anyMatch(CompletableFuture::isDone));
+    assertFenced(log);
+    simulation.runUntil(() -> calls.stream().allMatch(CompletableFuture::isDone));
+  }
+
+  private CompletableFuture<?> deletePath(String path, boolean useTrash) {
+    return useTrash
+        ? client.moveToTrash(path, /* recursive= */ true)
+        : client.delete(path, /* recursive= */ true);
   }
 
   private void isolateStorageFromMetadata() {

@@ -52,7 +52,9 @@ public final class DeletedBlockFencer {
     Map<Long, NodeDeletions> deletionsByStorageId = new LinkedHashMap<>();
     for (BlockRecord block : blocks) {
       for (ReplicaRecord replica : block.getReplicasList()) {
-        if (replica.getState() == ReplicaState.REPLICA_VALID) {
+        // An operator has declared a removed node lost.
+        if (replica.getState() == ReplicaState.REPLICA_VALID
+            && runtime.getView().getNode(replica.getStorageId()) != null) {
           NodeDeletions deletions =
               deletionsByStorageId.computeIfAbsent(
                   replica.getStorageId(), unused -> new NodeDeletions());

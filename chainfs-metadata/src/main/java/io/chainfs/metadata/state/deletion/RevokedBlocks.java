@@ -12,14 +12,17 @@ import java.util.List;
 
 /**
  * The open blocks of deleted files, by the inode that the delete unlinked. They are kept as long as
- * call results, so that a repeated delete can fence their writers under any leader.
+ * call results, and longer if their deletion is unfenced, so that any leader can fence them.
  */
 public final class RevokedBlocks {
   private final RecordStore records;
   private final Counters counters;
+  private final UnfencedDeletions unfencedDeletions;
   private final DurableQueue<Revocation> revocations;
 
-  public RevokedBlocks(RecordStore records, Counters counters) {
+  public RevokedBlocks(
+      RecordStore records, Counters counters, UnfencedDeletions unfencedDeletions) {
+    this.unfencedDeletions = unfencedDeletions;
     this.records = records;
     this.counters = counters;
     revocations = new DurableQueue<>(records, Table.REVOCATIONS, 0);
@@ -30,9 +33,7 @@ public final class RevokedBlocks {
       return;
     }
     Revocation.Builder revocation =
-        Revocation.newBuilder()
-            .setDeletedFileId(deletedFileId)
-            .setExpiryMillis(counters.getElapsedMillis() + RetryCache.RETENTION.toMillis());
+        Revocation.newBuilder().setDeletedFileId(deletedFileId).setExpiryMillis(getExpiryMillis());
     for (BlockRecord block : blocks) {
       records.put(Table.REVOKED_BLOCKS, createKey(deletedFileId, block.getBlockId()), block);
       revocation.addBlockIds(block.getBlockId());
@@ -48,6 +49,13 @@ public final class RevokedBlocks {
         .toList();
   }
 
+  public List<Long> listDeletedFileIds() {
+    return revocations.listFirst(Integer.MAX_VALUE).stream()
+        .map(Revocation::getDeletedFileId)
+        .distinct()
+        .toList();
+  }
+
   /** Removes expired revocations until about {@code maxBlockCount} blocks are removed. */
   public void expireBlocks(int maxBlockCount) {
     for (int blockCount = 0; blockCount < maxBlockCount; ) {
@@ -55,12 +63,20 @@ public final class RevokedBlocks {
       if (revocation == null || revocation.getExpiryMillis() > counters.getElapsedMillis()) {
         return;
       }
-      for (long blockId : revocation.getBlockIdsList()) {
-        records.delete(createKey(revocation.getDeletedFileId(), blockId));
+      if (unfencedDeletions.containsFile(revocation.getDeletedFileId())) {
+        revocations.add(revocation.toBuilder().setExpiryMillis(getExpiryMillis()).build());
+      } else {
+        for (long blockId : revocation.getBlockIdsList()) {
+          records.delete(createKey(revocation.getDeletedFileId(), blockId));
+        }
       }
       blockCount += revocation.getBlockIdsCount();
       revocations.removeFirst();
     }
+  }
+
+  private long getExpiryMillis() {
+    return counters.getElapsedMillis() + RetryCache.RETENTION.toMillis();
   }
 
   private static Key createKey(long deletedFileId, long blockId) {

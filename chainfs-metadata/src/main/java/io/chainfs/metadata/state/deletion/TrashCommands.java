@@ -3,7 +3,6 @@ package io.chainfs.metadata.state.deletion;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.Caller;
-import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.ExpireTrashCommand;
 import io.chainfs.metadata.message.TrashRecord;
 import io.chainfs.metadata.state.Tables;
@@ -57,22 +56,13 @@ public final class TrashCommands {
             .build());
   }
 
-  public CommandResult purgeEntries(Caller caller, TrashSelection selection)
+  public PurgeTrashResponse purgeEntries(Caller caller, TrashSelection selection)
       throws ChainFsException {
     TrashTable.Page page = tables.trash.listEntries(caller, selection);
-    CommandResult.Builder result = CommandResult.newBuilder();
-    for (TrashRecord entry : page.entries()) {
-      purgeEntry(caller, "PurgeTrash", entry);
-      if (tables.counters.getFeatureLevel() >= 3
-          && tables.leases.getTree().containsInode(entry.getFileId())) {
-        result.addPurgedFileIds(entry.getFileId());
-      }
-    }
-    return result
-        .setPurge(
-            PurgeTrashResponse.newBuilder()
-                .setEntryCount(page.entries().size())
-                .setNextPageToken(page.nextPageToken()))
+    page.entries().forEach(entry -> purgeEntry(caller, "PurgeTrash", entry));
+    return PurgeTrashResponse.newBuilder()
+        .setEntryCount(page.entries().size())
+        .setNextPageToken(page.nextPageToken())
         .build();
   }
 

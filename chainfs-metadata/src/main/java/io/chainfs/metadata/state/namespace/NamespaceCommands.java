@@ -229,6 +229,7 @@ public final class NamespaceCommands {
     namespace.linkChild(
         destinationParent, destination.path().getLastName(), entry.inode(), timeMillis);
     tables.leases.getTree().updateParent(entry.getFileId());
+    tables.unfencedDeletions.recordMove(source.path(), destination.path());
   }
 
   public CommandResult deletePath(Caller caller, DeleteRequest request, long timeMillis)
@@ -239,12 +240,12 @@ public final class NamespaceCommands {
     if (!request.getRecursive()) {
       resolved.checkNoChildren();
     }
+    if (tables.leases.getTree().containsInode(entry.getFileId())) {
+      tables.unfencedDeletions.addDeletion(entry.getFileId(), resolved.path());
+    }
     if (request.getUseTrash()) {
       trash.moveToTrash(resolved, caller.getUser(), /* expired= */ false, timeMillis);
-      boolean fence =
-          tables.counters.getFeatureLevel() >= 3
-              && tables.leases.getTree().containsInode(entry.getFileId());
-      return CommandResult.newBuilder().setDeletedFileId(fence ? entry.getFileId() : 0).build();
+      return CommandResult.getDefaultInstance();
     }
     deleteEntry(parent, entry, timeMillis);
     if (!tables.leases.getTree().updateParent(entry.getFileId())) {
@@ -274,6 +275,7 @@ public final class NamespaceCommands {
     DirectoryEntry parent = createAncestors(caller, destination, ancestor, parentMode, timeMillis);
     namespace.linkChild(parent, destination.path().getLastName(), inode, timeMillis);
     tables.leases.getTree().updateParent(inode.getFileId());
+    tables.unfencedDeletions.recordMove(originalPath, destination.path());
   }
 
   public void setAttributes(Caller caller, SetAttributesRequest request) throws ChainFsException {

@@ -18,6 +18,7 @@ import io.chainfs.metadata.message.ReclaimTask;
 import io.chainfs.metadata.message.Revocation;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.message.TrashRecord;
+import io.chainfs.metadata.message.UnfencedDeletion;
 import io.chainfs.metadata.message.UsageRecord;
 import io.chainfs.metadata.message.UsageScan;
 import io.chainfs.protocol.message.Empty;
@@ -69,6 +70,8 @@ public record Table<M extends MessageLite>(
       new Table<>('V', BlockRecord.class, BlockRecord.parser(), false);
   public static final Table<Revocation> REVOCATIONS =
       new Table<>('W', Revocation.class, Revocation.parser(), true);
+  public static final Table<UnfencedDeletion> UNFENCED_DELETIONS =
+      new Table<>('Y', UnfencedDeletion.class, UnfencedDeletion.parser(), false);
   public static final Table<ClientRecord> CLIENTS =
       new Table<>('C', ClientRecord.class, ClientRecord.parser(), true);
   public static final Table<CommandResult> CALL_RESULTS =
