@@ -34,3 +34,20 @@ The record also notes that a reader has waited 10 s for the members that did not
 
 A recorded length can include bytes that only one member had made durable. If that member and the writer both die, a
 read of those bytes waits or fails until lease recovery sets the length.
+
+## Followers never deliver discarded bytes
+
+A follower used to take a member's own length after 400 ms without the head's acked length, and always from a restarted member or a
+fan-out stream. With bytes on one member only, and that member and the writer lost, it had delivered bytes that lease recovery
+discarded. The length from the *open* had the same fault, because an open must cover every flush with one answer.
+
+| Option | Result |
+|---|---|
+| Lease recovery never seals below the recorded length | It would wait for the only holder, which breaks recovery with two machines lost. |
+| Every reader waits for three copies | An open log with a dead head and writer could not be read before lease recovery. |
+| `awaitData` waits until the whole length from the open is confirmed | No cursor change, but it also withholds all sealed blocks. |
+| **A second length per reader, known to be on three machines** | Kept. After the first `awaitData`, cursors deliver only below it, and wait instead of reporting EOF. |
+
+The proof is the head's acked length, the shortest of three answers, or metadata. Followers no longer write to Raft at all, also with fan-out.
+An idle writer with a frozen head changes its chain when the link closes, after about 12 s, and a follower that missed the last flush waits that long.
+`FollowerScenarioTest` has the cases, and `NoDiscardedFollowerBytes` checks every seeded run.

@@ -221,16 +221,22 @@ public final class ChainFsInputStream extends InputStream {
   }
 
   /**
-   * Waits for bytes at the position, across blocks, recoveries and appends.
+   * Waits for bytes at the position, across blocks, recoveries and appends. From the first call on,
+   * the stream delivers only bytes that are on three machines, which no recovery discards. A read
+   * of other bytes below {@link #getLength} waits for that.
    *
    * @return false if the timeout elapses or a writer closes the file first. A call on a file that
    *     is already closed waits for an append.
    * @throws IOException with {@code STALE_STAMP} if lease recovery has discarded unflushed bytes
-   *     that this stream had read
+   *     that this stream had read before the first call
    */
   public boolean awaitData(Duration timeout) throws IOException {
     long offset = getPosition();
-    return available() > 0
+    checkOpen();
+    if (!reader.isFollowing()) {
+      releaseBuffers();
+    }
+    return (reader.isFollowing() && offset < reader.getReplicatedLength())
         || LoopCalls.call(loop, () -> reader.awaitGrowth(offset, LoopCalls.clampTimeout(timeout)))
             > offset;
   }

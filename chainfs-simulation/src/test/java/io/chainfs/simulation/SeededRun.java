@@ -12,6 +12,7 @@ import io.chainfs.simulation.invariant.Durability;
 import io.chainfs.simulation.invariant.LinearizableNamespace;
 import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.simulation.invariant.MonotonicLength;
+import io.chainfs.simulation.invariant.NoDiscardedFollowerBytes;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
 import io.chainfs.simulation.invariant.NoUnexpectedErrors;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
@@ -145,6 +146,7 @@ public final class SeededRun {
         new MonotonicLength(cluster),
         new SingleWriter(simulation, leaseTimeout),
         new Prefix(),
+        new NoDiscardedFollowerBytes(cluster),
         new ThreeCopies(cluster, pipelines),
         new NoStaleReplicas(cluster, pipelines),
         new LinearizableNamespace(),

@@ -57,10 +57,12 @@ public final class TailCommand extends ClientCommand {
               ? findLineOffset(input, Long.parseLong(lineCount))
               : Math.max(0, input.getLength() - BYTE_COUNT.parse(byteCount)));
       OutputStream output = Streams.getStandardOutput();
-      Streams.copy(input, output);
+      if (!follow) {
+        Streams.copy(input, output);
+      }
       while (follow) {
         if (input.awaitData(FOLLOW_TIMEOUT)) {
-          input.transferTo(output);
+          Streams.copy(input, output);
         }
       }
     }

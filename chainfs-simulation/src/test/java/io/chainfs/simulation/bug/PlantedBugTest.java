@@ -7,6 +7,7 @@ import io.chainfs.simulation.SeededRun;
 import io.chainfs.simulation.invariant.Durability;
 import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.simulation.invariant.MonotonicLength;
+import io.chainfs.simulation.invariant.NoDiscardedFollowerBytes;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
 import io.chainfs.simulation.invariant.NoUnexpectedErrors;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
@@ -75,6 +76,11 @@ class PlantedBugTest {
   @Test
   void unrecordedLengthDecreases() {
     assertDetected(UnreplicatedLengthNotRecorded::new, MonotonicLength.class);
+  }
+
+  @Test
+  void followerOfOneMembersLengthGetsDiscardableBytes() {
+    assertDetected(UnreplicatedLengthNotRecorded::new, NoDiscardedFollowerBytes.class);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.chainfs.simulation.history;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.simulation.SimulatedFrame;
 
@@ -20,6 +21,12 @@ public interface HistoryListener {
 
   /** One reader has received {@code content}, starting at offset 0. */
   default void onContentRead(ReaderRecord reader, byte[] content) {}
+
+  /** A reader that followed the file from its first read has received {@code content}. */
+  default void onContentFollowed(FileRecord file, byte[] content) {}
+
+  /** A follower may deliver the first {@code length} bytes of {@code block}. */
+  default void onBlockFollowed(LocatedBlock block, long length) {}
 
   /** A call other than those of an open writer has failed. */
   default void onCallFailed(FileRecord file, ChainFsException error) {}

@@ -42,15 +42,6 @@ class MonotonicLengthScenarioTest extends Scenario {
     assertThat(file.verifyContent()).isEqualTo(150);
   }
 
-  @Test
-  void headDoesNotShortenTheLengthThatAFollowerReached() {
-    var reader = simulation.await(startReaderWithout(head, middle).open(file.getPath()));
-    flushUntilTheTailAcks();
-
-    assertThat(simulation.await(reader.awaitGrowth(100, Duration.ofSeconds(5)))).isEqualTo(150);
-    assertThat(getLengthWithout(middle, tail)).isEqualTo(150);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void followerOfALaterMemberGetsEachFlushWithoutAMetadataWrite(boolean atTail) {
@@ -73,7 +64,7 @@ class MonotonicLengthScenarioTest extends Scenario {
   @Test
   void followerOfTheTailWaitsForBytesThatTheOtherMembersMayLack() {
     var reader = simulation.await(startReaderWithout(head, middle).open(file.getPath()));
-    var growth = reader.awaitGrowth(100, Duration.ofMillis(300));
+    var growth = reader.awaitGrowth(100, Duration.ofSeconds(5));
 
     flushUntilTheTailAcks();
 

@@ -5,6 +5,7 @@ import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SequentialReader;
 import io.chainfs.simulation.history.FileRecord;
 import io.chainfs.simulation.history.ReaderRecord;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,15 +33,24 @@ final class ReaderActor extends Actor {
   }
 
   private CompletableFuture<?> readFile(ReaderRecord record) {
+    boolean following = sampler.chooseBoolean(0.5);
     return host.open(record.file().getPath())
         .thenCompose(
             reader ->
-                followFile(record, reader, sampler.chooseLogUniform(1, 20) - 1)
+                (following
+                        ? awaitGrowth(reader, 0, Duration.ZERO)
+                        : CompletableFuture.completedFuture(0L))
+                    .thenCompose(
+                        length -> followFile(record, reader, sampler.chooseLogUniform(1, 20) - 1))
                     .whenComplete(
                         (result, error) -> {
                           reader.close();
                           byte[] content = reader.getContent();
                           history.publish(listener -> listener.onContentRead(record, content));
+                          if (following) {
+                            history.publish(
+                                listener -> listener.onContentFollowed(record.file(), content));
+                          }
                         }));
   }
 
@@ -60,9 +70,33 @@ final class ReaderActor extends Actor {
               CompletableFuture<Long> growth =
                   refresh
                       ? reader.getFile().refreshLength()
-                      : reader.getFile().awaitGrowth(position, sampler.chooseMillis(10, 1000));
+                      : awaitGrowth(reader, position, sampler.chooseMillis(10, 1000));
               return growth.thenCompose(length -> followFile(nextRecord, reader, waitCount - 1));
             });
+  }
+
+  private CompletableFuture<Long> awaitGrowth(
+      SequentialReader reader, long position, Duration timeout) {
+    return reader
+        .getFile()
+        .awaitGrowth(position, timeout)
+        .thenCompose(
+            length ->
+                reader
+                    .getFile()
+                    .listBlocks(Math.max(0, length - 1), length, block -> block)
+                    .thenApply(
+                        blocks -> {
+                          blocks.stream()
+                              .filter(block -> !block.getSealed())
+                              .forEach(
+                                  block ->
+                                      history.publish(
+                                          listener ->
+                                              listener.onBlockFollowed(
+                                                  block, length - block.getFileOffset())));
+                          return length;
+                        }));
   }
 
   private void recordLength(ReaderRecord record, long length) {

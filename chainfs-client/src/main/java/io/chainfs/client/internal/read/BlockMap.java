@@ -39,6 +39,8 @@ final class BlockMap {
   private CompletableFuture<Void> pendingFetch = completedFuture(null);
   private volatile FileInfo file = FileInfo.getDefaultInstance();
   private volatile long length;
+  private volatile long replicatedLength;
+  private volatile boolean following;
   private long consumedLength;
   private int truncationCount;
   private long startedTailFetchCount;
@@ -69,6 +71,24 @@ final class BlockMap {
 
   long getLength() {
     return length;
+  }
+
+  /** Returns the part of the length that is known to be on three machines. */
+  long getReplicatedLength() {
+    return replicatedLength;
+  }
+
+  /** Returns the offset below which cursors may deliver bytes. */
+  long getDeliverableLength() {
+    return following ? replicatedLength : length;
+  }
+
+  boolean isFollowing() {
+    return following;
+  }
+
+  void startFollowing() {
+    following = true;
   }
 
   /** Counts the recoveries that cut the known length. Each one invalidates the reads in flight. */
@@ -117,6 +137,14 @@ final class BlockMap {
   void raiseLength(LocatedBlock block, long replicaLength) {
     if (isOpen(block)) {
       length = Math.max(length, block.getFileOffset() + replicaLength);
+    }
+  }
+
+  /** Like {@link #raiseLength}. A recovery drops every block after an incomplete one. */
+  void raiseReplicatedLength(LocatedBlock block, long replicaLength) {
+    if (isOpen(block) && block.getFileOffset() <= replicatedLength) {
+      raiseLength(block, replicaLength);
+      replicatedLength = Math.max(replicatedLength, block.getFileOffset() + replicaLength);
     }
   }
 
@@ -234,6 +262,7 @@ final class BlockMap {
                   .formatted(file.getFileId(), survivingLength, consumedLength));
     } else if (survivingLength < length) {
       length = survivingLength;
+      replicatedLength = Math.min(replicatedLength, survivingLength);
       truncationCount++;
     }
   }
@@ -242,7 +271,9 @@ final class BlockMap {
     openBlocks = page.getBlocksList().stream().filter(block -> !block.getSealed()).toList();
     long committedLength = openBlocks.isEmpty() ? 0 : openBlocks.get(0).getLength();
     // Another thread that sees the file closed must also see its final length.
-    length = Math.max(length, page.getFile().getSealedLength() + committedLength);
+    long committedEndOffset = page.getFile().getSealedLength() + committedLength;
+    length = Math.max(length, committedEndOffset);
+    replicatedLength = Math.max(replicatedLength, committedEndOffset);
     file = page.getFile();
     cacheSealedBlocks(page);
   }

@@ -33,6 +33,16 @@ public final class FileReader {
     return blocks.getLength();
   }
 
+  /** Returns whether {@link #awaitGrowth} has been called. Thread-safe. */
+  public boolean isFollowing() {
+    return blocks.isFollowing();
+  }
+
+  /** Returns the part of the length that no recovery discards. Thread-safe. */
+  public long getReplicatedLength() {
+    return blocks.getReplicatedLength();
+  }
+
   /** Returns the file's most recently fetched metadata. Thread-safe. */
   public FileInfo getFile() {
     return blocks.getFile();
@@ -40,7 +50,7 @@ public final class FileReader {
 
   /** Returns a cursor that requests nothing at or above {@code endOffset}. Thread-safe. */
   public ReadCursor createCursor(long endOffset) {
-    return new ReadCursor(context, blocks, endOffset);
+    return new ReadCursor(context, blocks, follower, endOffset);
   }
 
   /** Extends the length to every flush that returned before this call, and returns it. */
@@ -52,8 +62,9 @@ public final class FileReader {
   }
 
   /**
-   * Completes with the length once it exceeds {@code position}, a writer closes the file, or the
-   * timeout elapses. On a closed file it waits for an append.
+   * Completes with the replicated length once it exceeds {@code position}, a writer closes the
+   * file, or the timeout elapses. On a closed file it waits for an append. From the first call on,
+   * cursors deliver only replicated bytes.
    */
   public CompletableFuture<Long> awaitGrowth(long position, Duration timeout) {
     return follower.awaitGrowth(position, timeout);

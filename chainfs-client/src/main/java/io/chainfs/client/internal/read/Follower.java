@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Waits for a file to grow. It holds a long poll on a member of the last open block, and reads
- * metadata when no bytes arrive or no block is open. All waiters share one poll.
+ * Waits for the replicated length of a file to grow. It holds a long poll on a member of the last
+ * open block, and reads metadata when no bytes arrive or no block is open. All waiters share one
+ * poll.
  */
 final class Follower {
   /** Bounds the time that a frozen or superseded member can hide new bytes. */
@@ -38,13 +39,16 @@ final class Follower {
     if (failure != null) {
       return failedFuture(failure);
     }
+    blocks.startFollowing();
     blocks.markConsumed(position);
-    if (blocks.getLength() > position) {
-      return completedFuture(blocks.getLength());
+    if (blocks.getReplicatedLength() > position) {
+      return completedFuture(blocks.getReplicatedLength());
     }
     Waiter waiter = new Waiter(position, new CompletableFuture<>());
     EventLoop.Timer timer =
-        context.loop().schedule(timeout, () -> waiter.result().complete(blocks.getLength()));
+        context
+            .loop()
+            .schedule(timeout, () -> waiter.result().complete(blocks.getReplicatedLength()));
     waiters.add(waiter);
     waiter.result().whenComplete((length, error) -> timer.cancel());
     startPoll();
@@ -61,12 +65,14 @@ final class Follower {
       return;
     }
     polling = true;
-    long previousLength = blocks.getLength();
+    long previousLength = blocks.getReplicatedLength();
     boolean wasOpen = blocks.getFile().getOpen();
     pollMembers(previousLength)
         .thenCompose(
             polled ->
-                blocks.getLength() > previousLength ? completedFuture(null) : blocks.refreshTail())
+                blocks.getReplicatedLength() > previousLength
+                    ? completedFuture(null)
+                    : blocks.refreshTail())
         .whenComplete(
             (polled, error) -> {
               if (error == null) {
@@ -86,29 +92,17 @@ final class Follower {
       return retries.awaitBackoff();
     }
     RetrySchedule poll = new RetrySchedule(context.loop());
-    LengthQuery query =
-        new LengthQuery(context, block, poll, length - block.getFileOffset(), POLL_WAIT);
-    // A follower reports no EOF, so the bytes of a restarted member are as useful as any.
-    return query
+    return new ReplicatedLengthPoll(context, blocks, block, POLL_WAIT)
         .start()
-        .exceptionally(error -> query.getLongestRestartedAnswer())
-        .thenCompose(answer -> query.publishLength(answer, /* restartSettled= */ false))
-        .exceptionallyCompose(
-            error ->
-                LengthQuery.isSignatureRefused(error)
-                    ? completedFuture(0L)
-                    : CompletableFuture.failedFuture(error))
         .thenCompose(
-            replicaLength -> {
-              blocks.raiseLength(block, replicaLength);
-              return blocks.getLength() > length || poll.hasElapsed(POLL_WAIT.dividedBy(2))
-                  ? completedFuture(null)
-                  : retries.awaitBackoff();
-            });
+            polled ->
+                blocks.getReplicatedLength() > length || poll.hasElapsed(POLL_WAIT.dividedBy(2))
+                    ? completedFuture(null)
+                    : retries.awaitBackoff());
   }
 
   private void notifyWaiters(long previousLength, boolean wasOpen) {
-    long length = blocks.getLength();
+    long length = blocks.getReplicatedLength();
     boolean open = blocks.getFile().getOpen();
     if (length > previousLength || open != wasOpen) {
       retries = new RetrySchedule(context.loop());

@@ -62,7 +62,7 @@ final class LengthQuery implements HedgedCall.Operation<ReplicaLength> {
   CompletableFuture<Long> publishLength(ReplicaLength answer, boolean restartSettled) {
     long minimumLength = Math.max(block.getLength(), block.getVisibleLength());
     long length = Math.max(minimumLength, answer.getLength());
-    boolean published = answer.getReplicated() || length <= Math.max(minimumLength, knownLength);
+    boolean published = answer.getReplicated() || length <= minimumLength;
     if (published && (!restartSettled || block.getRestartSettled())) {
       return completedFuture(length);
     }
@@ -80,6 +80,10 @@ final class LengthQuery implements HedgedCall.Operation<ReplicaLength> {
 
   @Override
   public CompletableFuture<ReplicaLength> callReplica(ReplicaLocation replica) {
+    return requestLength(replica).thenCompose(this::checkAnswer);
+  }
+
+  CompletableFuture<ReplicaLength> requestLength(ReplicaLocation replica) {
     GetReplicaLengthRequest request =
         GetReplicaLengthRequest.newBuilder()
             .setBlockId(block.getBlockId())
@@ -95,8 +99,7 @@ final class LengthQuery implements HedgedCall.Operation<ReplicaLength> {
             Shards.getShardAddress(replica, block.getBlockId()),
             StorageMethods.GET_REPLICA_LENGTH,
             request,
-            retries.getCallTimeout(getHedgeDelay()))
-        .thenCompose(this::checkAnswer);
+            retries.getCallTimeout(getHedgeDelay()));
   }
 
   @Override

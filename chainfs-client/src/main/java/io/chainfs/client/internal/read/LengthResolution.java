@@ -66,6 +66,9 @@ final class LengthResolution {
         .whenComplete(
             (answer, error) -> {
               if (error == null) {
+                if (answer.getReplicated()) {
+                  blocks.raiseReplicatedLength(block, answer.getLength());
+                }
                 acceptLength(
                     block,
                     query

@@ -45,6 +45,7 @@ public final class ReadCursor {
 
   private final ReadContext context;
   private final BlockMap blocks;
+  private final Follower follower;
   private final ReadAheadBudget budget;
   private final long endOffset;
 
@@ -65,7 +66,8 @@ public final class ReadCursor {
   private EventLoop.@Nullable Timer idleTimer;
   private BooleanSupplier deliveryReleaser = () -> true;
 
-  ReadCursor(ReadContext context, BlockMap blocks, long endOffset) {
+  ReadCursor(ReadContext context, BlockMap blocks, Follower follower, long endOffset) {
+    this.follower = follower;
     this.context = context;
     this.blocks = blocks;
     this.endOffset = endOffset;
@@ -109,7 +111,7 @@ public final class ReadCursor {
   }
 
   private long getReadableEndOffset() {
-    return Math.min(endOffset, blocks.getLength());
+    return Math.min(endOffset, blocks.getDeliverableLength());
   }
 
   private void advance() {
@@ -123,15 +125,45 @@ public final class ReadCursor {
     }
     requestRanges();
     Range first = ranges.peekFirst();
-    if (position >= getReadableEndOffset() || (first != null && first.isAvailable())) {
+    if (position >= getReadableEndOffset() && position < Math.min(endOffset, blocks.getLength())) {
+      awaitReplication(pendingRead);
+    } else if (position >= getReadableEndOffset() || (first != null && first.isAvailable())) {
       deliverRanges();
     } else if (first != null && first.data().isDone()) {
       first.data().whenComplete((data, error) -> failPendingRead(error));
     }
   }
 
+  /** The next bytes may be flushed, which rules out EOF, or may be discarded by a recovery. */
+  private void awaitReplication(CompletableFuture<ByteBuf> read) {
+    long offset = position;
+    follower
+        .awaitGrowth(offset, context.readTimeout())
+        .whenComplete(
+            (length, error) -> {
+              if (read.isDone()) {
+                return;
+              }
+              if (error != null) {
+                failPendingRead(error);
+              } else if (length > offset || blocks.getLength() <= offset) {
+                advance();
+              } else {
+                failPendingRead(
+                    new ChainFsException(
+                        ErrorCode.BLOCK_UNAVAILABLE,
+                        "the bytes of %s from offset=%d were not confirmed on three machines within %d ms; recover the lease if the writer has ended"
+                            .formatted(
+                                blocks.getFile().getPath(),
+                                offset,
+                                context.readTimeout().toMillis())));
+              }
+            });
+  }
+
   private void requestRanges() {
-    if (truncationCount != blocks.getTruncationCount()) {
+    if (truncationCount != blocks.getTruncationCount()
+        || (!ranges.isEmpty() && ranges.getLast().endOffset() > getReadableEndOffset())) {
       truncationCount = blocks.getTruncationCount();
       discardRanges();
     }
@@ -148,7 +180,7 @@ public final class ReadCursor {
       long rangeEndOffset =
           Math.min(
               alignOffset(block, offset + computeRangeBytes(offset, windowBytes)),
-              Math.min(endOffset, blocks.getEndOffset(block)));
+              Math.min(getReadableEndOffset(), blocks.getEndOffset(block)));
       // The caller copies the bytes that it waits for at once, so they need no permits.
       long exemptEndOffset =
           ranges.isEmpty() && pendingRead != null

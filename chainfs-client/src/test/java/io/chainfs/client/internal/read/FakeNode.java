@@ -115,7 +115,8 @@ final class FakeNode {
             unused ->
                 replicasByBlockId.get(request.getBlockId()).toBuilder()
                     .setRestarted(restarted)
-                    .setReplicated(storageId % 3 == 0 && !restarted)
+                    .setReplicated(
+                        (storageId % 3 == 0 || request.getWaitMillis() > 0) && !restarted)
                     .build());
   }
 

@@ -1,0 +1,86 @@
+package io.chainfs.client.internal.read;
+
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.ReplicaLength;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One long poll for bytes of an open block that all three members hold, which no recovery discards.
+ * The proof is a length that the head has acked, or else the shortest of three answers.
+ */
+final class ReplicatedLengthPoll {
+  private final ReadContext context;
+  private final BlockMap blocks;
+  private final LocatedBlock block;
+  private final long knownLength;
+  private final LengthQuery query;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private int answerCount;
+  private int completedCallCount;
+  private long shortestLength = Long.MAX_VALUE;
+
+  ReplicatedLengthPoll(ReadContext context, BlockMap blocks, LocatedBlock block, Duration wait) {
+    this.context = context;
+    this.blocks = blocks;
+    this.block = block;
+    knownLength = blocks.getReplicatedLength() - block.getFileOffset();
+    query = new LengthQuery(context, block, new RetrySchedule(context.loop()), knownLength, wait);
+  }
+
+  /** Completes normally, whether or not the replicated length has grown. */
+  CompletableFuture<Void> start() {
+    query
+        .start()
+        .exceptionally(error -> query.getLongestRestartedAnswer())
+        .thenAccept(
+            answer -> {
+              if (answer.getReplicated()) {
+                acceptLength(answer.getLength());
+                result.complete(null);
+              } else if (answer.getLength() > knownLength) {
+                askAllMembers();
+              } else {
+                result.complete(null);
+              }
+            });
+    return result;
+  }
+
+  /** No member knows the others' lengths with fan-out, after a restart, or without the head. */
+  private void askAllMembers() {
+    EventLoop.Timer timer =
+        context.loop().schedule(query.getHedgeDelay(), () -> result.complete(null));
+    result.thenRun(timer::cancel);
+    for (var replica : block.getReplicasList()) {
+      query
+          .requestLength(replica)
+          .thenAccept(this::recordAnswer)
+          .whenComplete(
+              (recorded, error) -> {
+                if (++completedCallCount == block.getReplicasCount()) {
+                  result.complete(null);
+                }
+              });
+    }
+  }
+
+  private void recordAnswer(ReplicaLength answer) {
+    shortestLength = Math.min(shortestLength, answer.getLength());
+    if (answer.getReplicated()) {
+      acceptLength(answer.getLength());
+    }
+    if (++answerCount == Limits.REPLICA_COUNT) {
+      acceptLength(shortestLength);
+    }
+  }
+
+  private void acceptLength(long length) {
+    blocks.raiseReplicatedLength(block, length);
+    if (length > knownLength) {
+      result.complete(null);
+    }
+  }
+}
