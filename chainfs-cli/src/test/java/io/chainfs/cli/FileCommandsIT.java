@@ -2,6 +2,7 @@ package io.chainfs.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.testing.ClusterFixture;
@@ -11,6 +12,8 @@ import io.chainfs.cli.testing.CommandRunner.Result;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.StagedFile;
+import io.chainfs.client.error.LeaseLostException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -197,6 +200,7 @@ class FileCommandsIT {
     try (Execution put = runner.startCommand("put", "-", "/interrupted/file")) {
       put.writeInput("partial");
       await().atMost(TIMEOUT).until(() -> client.getUsage("/interrupted").reservedBytes() > 0);
+      assertThat(client.listDirectory("/interrupted")).isEmpty();
 
       put.process().toHandle().destroy();
       put.process().onExit().join();
@@ -204,6 +208,16 @@ class FileCommandsIT {
 
     assertThat(client.listDirectory("/interrupted")).isEmpty();
     assertThat(client.getUsage("/interrupted").reservedBytes()).isZero();
+  }
+
+  @Test
+  void recoverLeaseReleasesThePathOfAnUnfinishedUpload() throws IOException {
+    try (StagedFile upload = client.createStaged("/unfinished", CreateOptions.DEFAULT)) {
+      assertThat(runner.expectSuccess("recover-lease", "/unfinished")).contains("Released");
+
+      client.create("/unfinished").close();
+      assertThatThrownBy(upload::publish).isInstanceOf(LeaseLostException.class);
+    }
   }
 
   @Test

@@ -107,7 +107,7 @@ public final class ChainFsClient implements Closeable {
 
   public ChainFsOutputStream create(String path, CreateOptions options) throws IOException {
     PathArguments.checkEncoding(path);
-    if (ChainFsTrash.isInRoot(path)) {
+    if (TrashRoot.containsPath(path)) {
       throw new ChainFsException(
           ErrorCode.INVALID_ARGUMENT, "path is reserved for the trash: " + path);
     }
@@ -181,6 +181,9 @@ public final class ChainFsClient implements Closeable {
 
   public FileStatus getStatus(String path, LengthMode lengthMode) throws IOException {
     PathArguments.checkEncoding(path);
+    if (path.equals(ChainFsTrash.ROOT_PATH)) {
+      return TrashRoot.createStatus(path);
+    }
     return LoopCalls.call(loop, () -> client.getStatus(path, lengthMode));
   }
 
@@ -235,6 +238,9 @@ public final class ChainFsClient implements Closeable {
   public DirectoryPage listDirectory(
       String path, String startAfter, int limit, LengthMode lengthMode) throws IOException {
     PathArguments.checkEncoding(path);
+    if (path.equals(ChainFsTrash.ROOT_PATH)) {
+      return TrashRoot.listCheckpoints();
+    }
     return LoopCalls.call(loop, () -> client.listDirectory(path, startAfter, limit, lengthMode));
   }
 
@@ -245,7 +251,7 @@ public final class ChainFsClient implements Closeable {
 
   public void createDirectories(String path, int mode) throws IOException {
     PathArguments.checkEncoding(path);
-    if (!ChainFsTrash.isInRoot(path)) {
+    if (!TrashRoot.containsPath(path)) {
       LoopCalls.call(loop, () -> client.createDirectories(path, mode));
     }
   }
@@ -259,7 +265,7 @@ public final class ChainFsClient implements Closeable {
   public void rename(String source, String destination, boolean overwrite) throws IOException {
     PathArguments.checkEncoding(source);
     PathArguments.checkEncoding(destination);
-    if (ChainFsTrash.isInRoot(destination)) {
+    if (TrashRoot.containsPath(destination)) {
       getTrash().renameToRoot(source);
     } else {
       LoopCalls.call(loop, () -> client.rename(source, destination, overwrite));
@@ -274,7 +280,11 @@ public final class ChainFsClient implements Closeable {
   /** Deletes atomically, and fences the writers of open files. */
   public void delete(String path, boolean recursive) throws IOException {
     PathArguments.checkEncoding(path);
-    LoopCalls.call(loop, () -> client.delete(path, recursive));
+    if (recursive && TrashRoot.isCheckpoint(path)) {
+      getTrash().purge("/", /* ownOnly= */ true);
+    } else {
+      LoopCalls.call(loop, () -> client.delete(path, recursive));
+    }
   }
 
   /**

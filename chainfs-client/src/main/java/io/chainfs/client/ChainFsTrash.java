@@ -13,21 +13,14 @@ import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.regex.Pattern;
 
 /**
  * Deletions that can be undone for the cluster's {@code trash.retention}. A user reaches only that
  * user's entries, and an administrator all. Thread-safe.
  */
 public final class ChainFsTrash {
-  /**
-   * The trash directory that Hadoop and WebHDFS clients are given. It does not exist: a rename to a
-   * path below it is {@link #delete}, and creating directories there has no effect.
-   */
+  /** The trash directory that Hadoop and WebHDFS clients are given. It stores no entries. */
   public static final String ROOT_PATH = "/.chainfs-trash";
-
-  private static final Pattern ROOT_PATTERN =
-      Pattern.compile("/+" + Pattern.quote(ROOT_PATH.substring(1)) + "(/|\\z)");
 
   /** Assumed for a server of 0.2.0, which does not report its setting. */
   private static final Duration DEFAULT_RETENTION = Duration.ofHours(24);
@@ -43,10 +36,6 @@ public final class ChainFsTrash {
   ChainFsTrash(EventLoop loop, AsyncClient client) {
     this.loop = loop;
     this.client = client;
-  }
-
-  static boolean isInRoot(String path) {
-    return ROOT_PATTERN.matcher(path).lookingAt();
   }
 
   /** Returns {@code trash.retention}, rounded up. It is 0 if the trash is disabled. */
@@ -120,12 +109,16 @@ public final class ChainFsTrash {
    * Permanently deletes the entries that were at or below {@code path}, and returns their count.
    */
   public long purge(String path) throws IOException {
+    return purge(path, /* ownOnly= */ false);
+  }
+
+  long purge(String path, boolean ownOnly) throws IOException {
     PathArguments.checkEncoding(path);
     TrashSelection.Builder selection = TrashSelection.newBuilder().setPath(path);
     long entryCount = 0;
     do {
       TrashSelection request = selection.build();
-      PurgeTrashResponse page = LoopCalls.call(loop, () -> client.purgeTrash(request));
+      PurgeTrashResponse page = LoopCalls.call(loop, () -> client.purgeTrash(request, ownOnly));
       entryCount += page.getEntryCount();
       selection.setPageToken(page.getNextPageToken());
     } while (!selection.getPageToken().isEmpty());

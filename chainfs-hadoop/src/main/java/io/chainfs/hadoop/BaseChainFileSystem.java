@@ -17,6 +17,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -115,6 +116,14 @@ public class BaseChainFileSystem extends FileSystem {
   @Override
   public Path getTrashRoot(@Nullable Path path) {
     return new Path(SCHEME, uri.getAuthority(), ChainFsTrash.ROOT_PATH);
+  }
+
+  /** Includes the {@code .Trash} directories that release 0.2.0 has left. */
+  @Override
+  public Collection<FileStatus> getTrashRoots(boolean allUsers) {
+    List<FileStatus> roots = new ArrayList<>(super.getTrashRoots(allUsers));
+    roots.add(new FileStatus(0, true, 0, 0, 0, getTrashRoot(null)));
+    return roots;
   }
 
   /** The trash interval makes Hadoop's shell use the trash, whatever its own configuration says. */

@@ -4,12 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.config.Settings;
+import io.chainfs.gateway.GatewayServer;
+import io.chainfs.transport.netty.PortReservations;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.fs.FsShell;
 import org.apache.hadoop.util.ToolRunner;
 import org.junit.jupiter.api.Test;
@@ -56,14 +62,42 @@ class FsShellIT {
       runShell("-Dfs.trash.interval=" + intervalMinutes, "-rm", "-r", directory + "/kept");
       runShell("-rm", "-skipTrash", directory + "/skipped");
 
-      List<String> trashedPaths = new ArrayList<>();
-      client.getTrash().visitEntries(directory, entry -> trashedPaths.add(entry.path()));
-      assertThat(trashedPaths).containsExactly(directory + "/kept");
+      assertThat(listTrash(client, directory)).containsExactly(directory + "/kept");
       assertThat(runShell("-ls", directory)).isEmpty();
       client.getTrash().restore(directory + "/kept");
       assertThat(runShell("-ls", "-R", directory)).contains("/kept/file");
       client.delete(directory, true);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"chainfs", "webhdfs"})
+  void immediateExpungePurgesOnlyTheEntriesOfItsUser(String scheme) throws Exception {
+    String directory = "/expunged-" + scheme;
+    URI clusterUri = SharedCluster.CLUSTER.getUri();
+    try (ChainFsClient other = ChainFsClient.connect(clusterUri, Map.of("security.user", "other"));
+        PortReservations ports = new PortReservations()) {
+      other.create(directory + "/own").close();
+      other.create(directory + "/other").close();
+      other.getTrash().delete(directory + "/other", false);
+      String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
+      String uri = scheme.equals("webhdfs") ? "webhdfs://" + address : clusterUri.toString();
+      try (GatewayServer unused =
+          GatewayServer.start(clusterUri.toString(), address, Settings.empty())) {
+        runShell("-rm", uri + directory + "/own");
+        runShell("-expunge", "-fs", uri);
+        assertThat(listTrash(other, directory)).hasSize(2);
+        runShell("-expunge", "-immediate", "-fs", uri);
+        assertThat(listTrash(other, directory)).containsExactly(directory + "/other");
+      }
+      other.delete(directory);
+    }
+  }
+
+  private static List<String> listTrash(ChainFsClient client, String directory) throws IOException {
+    List<String> paths = new ArrayList<>();
+    client.getTrash().visitEntries(directory, entry -> paths.add(entry.path()));
+    return paths;
   }
 
   private static String runShell(String... arguments) throws Exception {

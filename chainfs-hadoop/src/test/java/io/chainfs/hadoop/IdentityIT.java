@@ -7,6 +7,7 @@ import io.chainfs.cli.certs.CertificateAuthority;
 import io.chainfs.cli.certs.CertificateRequest;
 import io.chainfs.cli.cluster.ClusterSpec;
 import io.chainfs.cli.cluster.TemporaryCluster;
+import io.chainfs.client.ChainFsClient;
 import io.chainfs.protocol.Role;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -97,6 +98,12 @@ class IdentityIT {
 
     assertThat(new Trash(alice, configuration).moveToTrash(file)).isTrue();
     assertThat(alice.listStatus(alice.getHomeDirectory())).isEmpty();
+    // A user can restore only that user's entries.
+    try (ChainFsClient client =
+        ChainFsClient.connect(alice.getUri(), aliceConfiguration.getPropsWithPrefix("chainfs."))) {
+      client.getTrash().restore(file.toString());
+    }
+    assertThat(alice.exists(file)).isTrue();
   }
 
   @Test

@@ -116,6 +116,12 @@ public final class NamespaceMethods {
   public static final RpcMethod<PurgeTrashRequest, PurgeTrashResponse> PURGE_TRASH =
       new RpcMethod<>(
           127, "PurgeTrash", Role.USER, PurgeTrashRequest.parser(), PurgeTrashResponse.parser());
+
+  /** Omits other users' entries even for an administrator. */
+  public static final RpcMethod<PurgeTrashRequest, PurgeTrashResponse> PURGE_OWN_TRASH =
+      new RpcMethod<>(
+          144, "PurgeOwnTrash", Role.USER, PurgeTrashRequest.parser(), PurgeTrashResponse.parser());
+
   public static final RpcMethod<PathRequest, FileInfo> GET_STATUS =
       new RpcMethod<>(111, "GetStatus", Role.USER, PathRequest.parser(), FileInfo.parser());
   public static final RpcMethod<ListDirectoryRequest, ListDirectoryResponse> LIST_DIRECTORY =

@@ -72,12 +72,16 @@ final class DriverLauncher {
       classPath.add(JavaProcess.getCurrentClassPath());
     } else {
       classPath.add(peerOptions.getClassPath(backendName));
-      DRIVER_LIBRARIES.forEach(type -> classPath.add(locateJar(type)));
+      classPath.addAll(listLibraries());
     }
     jvmOptions.addAll(userJvmOptions);
   }
 
-  private static String locateJar(Class<?> type) {
+  static List<String> listLibraries() {
+    return DRIVER_LIBRARIES.stream().map(DriverLauncher::locateJar).toList();
+  }
+
+  static String locateJar(Class<?> type) {
     return Path.of(URI.create(type.getProtectionDomain().getCodeSource().getLocation().toString()))
         .toString();
   }

@@ -6,9 +6,11 @@ import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LeaseRecoveryStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.config.Setting;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,7 +45,15 @@ public final class RecoverLeaseCommand extends ClientCommand {
           "the recovery of %s is still pending after %s: %s"
               .formatted(file, timeout, recovery.pendingReason()));
     }
-    FileStatus status = file.client().getStatus(file.path(), LengthMode.SEALED);
+    FileStatus status;
+    try {
+      status = file.client().getStatus(file.path(), LengthMode.SEALED);
+    } catch (PathNotFoundException e) {
+      // The lease was that of a staged file.
+      output.printReport(
+          Map.of("path", file.path()), writer -> writer.println("Released; the path has no file"));
+      return;
+    }
     output.printReport(
         status, writer -> writer.println("Closed with " + status.length() + " bytes"));
   }

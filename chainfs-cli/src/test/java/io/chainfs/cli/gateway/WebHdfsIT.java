@@ -3,6 +3,7 @@ package io.chainfs.cli.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +11,7 @@ import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.GatewayProcess;
 import io.chainfs.client.FileStatus;
 import io.chainfs.transport.netty.PortReservations;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -80,6 +82,7 @@ class WebHdfsIT extends GatewayTestBase {
   @CsvSource({
     "offset=2&length=3, , 200, 234",
     "offset=10, , 200, ''",
+    "length=99, , 200, 0123456789",
     "length=9223372036854775807, , 200, 0123456789",
     "offset=0, bytes=4-5, 206, 45",
     "offset=0, bytes=-3, 206, 789",
@@ -177,6 +180,29 @@ class WebHdfsIT extends GatewayTestBase {
           .startsWith("HTTP/1.1 400")
           .contains("RemoteException", "LIMIT_EXCEEDED");
     }
+  }
+
+  @Test
+  void appendThatLosesItsGatewayGetsNoSuccessAndCanBeRepeated() throws Exception {
+    writeText("/cut", "old,");
+    try (Socket socket =
+        sendRawRequest(
+            "POST /webhdfs/v1/cut?op=APPEND&data=true",
+            "Host: localhost\r\nContent-Length: " + (16 << 20))) {
+      socket.getOutputStream().write("x".repeat(8 << 20).getBytes(UTF_8));
+      await().atMost(TIMEOUT).until(() -> client.getStatus("/cut").length() > 4);
+      gateway.kill();
+      assertThat(catchIOException(() -> new DataInputStream(socket.getInputStream()).readByte()))
+          .isNotNull();
+    } finally {
+      gateway.start();
+    }
+    assertThat(sendRequest("POST", "/cut?op=APPEND", "new").body()).contains("LEASE_HELD");
+    client.recoverLease("/cut");
+    assertThat(readText("/cut").matches("old,x+")).isTrue();
+    assertThat(sendRequest("POST", "/cut?op=TRUNCATE&newlength=4", "").statusCode()).isEqualTo(200);
+    sendRequest("POST", "/cut?op=APPEND", "new");
+    assertThat(readText("/cut")).isEqualTo("old,new");
   }
 
   @Test

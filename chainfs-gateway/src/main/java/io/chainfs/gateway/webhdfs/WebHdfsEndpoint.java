@@ -11,6 +11,7 @@ import io.chainfs.transport.PeerIdentity;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -106,8 +107,9 @@ public final class WebHdfsEndpoint {
       case "GET CHECKACCESS" -> queries.checkAccess(user);
       case "GET GETSERVERDEFAULTS" -> queries.sendServerDefaults();
       case "GET GETTRASHROOT" -> exchange.sendJson("Path", ChainFsTrash.ROOT_PATH);
-      // The trash empties itself, and no token is needed.
-      case "GET GETTRASHROOTS" -> exchange.sendJson("Paths", List.of());
+      case "GET GETTRASHROOTS" ->
+          exchange.sendJson(
+              "Paths", List.of(Map.of("path", ChainFsTrash.ROOT_PATH, "isdir", true)));
       case "GET GETDELEGATIONTOKEN" -> exchange.sendJson("Token", NullNode.getInstance());
       case "GET GETSTATUS" -> queries.sendCapacity();
       case "GET GETHOMEDIRECTORY" -> exchange.sendJson("Path", "/user/" + user.name());

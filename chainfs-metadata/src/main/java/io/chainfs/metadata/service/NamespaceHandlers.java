@@ -99,6 +99,7 @@ final class NamespaceHandlers {
         NamespaceMethods.LIST_TRASH,
         NamespaceMethods.RESTORE_TRASH,
         NamespaceMethods.PURGE_TRASH,
+        NamespaceMethods.PURGE_OWN_TRASH,
         NamespaceMethods.LIST_DIRECTORY,
         NamespaceMethods.LOCATE_BLOCKS);
   }
@@ -190,7 +191,12 @@ final class NamespaceHandlers {
                     createCommand(peer, request.getCall())
                         .setConcat(request.toBuilder().clearCall()))
                 .thenApply(result -> Empty.getDefaultInstance()));
-    registerHandler(NamespaceMethods.PURGE_TRASH, this::purgeTrash);
+    registerHandler(
+        NamespaceMethods.PURGE_TRASH,
+        (peer, request) -> purgeTrash(peer, request, /* ownOnly= */ false));
+    registerHandler(
+        NamespaceMethods.PURGE_OWN_TRASH,
+        (peer, request) -> purgeTrash(peer, request, /* ownOnly= */ true));
     registerQueryHandlers();
   }
 
@@ -380,10 +386,13 @@ final class NamespaceHandlers {
   }
 
   private CompletableFuture<PurgeTrashResponse> purgeTrash(
-      PeerIdentity peer, PurgeTrashRequest request) {
-    return proposeBulkCommand(
-            createCommand(peer, request.getCall()).setPurgeTrash(request.getSelection()))
-        .thenApply(CommandResult::getPurge);
+      PeerIdentity peer, PurgeTrashRequest request, boolean ownOnly) {
+    Command.Builder command =
+        createCommand(peer, request.getCall()).setPurgeTrash(request.getSelection());
+    if (ownOnly) {
+      command.getCallerBuilder().setRestricted(true);
+    }
+    return proposeBulkCommand(command).thenApply(CommandResult::getPurge);
   }
 
   private CompletableFuture<Empty> renamePath(PeerIdentity peer, RenameRequest request) {

@@ -98,6 +98,20 @@ class QuotaTest {
   }
 
   @Test
+  void featureLevel2EndsTheSecondBlockAtTheQuotaAndChargesARestore() {
+    StateFixture released = new StateFixture(2);
+    released.createClosedFile("/batch/deleted", 4000);
+    released.applyCommand(Commands.setQuota("/batch", 5000, 10));
+    released.applyCommand(Commands.moveToTrash("/batch/deleted"));
+    OpenWriterResponse writer = released.createCommittedFile("/batch/output", 10);
+    assertThat(released.addBlock(writer.getHandle(), 1).getCapacity()).isEqualTo(5000 - 4096);
+
+    released.applyCommand(Commands.sealAndClose(writer, 4096));
+    released.assertRefused(
+        Commands.restoreFromTrash("/batch/deleted", 0, "/batch/deleted"), QUOTA_EXCEEDED);
+  }
+
+  @Test
   void entryQuotaCountsMissingParentsButNotReplacements() {
     fixture.assertRefused(Commands.createFile("/batch/a/b/file"), QUOTA_EXCEEDED);
     fixture.createClosedFile("/batch/a/file", 1);

@@ -219,8 +219,15 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<PurgeTrashResponse> purgeTrash(TrashSelection selection) {
+    return purgeTrash(selection, /* ownOnly= */ false);
+  }
+
+  public CompletableFuture<PurgeTrashResponse> purgeTrash(
+      TrashSelection selection, boolean ownOnly) {
     PurgeTrashRequest.Builder request = PurgeTrashRequest.newBuilder().setSelection(selection);
-    return mutate(NamespaceMethods.PURGE_TRASH, call -> request.setCall(call).build());
+    return mutate(
+        ownOnly ? NamespaceMethods.PURGE_OWN_TRASH : NamespaceMethods.PURGE_TRASH,
+        call -> request.setCall(call).build());
   }
 
   public CompletableFuture<DirectoryUsage> getUsage(String path) {
