@@ -14,6 +14,7 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.health.RegistrationWait;
+import io.chainfs.metadata.leader.health.SuspicionCheck;
 import io.chainfs.metadata.leader.lease.DeletedBlockFencer;
 import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
@@ -32,6 +33,7 @@ import io.chainfs.metadata.service.Leader;
 import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.EarlySuspicion;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
@@ -47,6 +49,7 @@ final class ClusterLeader implements Leader {
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final ChainPlanner planner;
+  private final SuspicionCheck suspicions;
   private final RecoveryContext recoveryContext;
   private final LeaseMonitor leases;
   private final LeaseRecoveryService recoveries;
@@ -64,6 +67,7 @@ final class ClusterLeader implements Leader {
     NodeSelector selector = new NodeSelector(runtime.getRandom(), registry);
     LinkGraph graph = new LinkGraph(runtime, registry, liveness);
     planner = new ChainPlanner(runtime, registry, liveness, graph, selector, settings);
+    suspicions = new SuspicionCheck(runtime, registry, liveness);
     recoveryContext =
         new RecoveryContext(
             runtime, registry, liveness, nodeClient, planner, new PeerProber(runtime, registry));
@@ -93,10 +97,15 @@ final class ClusterLeader implements Leader {
       @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
       throws ChainFsException {
     List<Node> chain = planner.choosePipeline(block, blockSize, request);
-    if (block != null) {
+    if (block != null && !chain.isEmpty()) {
       recoveryLog.recordAllocation(block, request);
     }
     return chain.stream().map(Node::getStorageId).toList();
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> listSilentMembers(EarlySuspicion suspicion) {
+    return suspicions.listSilentMembers(suspicion);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.chainfs.metadata.state.StateListener;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.EarlySuspicion;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
@@ -26,7 +27,8 @@ public interface Leader extends StateListener {
 
   /**
    * Returns the storage IDs of three nodes on distinct hosts, in chain order. A node that holds a
-   * valid replica of the block becomes a survivor; any other gets a new replica.
+   * valid replica of the block becomes a survivor; any other gets a new replica. The list is empty
+   * if no other node can replace an early suspect.
    *
    * @param block the open block, or null for a new one
    * @param request the default instance for the first pipeline of a create or append
@@ -35,6 +37,11 @@ public interface Leader extends StateListener {
   List<Long> choosePipeline(
       @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
       throws ChainFsException;
+
+  /** Returns the members to replace, or none if a probe refutes the suspicion. */
+  default CompletableFuture<List<Long>> listSilentMembers(EarlySuspicion suspicion) {
+    return CompletableFuture.completedFuture(suspicion.getStorageIdsList());
+  }
 
   /** Completes once the storage nodes that this leader can expect have reported to it. */
   default CompletableFuture<Void> awaitStorageNodes() {

@@ -27,6 +27,7 @@ import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.ConcatRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.EarlySuspicion;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
@@ -137,7 +138,7 @@ final class NamespaceHandlers {
             openWriter(createCommand(peer, request.getCall()).setResume(planAppend(request))));
     registerHandler(
         NamespaceMethods.ALLOCATE_PIPELINE,
-        (peer, request) -> nodesReady.thenCompose(ready -> allocatePipeline(peer, request)));
+        (peer, request) -> nodesReady.thenCompose(ready -> checkSuspicion(peer, request)));
     registerHandler(NamespaceMethods.RECORD_VISIBLE_LENGTH, this::recordVisibleLength);
     registerHandler(NamespaceMethods.DELETE, this::deletePath);
     registerHandler(
@@ -331,12 +332,36 @@ final class NamespaceHandlers {
             });
   }
 
+  private CompletableFuture<Pipeline> checkSuspicion(
+      PeerIdentity peer, AllocatePipelineRequest request) {
+    if (request.getEarly().getStorageIdsCount() == 0) {
+      return allocatePipeline(peer, request);
+    }
+    return leader
+        .listSilentMembers(request.getEarly())
+        .thenCompose(
+            silentIds ->
+                silentIds.isEmpty()
+                    ? declineSuspicion()
+                    : allocatePipeline(
+                        peer,
+                        request.toBuilder()
+                            .addAllSuspectStorageIds(silentIds.subList(1, silentIds.size()))
+                            .setEarly(EarlySuspicion.newBuilder().addAllStorageIds(silentIds))
+                            .build()));
+  }
+
+  private static CompletableFuture<Pipeline> declineSuspicion() {
+    return CompletableFuture.completedFuture(Pipeline.getDefaultInstance());
+  }
+
   private CompletableFuture<Pipeline> allocatePipeline(
       PeerIdentity peer, AllocatePipelineRequest request) {
     Command.Builder command = createCommand(peer, request.getCall());
     AllocatePipelineCommand.Builder allocate =
         AllocatePipelineCommand.newBuilder()
-            .setRequest(request.toBuilder().clearCall().clearCause().clearSpareStorageIds());
+            .setRequest(
+                request.toBuilder().clearCall().clearCause().clearSpareStorageIds().clearEarly());
     try {
       OpenFile file = state.requireLease(command.getCaller(), request.getHandle());
       BlockRecord block = state.findOpenBlock(file, request.getBlockIndex());
@@ -344,7 +369,9 @@ final class NamespaceHandlers {
           block != null
               ? block.getCapacity()
               : Limits.resolveCapacity(request.getCapacity(), state.getBlockSize(file));
-      allocate.addAllStorageIds(leader.choosePipeline(block, capacity, request));
+      if (!request.hasEarly() || !state.needsCopy(file, request)) {
+        allocate.addAllStorageIds(leader.choosePipeline(block, capacity, request));
+      }
     } catch (ChainFsException e) {
       if (e.getCode() == LEASE_LOST) {
         // The loss is permanent, so it needs no log entry. The barrier stops a deposed leader,
@@ -354,6 +381,9 @@ final class NamespaceHandlers {
             .thenCompose(confirmed -> CompletableFuture.failedFuture(e));
       }
       allocate.setPlacementError(e.toResponse());
+    }
+    if (request.hasEarly() && allocate.getStorageIdsCount() == 0) {
+      return declineSuspicion();
     }
     return context
         .propose(command.setAllocatePipeline(allocate).build(), RequestClass.RECOVERY)

@@ -24,6 +24,7 @@ import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.VersionRange;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.Collection;
@@ -174,6 +175,11 @@ public final class MetadataState implements StateView {
 
   public @Nullable BlockRecord findOpenBlock(OpenFile file, int blockIndex) {
     return OpenBlocks.load(tables, file).findBlock(blockIndex);
+  }
+
+  /** Returns whether a new member of the requested pipeline would have to copy acked bytes. */
+  public boolean needsCopy(OpenFile file, AllocatePipelineRequest request) {
+    return request.getAckedLength() > 0 && !OpenBlocks.load(tables, file).canContinue(request);
   }
 
   /** Returns the file whose live lease the caller holds. */

@@ -34,7 +34,8 @@ class ClusterRestartScenarioTest extends Scenario {
     Set<CallId> allocations = new HashSet<>();
     network.addInterceptor(
         frame -> {
-          if (frame.isSuccessfulResponse(NamespaceMethods.ALLOCATE_PIPELINE)) {
+          if (frame.isSuccessfulResponse(NamespaceMethods.ALLOCATE_PIPELINE)
+              && frame.parseResponse(NamespaceMethods.ALLOCATE_PIPELINE).getStamp() != 0) {
             allocations.add(frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE).getCall());
           }
         });

@@ -152,9 +152,10 @@ class ContinuationScenarioTest extends Scenario {
     chain.get(1).pause();
     chain.get(2).pause();
 
-    simulation.runUntil(file.startFlush(50)::isDone, Duration.ofMillis(350));
+    simulation.runUntil(file.startFlush(50)::isDone, Duration.ofMillis(80));
 
     assertThat(file.locateChain()).contains(chain.get(0));
+    assertThat(recoveries).singleElement().matches(recovery -> recovery.attemptCount() == 1);
   }
 
   @Test

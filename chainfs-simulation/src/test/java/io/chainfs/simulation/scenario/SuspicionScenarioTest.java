@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.client.ClientMetrics;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.WriterStatistics;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -19,19 +21,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SuspicionScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void frozenMemberStallsAFlushForUnder80Milliseconds(int memberIndex) {
+  void frozenMemberStallsAFlushForUnder40Milliseconds(int memberIndex) {
     file.writeAndFlush(40_000);
     StorageHost frozen = file.locateChain().get(memberIndex);
     frozen.pause();
 
-    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofMillis(80));
+    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofMillis(40));
 
     assertThat(file.locateChain()).doesNotContain(frozen);
     assertThat(getMetrics().recoveryCount()).isOne();
     assertThat(getMetrics().flushLatency().getCount()).isEqualTo(2);
-    assertThat(getMetrics().flushLatency().getPercentile(50)).isLessThan(Duration.ofMillis(30));
+    assertThat(getMetrics().flushLatency().getPercentile(50)).isLessThan(Duration.ofMillis(15));
     assertThat(getMetrics().flushLatency().getPercentile(99))
-        .isBetween(Duration.ofMillis(30), Duration.ofMillis(90));
+        .isBetween(Duration.ofMillis(15), Duration.ofMillis(45));
     file.closeAndVerify();
   }
 
@@ -52,6 +54,59 @@ class SuspicionScenarioTest extends Scenario {
     assertThat(file.locateChain()).isEqualTo(chain);
     assertThat(getMetrics().recoveryCount()).isZero();
     assertThat(getMetrics().wastedReplacementCount()).isOne();
+    file.closeAndVerify();
+  }
+
+  @Test
+  void memberThatAnswersTheLeaderCostsNoAllocation() {
+    file.writeAndFlush(40_000);
+    List<StorageHost> chain = file.locateChain();
+    List<Pipeline> responses = new ArrayList<>();
+    network.addInterceptor(
+        frame -> {
+          if (frame.isSuccessfulResponse(NamespaceMethods.ALLOCATE_PIPELINE)) {
+            responses.add(frame.parseResponse(NamespaceMethods.ALLOCATE_PIPELINE));
+          }
+        });
+    network.setDelay(chain.get(0).getName(), chain.get(1).getName(), Duration.ofMillis(300));
+
+    file.writeAndFlush(300);
+
+    assertThat(responses).hasSizeBetween(1, 4).allMatch(pipeline -> pipeline.getStamp() == 0);
+    assertThat(file.locateChain()).isEqualTo(chain);
+    file.closeAndVerify();
+  }
+
+  @Test
+  void oldChainThatAcksBeforeTheNewOneIsKept() {
+    file.writeAndFlush(40_000);
+    List<StorageHost> chain = file.locateChain();
+    List<String> names = chain.stream().map(StorageHost::getName).toList();
+    chain.get(2).pause();
+    CompletableFuture<Long> flush = file.startFlush(300);
+    SimulatedFrame newAck =
+        holdNextFrame(
+            frame -> frame.getType() == FrameType.ACK && !names.contains(frame.getSource()));
+
+    chain.get(2).resume();
+    simulation.runUntil(flush::isDone, Duration.ofMillis(10));
+    newAck.release();
+    file.writeAndFlush(300);
+
+    assertThat(file.locateChain()).isEqualTo(chain);
+    assertThat(getMetrics().recoveryCount()).isZero();
+    assertThat(getMetrics().wastedReplacementCount()).isOne();
+    file.closeAndVerify();
+  }
+
+  @Test
+  void firstFlushOnAFrozenMemberDoesNotWaitForTheFinalTimeout() {
+    interceptOnce(
+        frame -> frame.getType() == FrameType.OPEN_STREAM,
+        frame -> cluster.getHost(frame.getDestination()).pause());
+
+    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofMillis(150));
+
     file.closeAndVerify();
   }
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether the peer of one connection answers, and measures its round trips. It counts timer
  * ticks instead of elapsed time, so a pause of this process is not taken for the peer's silence. A
- * link that has been quiet for the timeout gets a ping, and is silent after another timeout.
+ * link that has been quiet for the timeout gets a ping, and is silent after half as long again.
  */
 final class LinkLiveness {
   /** The connection that is watched. */
@@ -22,15 +22,16 @@ final class LinkLiveness {
     void close();
   }
 
-  private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long MIN_TICK_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long MAX_TICK_NANOS = 4 * MIN_TICK_NANOS;
   private static final long BUSY_PING_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long IDLE_PING_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long MIN_TIMEOUT_NANOS = 2 * TICK_NANOS;
+  private static final long MIN_TIMEOUT_NANOS = 2 * MIN_TICK_NANOS;
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int ROUND_TRIP_FACTOR = 4;
 
   /** Covers the TCP and TLS handshakes. */
-  private static final long FIRST_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long FIRST_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
 
   /** After a partition, TCP's retransmission backoff would keep the link unusable for minutes. */
   private static final long CLOSE_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
@@ -47,8 +48,8 @@ final class LinkLiveness {
   /** Whether the timeout reflects the link's round trip. */
   private boolean calibrated;
 
-  /** The ticks since the last frame, or since the start of the wait for one. */
-  private int quietTickCount;
+  /** The sum of the ticks since the last frame, or since the start of the wait for one. */
+  private long quietTickNanos;
 
   private boolean pingPending;
   private long pingNanos;
@@ -67,7 +68,7 @@ final class LinkLiveness {
   void startWatching() {
     if (!ticking && !stopped) {
       ticking = true;
-      quietTickCount = 0;
+      quietTickNanos = 0;
       cancelTimer();
       scheduleTick();
       if (!calibrated) {
@@ -87,7 +88,7 @@ final class LinkLiveness {
   }
 
   void recordFrame() {
-    quietTickCount = 0;
+    quietTickNanos = 0;
     if (silent || !answered) {
       silent = false;
       answered = true;
@@ -152,7 +153,8 @@ final class LinkLiveness {
   }
 
   private void runTick() {
-    long quietNanos = quietTickCount++ * TICK_NANOS;
+    long quietNanos = quietTickNanos;
+    quietTickNanos += getTickNanos();
     boolean quiet = quietNanos >= timeoutNanos;
     if (quiet && !pingPending && !link.isAwaitingAck()) {
       ticking = false;
@@ -166,7 +168,7 @@ final class LinkLiveness {
       }
     } else if (quietNanos >= CLOSE_TIMEOUT_NANOS) {
       link.close();
-    } else if (!silent && quietNanos >= (calibrated ? 2 * timeoutNanos : FIRST_TIMEOUT_NANOS)) {
+    } else if (!silent && quietNanos >= (calibrated ? timeoutNanos * 3 / 2 : FIRST_TIMEOUT_NANOS)) {
       silent = true;
       link.onLivenessChanged();
     }
@@ -176,10 +178,14 @@ final class LinkLiveness {
     return Math.min(MAX_TIMEOUT_NANOS, ROUND_TRIP_FACTOR * sampleNanos);
   }
 
+  private long getTickNanos() {
+    return Math.min(MAX_TICK_NANOS, timeoutNanos / MIN_TIMEOUT_NANOS * MIN_TICK_NANOS);
+  }
+
   /** Ticks fall on multiples of their interval, so all links of a loop share one wake-up. */
   private void scheduleTick() {
-    long delayNanos =
-        TICK_NANOS * 3 / 2 - Math.floorMod(loop.nanoTime() + TICK_NANOS / 2, TICK_NANOS);
+    long tickNanos = getTickNanos();
+    long delayNanos = tickNanos * 3 / 2 - Math.floorMod(loop.nanoTime() + tickNanos / 2, tickNanos);
     timer = loop.schedule(Duration.ofNanos(delayNanos), tickTask);
   }
 

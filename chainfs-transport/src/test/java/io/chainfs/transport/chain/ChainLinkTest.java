@@ -60,7 +60,7 @@ class ChainLinkTest {
   @Test
   void pausedPeerIsSilentUntilItResumes() {
     head.pause();
-    simulation.runFor(Duration.ofMillis(55));
+    simulation.runFor(Duration.ofMillis(25));
     assertThat(silenceChanges).containsExactly(true);
 
     head.resume();
@@ -75,7 +75,7 @@ class ChainLinkTest {
     writer.pause();
     simulation.runFor(Duration.ofSeconds(20));
     writer.resume();
-    simulation.schedule(Duration.ofMillis(10), head::resume);
+    simulation.schedule(Duration.ofMillis(2), head::resume);
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(silenceChanges).isEmpty();
@@ -89,7 +89,7 @@ class ChainLinkTest {
     simulation.runFor(Duration.ofMillis(5));
 
     head.pause();
-    simulation.runFor(Duration.ofMillis(55));
+    simulation.runFor(Duration.ofMillis(25));
 
     assertThat(silenceChanges).containsExactly(true, false, true);
   }

@@ -2,7 +2,6 @@ package io.chainfs.client.internal.write;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.protocol.AckFrames;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.BlockCommit;
@@ -44,13 +43,11 @@ final class BlockWriter {
   private final FailureHistory failures;
   private final NextPipeline next;
   private final SuspicionTimeout timeout;
+  private final ChainReplacement replacement;
   private State state = State.ALLOCATING;
 
   /** The current or last stream; null until the block is allocated. */
   private @Nullable PipelineStream stream;
-
-  /** The stream of the next pipeline, while a planned move waits for it to open. */
-  private @Nullable PipelineStream nextStream;
 
   private Pipeline committed = Pipeline.getDefaultInstance();
 
@@ -84,9 +81,11 @@ final class BlockWriter {
             context,
             file,
             failures,
+            timeout,
             request ->
                 request.setBlockIndex(range.getBlockIndex()).setAckedLength(getAckedBlockBytes()),
             initialPipeline);
+    replacement = new ChainReplacement(context, next, timeout, this::createStream);
   }
 
   BlockRange getRange() {
@@ -138,9 +137,7 @@ final class BlockWriter {
     if (stream != null) {
       stream.markDelayed();
     }
-    if (nextStream != null) {
-      nextStream.markDelayed();
-    }
+    replacement.markDelayed();
   }
 
   void abort() {
@@ -161,14 +158,9 @@ final class BlockWriter {
     } else if (state == State.ALLOCATING) {
       openStream();
     } else {
-      sendPackets(length, lengthFinal);
-      if (next.hasPipeline()) {
-        timeout.recordReplacement(
-            getStream().getPipeline(), next.getPipeline(), getAckedBlockBytes());
-      }
-      ChainFault fault = getStream().findFault(timeout.getNanos(getAckedBlockBytes()));
-      if (fault != null || next.hasPipeline()) {
-        handleFault(fault);
+      handleFault(getStream().findFault(timeout.getEarlyNanos(), timeout.getFinalNanos()));
+      if (state == State.OPENING || state == State.STREAMING) {
+        sendPackets(length, lengthFinal);
       }
       // An allocation supersedes the uncommitted pipeline, unless the leader refuses it.
       if (state == State.OPENING && next.getState() != NextPipeline.State.ALLOCATING) {
@@ -209,12 +201,8 @@ final class BlockWriter {
                   .formatted(previousBlockId, committed.getBlockId())));
       return;
     }
-    if (stream != null) {
-      timeout.recordReplacement(stream.getPipeline(), pipeline, getAckedBlockBytes());
-    }
-    stream = nextStream == null ? createStream(pipeline) : nextStream;
+    stream = replacement.takeStream(pipeline);
     stream.setBlockStart(isContinuation(pipeline) ? ackedLength : blockStart);
-    nextStream = null;
     if (recovery != null) {
       recovery.startAttempt(context.loop().nanoTime());
     }
@@ -227,14 +215,10 @@ final class BlockWriter {
   }
 
   private void sendPackets(long length, boolean lengthFinal) {
-    PipelineStream current = getStream();
-    if (isNextStreamOpen()) {
-      current.sendPackets(current.getSentLength(), current.getSentLength());
-    } else {
-      current.sendPackets(
-          length,
-          lengthFinal ? length : Math.max(resendLength, range.toBlockLength(demand.syncLength)));
-    }
+    replacement.sendPackets(
+        getStream(),
+        length,
+        lengthFinal ? length : Math.max(resendLength, range.toBlockLength(demand.syncLength)));
   }
 
   private void countAcks(long length) {
@@ -243,6 +227,7 @@ final class BlockWriter {
       return;
     }
     ackedLength = streamLength;
+    replacement.onOldChainProgress();
     failures.clear();
     timeout.recordProgress();
     if (recovery != null) {
@@ -251,62 +236,24 @@ final class BlockWriter {
     }
   }
 
-  /** Allocates a replacement while the chain is suspected, and keeps a chain that answers first. */
-  private void handleFault(@Nullable ChainFault currentFault) {
-    ChainFault fault = currentFault;
-    if (fault == null && (state == State.OPENING || next.getSuspicion().isPlanned())) {
-      fault = next.getSuspicion();
-    }
-    if (fault == null) {
-      discardReplacement(/* failed= */ false);
-    } else if (fault.kind() == ChainFault.Kind.FAILED
-        || (state == State.OPENING && next.hasPipeline())) {
+  private void handleFault(@Nullable ChainFault fault) {
+    if (fault != null && fault.kind() == ChainFault.Kind.FAILED) {
       leaveChain(fault);
-    } else if (!next.hasPipeline()) {
-      requestReplacement(fault);
-    } else if (!fault.isAvoidedBy(next.getPipeline())) {
-      discardReplacement(/* failed= */ false);
-    } else if (fault.isPlanned() && isContinuation(next.getPipeline())) {
-      prepareMove(fault);
-    } else {
-      leaveChain(fault);
-    }
-  }
-
-  private void requestReplacement(ChainFault fault) {
-    if (next.getState() == NextPipeline.State.IDLE
-        && !(fault.isPlanned() && state == State.OPENING)) {
-      if (!fault.isPlanned()) {
-        startRecovery(fault);
+    } else if (next.hasPipeline() && state == State.OPENING) {
+      leaveChain(fault == null ? next.getSuspicion() : fault);
+    } else if (next.hasPipeline()) {
+      ChainFault cause = replacement.advance(getStream(), fault);
+      if (cause != null) {
+        leaveChain(cause);
+      } else if (replacement.hasStream()) {
+        enterPhase(RecoveryTimeline.Phase.COPY);
       }
-      next.requestReplacement(fault);
+    } else if (fault != null
+        && !(fault.isPlanned() && state == State.OPENING)
+        && next.requestReplacement(fault)
+        && !fault.isPlanned()) {
+      startRecovery(fault);
     }
-  }
-
-  /** Flushes use the old chain until the new one is open. The move follows their last ack. */
-  private void prepareMove(ChainFault request) {
-    if (nextStream == null) {
-      nextStream = createStream(next.getPipeline());
-    }
-    ChainFault fault = nextStream.findFault(timeout.getNanos(0));
-    if (fault != null && !fault.isPlanned()) {
-      context.suspects().addFault(fault);
-      discardReplacement(/* failed= */ true);
-    } else if (isNextStreamOpen() && ackedLength == getStream().getSentLength()) {
-      leaveChain(request);
-    }
-  }
-
-  private boolean isNextStreamOpen() {
-    return nextStream != null && nextStream.getAckedLength() != AckFrames.NOT_ACKED;
-  }
-
-  private void discardReplacement(boolean failed) {
-    if (!next.getSuspicion().isPlanned()) {
-      timeout.recordSuspicion();
-    }
-    endNextStream();
-    next.discardPipeline(failed);
   }
 
   private void leaveChain(ChainFault fault) {
@@ -314,9 +261,7 @@ final class BlockWriter {
     getStream().end(ChainFrames.ABORT);
     resendLength = Math.max(resendLength, getStream().getSentLength());
     afterFailure |= !fault.isPlanned();
-    if (state == State.STREAMING && !fault.isPlanned() && fault.kind() != ChainFault.Kind.FAILED) {
-      timeout.recordSuspicion();
-    }
+    timeout.recordChange(fault);
     context.suspects().addFault(fault);
     failures.addFailure(new ChainFsException(fault.code(), fault.describeCause()));
     next.onChainEnded();
@@ -368,7 +313,6 @@ final class BlockWriter {
         committed = getStream().getPipeline();
         blockStart = getStream().getBlockStart();
         afterFailure = false;
-        timeout.recordCommit();
         context.suspects().removeMembers(committed);
         countAcks(range.toBlockLength(demand.sendLength));
       }
@@ -380,7 +324,7 @@ final class BlockWriter {
         && (error.getCode() == ErrorCode.STALE_STAMP
             || error.getCode() == ErrorCode.STALE_REPLICA)) {
       getStream().onFailure(-1, error);
-      leaveChain(requireNonNull(getStream().findFault(0)));
+      leaveChain(requireNonNull(getStream().findFault(0, 0)));
     } else {
       file.fail(error);
     }
@@ -388,16 +332,9 @@ final class BlockWriter {
 
   private void endPipelines(int finalPacketFlags) {
     next.cancel();
-    endNextStream();
+    replacement.endStream();
     if (stream != null) {
       stream.end(finalPacketFlags);
-    }
-  }
-
-  private void endNextStream() {
-    if (nextStream != null) {
-      nextStream.end(ChainFrames.ABORT);
-      nextStream = null;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.chainfs.client.internal.write;
 
+import io.chainfs.protocol.message.EarlySuspicion;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
@@ -12,8 +13,15 @@ import org.jspecify.annotations.Nullable;
  * A reason to leave a chain.
  *
  * @param memberMask bit {@code i} is set if member {@code i} should be replaced; may be 0
+ * @param earlyWaitNanos the wait for an ack, if it is below the final timeout; otherwise 0
  */
-record ChainFault(Kind kind, Pipeline pipeline, int memberMask, ErrorCode code, String reason) {
+record ChainFault(
+    Kind kind,
+    Pipeline pipeline,
+    int memberMask,
+    ErrorCode code,
+    String reason,
+    long earlyWaitNanos) {
   enum Kind {
     /** The stream has ended. With every other kind, the chain may still answer. */
     FAILED,
@@ -23,6 +31,28 @@ record ChainFault(Kind kind, Pipeline pipeline, int memberMask, ErrorCode code, 
     STALLED,
     /** Members ask to be replaced. */
     LEAVING
+  }
+
+  ChainFault(Kind kind, Pipeline pipeline, int memberMask, ErrorCode code, String reason) {
+    this(kind, pipeline, memberMask, code, reason, 0);
+  }
+
+  ChainFault toEarly(long waitNanos) {
+    return new ChainFault(kind, pipeline, memberMask, code, reason, waitNanos);
+  }
+
+  boolean isEarly() {
+    return earlyWaitNanos > 0;
+  }
+
+  EarlySuspicion describeEarly() {
+    EarlySuspicion.Builder early = EarlySuspicion.newBuilder().setWaitMicros(earlyWaitNanos / 1000);
+    for (int index = Integer.numberOfTrailingZeros(memberMask);
+        kind == Kind.SILENT && index < pipeline.getMembersCount();
+        index++) {
+      early.addStorageIds(pipeline.getMembers(index).getStorageId());
+    }
+    return early.build();
   }
 
   boolean isPlanned() {

@@ -21,7 +21,7 @@ final class ChainMonitor {
   private static final long MAX_OVERLOAD_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** A link has been quiet for at least this long when it is reported as silent. */
-  private static final long SILENCE_DETECTION_NANOS = Duration.ofMillis(40).toNanos();
+  private static final long SILENCE_DETECTION_NANOS = Duration.ofMillis(15).toNanos();
 
   /** A waiting member reports its disk time this late, so until then any other looks slower. */
   private static final long DISK_REPORT_AGE_NANOS = Duration.ofMillis(100).toNanos();
@@ -89,13 +89,32 @@ final class ChainMonitor {
    *     under overload
    */
   @Nullable ChainFault findSuspicion(
+      long earlyNanos,
+      long finalNanos,
+      int silentMemberIndex,
+      boolean copying,
+      IntToLongFunction diskNanos,
+      IntToLongFunction queueNanos) {
+    long overloadNanos = computeOverloadNanos(queueNanos, silentMemberIndex >= 0);
+    ChainFault fault =
+        findCause(finalNanos + overloadNanos, silentMemberIndex, copying, diskNanos, queueNanos);
+    if (fault != null || earlyNanos >= finalNanos) {
+      return fault;
+    }
+    // The leader's probe tells silence from overload.
+    long timeoutNanos = earlyNanos + (silentMemberIndex >= 0 ? 0 : overloadNanos);
+    fault = findCause(timeoutNanos, silentMemberIndex, copying, diskNanos, queueNanos);
+    return fault == null ? null : fault.toEarly(getWaitNanos());
+  }
+
+  private @Nullable ChainFault findCause(
       long timeoutNanos,
       int silentMemberIndex,
       boolean copying,
       IntToLongFunction diskNanos,
       IntToLongFunction queueNanos) {
     long waitNanos = getWaitNanos();
-    if (waitNanos < timeoutNanos + computeOverloadNanos(queueNanos, silentMemberIndex >= 0)) {
+    if (waitNanos < timeoutNanos) {
       return null;
     }
     if (silentMemberIndex >= 0) {

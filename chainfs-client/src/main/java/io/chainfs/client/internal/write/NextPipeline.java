@@ -31,6 +31,7 @@ final class NextPipeline {
   private final WriteContext context;
   private final BlockSequence file;
   private final FailureHistory failures;
+  private final SuspicionTimeout timeout;
   private final Consumer<AllocatePipelineRequest.Builder> blockDescriber;
 
   private State state;
@@ -42,6 +43,9 @@ final class NextPipeline {
   /** Those of the last pipeline that was taken, whose members are connected to them. */
   private List<Long> spareStorageIds = List.of();
 
+  /** Before this time, a replacement that the leader cannot decline is not repeated. */
+  private long retryNanos;
+
   /** Counts the changes of state, so that the results of abandoned steps are ignored. */
   private int transitionCount;
 
@@ -49,11 +53,14 @@ final class NextPipeline {
       WriteContext context,
       BlockSequence file,
       FailureHistory failures,
+      SuspicionTimeout timeout,
       Consumer<AllocatePipelineRequest.Builder> blockDescriber,
       @Nullable Pipeline initialPipeline) {
     this.context = context;
     this.file = file;
     this.failures = failures;
+    this.timeout = timeout;
+    retryNanos = context.loop().nanoTime();
     this.blockDescriber = blockDescriber;
     state = initialPipeline == null ? State.IDLE : State.ALLOCATED;
     pipeline = initialPipeline == null ? Pipeline.getDefaultInstance() : initialPipeline;
@@ -81,31 +88,39 @@ final class NextPipeline {
     if (backoffMillis == 0) {
       allocatePipeline();
     } else {
-      runAfterDelay(backoffMillis, this::allocatePipeline);
+      runStep(
+          State.DELAYED,
+          context.loop().sleep(addJitter(backoffMillis)),
+          (elapsed, error) -> allocatePipeline());
     }
   }
 
-  /** Starts an allocation beside a running chain. */
-  void requestReplacement(ChainFault newSuspicion) {
-    suspicion = newSuspicion;
-    allocatePipeline();
+  /** Starts an allocation beside a running chain, if one is due. Returns whether it did. */
+  boolean requestReplacement(ChainFault newSuspicion) {
+    boolean due =
+        state == State.IDLE
+            && (newSuspicion.isEarly() || context.loop().nanoTime() - retryNanos >= 0);
+    if (due) {
+      suspicion = newSuspicion;
+      allocatePipeline();
+    }
+    return due;
   }
 
-  /** An allocation in progress continues, but a delay between replacements ends. */
+  /** An allocation in progress continues. */
   void onChainEnded() {
     suspicion = null;
-    if (state == State.DELAYED) {
-      cancel();
-    }
   }
 
   /**
    * Abandons the replacement. The next one is delayed if this one has failed or changes nothing.
    */
   void discardPipeline(boolean failed) {
-    boolean useful = !failed && getSuspicion().isAvoidedBy(pipeline);
     context.statistics().recordWastedReplacement();
-    runAfterDelay(useful ? 0 : REPLACEMENT_RETRY_MILLIS, this::cancel);
+    if (failed || !getSuspicion().isAvoidedBy(pipeline)) {
+      delayReplacement();
+    }
+    cancel();
   }
 
   Pipeline takePipeline() {
@@ -130,6 +145,9 @@ final class NextPipeline {
             .setMayContinue(
                 context.options().continuations()
                     && (!file.getDemand().bulk || (suspicion != null && suspicion.isPlanned())));
+    if (suspicion != null && suspicion.isEarly()) {
+      request.setEarly(suspicion.describeEarly());
+    }
     blockDescriber.accept(request);
     context.suspects().fillRequest(request, suspicion);
     runStep(
@@ -141,24 +159,29 @@ final class NextPipeline {
                 call -> request.setCall(call).build(),
                 context.options().writeTimeout()),
         (allocated, error) -> {
-          if (error == null) {
+          if (error == null && allocated.getStamp() != 0) {
             pipeline = allocated;
             enterState(State.ALLOCATED);
-          } else {
-            failures.addFailure(ChainFsException.from(error));
-            if (suspicion == null) {
-              cancel();
-            } else {
-              runAfterDelay(REPLACEMENT_RETRY_MILLIS, this::cancel);
-            }
+            return;
           }
+          if (error != null) {
+            failures.addFailure(ChainFsException.from(error));
+          }
+          delayReplacement();
+          cancel();
         });
   }
 
-  private void runAfterDelay(int maxMillis, Runnable task) {
-    Duration delay =
-        Duration.ofMillis(context.loop().getRandom().nextInt(maxMillis / 2, maxMillis + 1));
-    runStep(State.DELAYED, context.loop().sleep(delay), (elapsed, error) -> task.run());
+  private void delayReplacement() {
+    if (suspicion != null && suspicion.isEarly()) {
+      timeout.recordDeclined(suspicion);
+    } else if (suspicion != null) {
+      retryNanos = context.loop().nanoTime() + addJitter(REPLACEMENT_RETRY_MILLIS).toNanos();
+    }
+  }
+
+  private Duration addJitter(int maxMillis) {
+    return Duration.ofMillis(context.loop().getRandom().nextInt(maxMillis / 2, maxMillis + 1));
   }
 
   private <T> void runStep(

@@ -20,7 +20,7 @@ final class PipelineStream implements StreamLinks.Listener {
   private static final int STEPS_PER_WINDOW = 4;
 
   /** A silent head sends no acks, so a timer lets the ack timeout expire. */
-  private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofMillis(10);
+  private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofMillis(5);
 
   private final WriteContext context;
   private final BlockSequence file;
@@ -114,12 +114,13 @@ final class PipelineStream implements StreamLinks.Listener {
   }
 
   /** Returns the reason to leave this chain, if any. */
-  @Nullable ChainFault findFault(long timeoutNanos) {
+  @Nullable ChainFault findFault(long earlyNanos, long finalNanos) {
     ChainFault fault = failure;
     if (fault == null && delayed && isAwaitingAck()) {
       fault =
           monitor.findSuspicion(
-              timeoutNanos,
+              earlyNanos,
+              finalNanos,
               links.findSilentMember(),
               (links.getFlags() & AckFrames.COPYING) != 0,
               links::getDiskNanos,

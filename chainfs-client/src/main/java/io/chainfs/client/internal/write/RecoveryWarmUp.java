@@ -24,12 +24,14 @@ public final class RecoveryWarmUp {
             .setError(new ChainFsException(ErrorCode.UNAVAILABLE, "").toResponse())
             .build();
     ChainFault fault =
-        new ChainFault(ChainFault.Kind.SILENT, pipeline, 1 << 1, error.getError().getCode(), "");
+        new ChainFault(ChainFault.Kind.SILENT, pipeline, 1 << 1, error.getError().getCode(), "")
+            .toEarly(1);
     SuspectList suspects = new SuspectList(loop);
     if (!fault.isAvoidedBy(pipeline)) {
       suspects.addFault(fault);
     }
-    suspects.fillRequest(AllocatePipelineRequest.newBuilder(), fault);
+    suspects.fillRequest(
+        AllocatePipelineRequest.newBuilder().setEarly(fault.describeEarly()), fault);
     RecoveryTimeline timeline = new RecoveryTimeline(fault, 0);
     timeline.startAttempt(0);
     timeline.finish(pipeline, 0);

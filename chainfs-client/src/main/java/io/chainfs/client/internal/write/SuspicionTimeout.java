@@ -1,15 +1,15 @@
 package io.chainfs.client.internal.write;
 
-import io.chainfs.protocol.message.Pipeline;
 import java.time.Duration;
 
 /**
- * How long one block's writer waits for a suspected member. A continuation costs one block record,
- * so it follows a short timeout, within a rate limit. Every other change waits much longer.
+ * How long one block's writer waits for a suspected member. After the early timeout it asks the
+ * leader, which may decline. After the final one it requires a new chain.
  */
 final class SuspicionTimeout {
-  private static final int LONG_TIMEOUT_FACTOR = 20;
+  private static final long MIN_FINAL_NANOS = Duration.ofMillis(600).toNanos();
   private static final long NANOS_PER_BACKOFF_MILLI = Duration.ofMillis(4).toNanos();
+  private static final int DECLINED_WAIT_FACTOR = 3;
   private static final int BURST_COUNT = 4;
   private static final long REFILL_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -17,13 +17,10 @@ final class SuspicionTimeout {
   private final WriteDemand demand;
   private final FailureHistory failures;
 
-  /** Whether the current wait has had a replacement that was not worth an early change. */
-  private boolean declined;
+  /** The length of the current wait when the leader last declined a change. */
+  private long declinedWaitNanos;
 
-  /** Until then the chain's members may run cold code or handshakes, which resemble a freeze. */
-  private boolean committed;
-
-  /** The time at which the whole burst is available again. */
+  /** The time at which the whole burst of early changes is available again. */
   private long refillEndNanos;
 
   SuspicionTimeout(WriteContext context, WriteDemand demand, FailureHistory failures) {
@@ -33,40 +30,35 @@ final class SuspicionTimeout {
     refillEndNanos = context.loop().nanoTime();
   }
 
-  /** {@code ackedBytes} is what a rebuild of the block would copy. */
-  long getNanos(long ackedBytes) {
-    boolean early =
+  long getEarlyNanos() {
+    boolean allowed =
         !demand.bulk
-            && committed
-            && !declined
-            && (ackedBytes == 0 || context.options().continuations())
             && refillEndNanos - context.loop().nanoTime() <= (BURST_COUNT - 1) * REFILL_NANOS;
-    return context.options().ackTimeout().toNanos() * (early ? 1 : LONG_TIMEOUT_FACTOR)
-        + failures.getBackoffMillis() * NANOS_PER_BACKOFF_MILLI;
+    return allowed ? computeNanos(DECLINED_WAIT_FACTOR * declinedWaitNanos) : getFinalNanos();
   }
 
-  /** A replacement may need a copy, as below feature level 3, or only reorder the members. */
-  void recordReplacement(Pipeline current, Pipeline replacement, long ackedBytes) {
-    declined =
-        (ackedBytes > 0 && replacement.getContinuedBlockId() == 0)
-            || current.getMembersList().stream()
-                .allMatch(member -> ChainFault.containsNode(replacement.getMembersList(), member));
+  long getFinalNanos() {
+    return computeNanos(MIN_FINAL_NANOS);
   }
 
-  void recordCommit() {
-    committed = true;
+  void recordDeclined(ChainFault fault) {
+    declinedWaitNanos = fault.earlyWaitNanos();
   }
 
   void recordProgress() {
-    declined = false;
+    declinedWaitNanos = 0;
   }
 
-  /** Takes a suspicion of the committed chain, whether or not that was changed. */
-  void recordSuspicion() {
-    long nowNanos = context.loop().nanoTime();
-    refillEndNanos =
-        nowNanos
-            + Math.min(
-                BURST_COUNT * REFILL_NANOS, Math.max(0, refillEndNanos - nowNanos) + REFILL_NANOS);
+  void recordChange(ChainFault fault) {
+    recordProgress();
+    if (fault.isEarly()) {
+      long nowNanos = context.loop().nanoTime();
+      refillEndNanos = nowNanos + Math.max(0, refillEndNanos - nowNanos) + REFILL_NANOS;
+    }
+  }
+
+  private long computeNanos(long minNanos) {
+    return Math.max(minNanos, context.options().ackTimeout().toNanos())
+        + failures.getBackoffMillis() * NANOS_PER_BACKOFF_MILLI;
   }
 }

@@ -22,8 +22,8 @@ public final class WriteSettings {
   public static final Setting<Duration> ACK_TIMEOUT =
       Setting.ofDuration(
               "client.write.ack.timeout",
-              "30ms",
-              "How long a silent member may delay a flush before the writer changes its chain. A change that copies the block waits 20 times as long.")
+              "15ms",
+              "How long a silent member may delay a flush before the writer asks the leader for a new chain. A change that copies the block waits at least 600 ms.")
           .withRange("10ms", "60s");
 
   // "copy" keeps a log at one block record per block size, and its flushed bytes on three machines

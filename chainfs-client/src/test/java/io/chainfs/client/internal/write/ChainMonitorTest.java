@@ -57,6 +57,7 @@ class ChainMonitorTest {
   private ChainFault findSuspicion(int silentMemberIndex, long... diskMillis) {
     return monitor.findSuspicion(
         TimeUnit.MILLISECONDS.toNanos(100),
+        TimeUnit.MILLISECONDS.toNanos(100),
         silentMemberIndex,
         copying,
         index -> TimeUnit.MILLISECONDS.toNanos(diskMillis[index]),

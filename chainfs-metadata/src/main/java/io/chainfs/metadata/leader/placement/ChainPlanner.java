@@ -114,7 +114,7 @@ public final class ChainPlanner {
             .skip(Math.max(0, request.getSuspectStorageIdsCount() - MAX_SUSPECT_COUNT))
             .map(registry::findNode)
             .filter(Objects::nonNull)
-            .filter(node -> !isBehindFailedLink(node, request))
+            .filter(node -> request.hasEarly() || !isBehindFailedLink(node, request))
             .toList();
     if (!request.getCause().isEmpty()) {
       suspects.forEach(liveness::suspectNode);
@@ -132,6 +132,11 @@ public final class ChainPlanner {
           chooseChain(
               constraints,
               new Preference(listSpares(block, request, constraints), request.getBulk()));
+      List<Long> silentIds = request.getEarly().getStorageIdsList();
+      if (chain.stream().anyMatch(node -> silentIds.contains(node.getStorageId()))) {
+        runtime.countEvent(LeaderEvent.SUSPICION_DECLINED);
+        return List.of();
+      }
       // Most first blocks stay nearly empty, so recordSeal charges those.
       if (block == null && request.getBlockIndex() > 0) {
         chain.forEach(node -> node.recordBytes(blockSize));

@@ -10,7 +10,6 @@ import io.chainfs.metadata.state.Tables;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Shards;
-import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.protocol.message.ErrorCode;
 import java.util.ArrayList;
@@ -31,15 +30,6 @@ final class Continuations {
   Continuations(Tables tables, WriterCommands writers) {
     this.tables = tables;
     this.writers = writers;
-  }
-
-  /** No sealed block is empty, and blocks are sealed in order. */
-  boolean isPossible(OpenBlocks open, BlockRecord block, AllocatePipelineRequest request) {
-    return request.getMayContinue()
-        && block.getContinuable()
-        && request.getBlockIndex() == open.firstIndex()
-        && request.getAckedLength() > 0
-        && request.getAckedLength() < block.getCapacity();
   }
 
   /** Skips block IDs to stay on the shards of {@code block}, whose links are already connected. */

@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.Tables;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,16 @@ public record OpenBlocks(
               .formatted(blockIndex, fileId, firstIndex, blocks.size()));
     }
     return block;
+  }
+
+  /** No sealed block is empty, and blocks are sealed in order. */
+  public boolean canContinue(AllocatePipelineRequest request) {
+    return request.getMayContinue()
+        && request.getBlockIndex() == firstIndex
+        && !blocks.isEmpty()
+        && blocks.get(0).getContinuable()
+        && request.getAckedLength() > 0
+        && request.getAckedLength() < blocks.get(0).getCapacity();
   }
 
   int getNextIndex() {

@@ -124,7 +124,7 @@ public final class WriterCommands {
       file = continuations.dropPending(file, open);
     }
     BlockRecord committed = Blocks.dropUncommittedReplicas(block);
-    if (continuations.isPossible(open, block, request)) {
+    if (open.canContinue(request)) {
       blocks.updateBlock(committed);
       return addBlock(
               file,
