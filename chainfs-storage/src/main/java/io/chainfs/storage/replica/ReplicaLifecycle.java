@@ -13,6 +13,7 @@ import io.chainfs.storage.volume.Volume;
 import io.chainfs.storage.volume.VolumeSet;
 import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, restores and deletes the replicas of one shard, and describes them in checkpoints. */
@@ -103,8 +104,7 @@ final class ReplicaLifecycle {
                     () ->
                         index.getPartition(
                             volumes.listVolumes().stream()
-                                .filter(candidate -> !candidate.isFailed())
-                                .findFirst()
+                                .min(Comparator.comparing(Volume::isFailed))
                                 .orElseThrow()));
     log.retainExtents(content.extents);
     ReplicaWriter writer =
