@@ -174,6 +174,20 @@ The number of rules did not fall: two conditions on early heartbeats went, and t
 
 One slow data disk excludes its whole node while a bulk stream uses it. Moving only that stream would need a second kind of request.
 
+## Rare spikes
+
+The test with spikes in 1% of the samples failed after an unrelated change had shifted its random numbers. A model of the rule showed that this was no accident.
+Of 300 runs of ten minutes on 12 nodes, these excluded a healthy node:
+
+| Typical peak; decay per sample; factor | In the first 150 samples | Later |
+|---|---|---|
+| Median; 0.995; 2 (before) | 20 | 9 |
+| At least the mean of the peaks, each bounded by one spike; 0.995; 2 | 10 | 11 |
+| **The same; 0.998; 2** | 6 | 2 |
+| The same; 0.995; 3 | 1 | 2 |
+
+A factor of 3 would delay every exclusion after a common stall. Three spikes within 5 s on a quiet cluster are also what an intermittently slow node looks like.
+
 ## On real processes
 
 One run on a separate 32-core machine, with 40 writers on 8 nodes. Two nodes that paused for 20 ms of every 25 were both excluded; the slowest writer's

@@ -28,11 +28,11 @@ final class OutlierRule<K> {
   /** Bounds how much one stall of the whole cluster raises the threshold. */
   private static final double MAX_WEIGHT = 20;
 
-  /** The threshold rises by this multiple of the median subject's peak sum of weights. */
+  /** The threshold rises by this multiple of a typical subject's peak sum of weights. */
   private static final double NOISE_FACTOR = 2;
 
-  /** Per sample, so that a peak halves in about 35 s. */
-  private static final double PEAK_DECAY = 0.995;
+  /** Per sample, so that a peak halves in about 90 s. */
+  private static final double PEAK_DECAY = 0.998;
 
   private static final long RETENTION_MILLIS = 60_000;
 
@@ -76,7 +76,18 @@ final class OutlierRule<K> {
     }
     medianMicros = (long) getMedian(peers, series -> series.latestMicros);
     toleranceMicros = Math.max(minToleranceMicros, (double) medianMicros);
-    threshold = MIN_THRESHOLD + NOISE_FACTOR * getMedian(peers, series -> series.peakSum);
+    // The median stays 0 until half of the peers have had a spike. The largest peak may be the
+    // subject's.
+    double boundedMean =
+        peers.stream()
+            .mapToDouble(series -> Math.min(MAX_WEIGHT, series.peakSum))
+            .sorted()
+            .limit(peers.size() - 1)
+            .average()
+            .orElseThrow();
+    threshold =
+        MIN_THRESHOLD
+            + NOISE_FACTOR * Math.max(boundedMean, getMedian(peers, series -> series.peakSum));
   }
 
   boolean isOutlier(long delayMicros) {
