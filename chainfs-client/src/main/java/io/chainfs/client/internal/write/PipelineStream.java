@@ -87,6 +87,9 @@ final class PipelineStream implements StreamLinks.Listener {
     if (ended) {
       return;
     }
+    if (bulk != file.getDemand().bulk && ackedLength == sentLength) {
+      changeClass();
+    }
     long length = sendEnd - blockStart;
     long flushLength = flushEnd - blockStart;
     if (!isAwaitingAck()) {
@@ -99,9 +102,6 @@ final class PipelineStream implements StreamLinks.Listener {
       monitor.startWait();
     }
     requestedLength = length;
-    if (bulk != file.getDemand().bulk && ackedLength == sentLength) {
-      changeClass();
-    }
     long endLength = Math.min(length, getSendLimit());
     while (sentLength < endLength) {
       sendPacket(endLength, endLength < length ? endLength : flushLength);
