@@ -1,3 +1,6 @@
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.message.Empty;
+import java.util.Arrays;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Spares;
@@ -69,6 +72,10 @@ final class AllocationBurst {
       return channel.mutate(NamespaceMethods.COMMIT, call -> request.setCall(call).build(), TIMEOUT);
     }
 
+    CompletableFuture<?> pingLeader() {
+      return channel.call(GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), TIMEOUT);
+    }
+
     boolean usesNode(long storageId) {
       return pipeline.getMembersList().stream().anyMatch(member -> member.getStorageId() == storageId);
     }
@@ -86,6 +93,8 @@ final class AllocationBurst {
               writer.network.getEventLoop(), new RpcClient(writer.network), List.of(arguments[0].split(",")));
       writers.add(writer);
     }
+    timeCalls(writers.subList(0, 1), Writer::createFile);
+    timeSingleCalls("new leader", writers.get(0));
     System.out.printf("connect_and_create_ms=%.0f%n", timeCalls(writers, Writer::createFile));
     timeCalls(writers, Writer::commitPipeline);
     for (int round = 0; round < (arguments.length > 1 ? Integer.parseInt(arguments[1]) : 6); round++) {
@@ -106,7 +115,27 @@ final class AllocationBurst {
           "round=%d writers=%d one_commit_ms=%.1f allocate_ms=%.1f commit_ms=%.1f%n",
           round, affected.size(), singleMillis, allocationMillis, commitMillis);
     }
+    timeSingleCalls("after the bursts", writers.get(0));
     System.exit(0);
+  }
+
+  /** Prints medians of calls that each follow 50 ms of idleness. */
+  private static void timeSingleCalls(String label, Writer writer) throws InterruptedException {
+    List<Function<Writer, CompletableFuture<?>>> calls =
+        List.of(
+            Writer::pingLeader,
+            caller -> caller.allocatePipeline(caller.pipeline.getMembers(2).getStorageId()),
+            Writer::commitPipeline);
+    double[][] millis = new double[calls.size()][21];
+    for (int round = 0; round < millis[0].length; round++) {
+      for (int index = 0; index < calls.size(); index++) {
+        Thread.sleep(50);
+        millis[index][round] = timeCalls(List.of(writer), calls.get(index));
+      }
+    }
+    Arrays.stream(millis).forEach(Arrays::sort);
+    System.out.printf(
+        "%s: ping_ms=%.1f allocate_ms=%.1f commit_ms=%.1f%n", label, millis[0][10], millis[1][10], millis[2][10]);
   }
 
   /** Returns the time until the last call has returned, in milliseconds. */
