@@ -11,9 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -25,6 +28,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -49,6 +53,10 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   /** Keeps the database open during reads and writes for which the event loop does not wait. */
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+
+  /** The options of each open snapshot. Closing the database releases them. */
+  private final Set<ReadOptions> openSnapshots =
+      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
 
   private RocksDB database;
   private long digest;
@@ -94,17 +102,17 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    try (Slice upperBound = new Slice(endKey);
-        ReadOptions readOptions = new ReadOptions().setIterateUpperBound(upperBound);
-        RocksIterator iterator = getDatabase().newIterator(readOptions)) {
-      iterator.seek(startKey.length == 0 ? new byte[1] : startKey);
-      while (iterator.isValid() && visitor.visit(iterator.key(), iterator.value())) {
-        iterator.next();
-      }
-      iterator.status();
+    try {
+      scanDatabase(getDatabase(), null, startKey, endKey, visitor);
     } catch (RocksDBException e) {
       throw toUncheckedException(e);
     }
+  }
+
+  @Override
+  public StoreSnapshot createSnapshot() {
+    RocksDB current = database;
+    return new DatabaseSnapshot(current, writeQueue.runBetweenBatches(() -> openSnapshot(current)));
   }
 
   @Override
@@ -249,6 +257,48 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     options.close();
   }
 
+  private static void scanDatabase(
+      RocksDB database,
+      @Nullable Snapshot snapshot,
+      byte[] startKey,
+      byte[] endKey,
+      Visitor visitor)
+      throws RocksDBException {
+    try (Slice upperBound = new Slice(endKey);
+        ReadOptions readOptions =
+            new ReadOptions().setIterateUpperBound(upperBound).setSnapshot(snapshot);
+        RocksIterator iterator = database.newIterator(readOptions)) {
+      iterator.seek(startKey.length == 0 ? new byte[1] : startKey);
+      while (iterator.isValid() && visitor.visit(iterator.key(), iterator.value())) {
+        iterator.next();
+      }
+      iterator.status();
+    }
+  }
+
+  /** Returns null if {@code owner} is closed, or lacks a batch whose write has failed. */
+  private @Nullable ReadOptions openSnapshot(RocksDB owner) {
+    closeLock.readLock().lock();
+    try {
+      if (!owner.isOwningHandle() || failure != null) {
+        return null;
+      }
+      ReadOptions snapshot = new ReadOptions().setSnapshot(owner.getSnapshot());
+      openSnapshots.add(snapshot);
+      return snapshot;
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
+  /** Requires {@code closeLock}. */
+  private void releaseSnapshot(ReadOptions snapshot) {
+    if (openSnapshots.remove(snapshot)) {
+      database.releaseSnapshot(snapshot.snapshot());
+      snapshot.close();
+    }
+  }
+
   private void loadKey(byte[] key) {
     closeLock.readLock().lock();
     try {
@@ -282,6 +332,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     closeLock.writeLock().lock();
     try {
       closed = true;
+      List.copyOf(openSnapshots).forEach(this::releaseSnapshot);
       database.close();
     } finally {
       closeLock.writeLock().unlock();
@@ -323,5 +374,68 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     return error.getStatus() != null && error.getStatus().getCode() == Status.Code.Corruption
         ? new CorruptStateException(message)
         : new IOException(message, error);
+  }
+
+  private interface SnapshotRead<T extends @Nullable Object> {
+    T read(ReadOptions snapshot) throws RocksDBException;
+  }
+
+  private final class DatabaseSnapshot implements StoreSnapshot {
+    private final RocksDB owner;
+    private final CompletableFuture<@Nullable ReadOptions> opened;
+
+    DatabaseSnapshot(RocksDB owner, CompletableFuture<@Nullable ReadOptions> opened) {
+      this.owner = owner;
+      this.opened = opened;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return readSnapshot(snapshot -> owner.get(snapshot, key));
+    }
+
+    @Override
+    public void scan(byte[] startKey, byte[] endKey, Visitor visitor) {
+      readSnapshot(
+          snapshot -> {
+            scanDatabase(owner, snapshot.snapshot(), startKey, endKey, visitor);
+            return true;
+          });
+    }
+
+    @Override
+    public CompletableFuture<Void> loadKeys(List<byte[]> keys) {
+      return RocksDbStore.this.loadKeys(keys);
+    }
+
+    @Override
+    public void release() {
+      opened.thenAccept(
+          snapshot -> {
+            closeLock.readLock().lock();
+            try {
+              if (snapshot != null) {
+                releaseSnapshot(snapshot);
+              }
+            } finally {
+              closeLock.readLock().unlock();
+            }
+          });
+    }
+
+    private <T extends @Nullable Object> T readSnapshot(SnapshotRead<T> read) {
+      ReadOptions snapshot = opened.join();
+      closeLock.readLock().lock();
+      try {
+        if (snapshot == null || !openSnapshots.contains(snapshot)) {
+          throw new ExpiredException();
+        }
+        return read.read(snapshot);
+      } catch (RocksDBException e) {
+        throw toUncheckedException(e);
+      } finally {
+        closeLock.readLock().unlock();
+      }
+    }
   }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,13 @@ final class WriteQueue implements AutoCloseable {
       queuedMutations.put(ByteBuffer.wrap(mutation.key()), mutation);
     }
     lastWrite = CompletableFuture.runAsync(() -> writeBatch(mutations), executor);
+  }
+
+  /** Runs {@code task} between the batches that were added before this call and the later ones. */
+  <T> CompletableFuture<T> runBetweenBatches(Supplier<T> task) {
+    return lastWrite.isDone()
+        ? CompletableFuture.completedFuture(task.get())
+        : CompletableFuture.supplyAsync(task, executor);
   }
 
   /** Returns null if every mutation of the key has been written. */

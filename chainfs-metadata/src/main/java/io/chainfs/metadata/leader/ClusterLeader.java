@@ -12,6 +12,7 @@ import io.chainfs.metadata.leader.health.LivenessMonitor;
 import io.chainfs.metadata.leader.health.MembershipService;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.health.NodeMirror;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.health.RegistrationWait;
 import io.chainfs.metadata.leader.health.SuspicionCheck;
@@ -22,7 +23,6 @@ import io.chainfs.metadata.leader.lease.PeerProber;
 import io.chainfs.metadata.leader.lease.RecoveryContext;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
 import io.chainfs.metadata.leader.placement.NodeSelector;
-import io.chainfs.metadata.leader.repair.ReplicaUpdateSender;
 import io.chainfs.metadata.leader.repair.ReplicationManager;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderMetrics;
@@ -53,17 +53,16 @@ final class ClusterLeader implements Leader {
   private final RecoveryContext recoveryContext;
   private final LeaseMonitor leases;
   private final LeaseRecoveryService recoveries;
-  private final ReplicaUpdateSender updateSender;
   private final ReplicationManager replication;
   private final PipelineRecoveryLog recoveryLog;
 
   ClusterLeader(LeaderContext context, Settings settings, LeaderMetrics metrics) {
     leaseTimeout = settings.get(LeaderSettings.LEASE_TIMEOUT);
     runtime = new LeaderRuntime(context, metrics);
-    registry = new NodeRegistry(runtime);
+    registry = new NodeRegistry(runtime, runtime.getView().getNodes());
     // It is the first listener, so the others see a node's liveness after the change.
     LivenessMonitor liveness = new LivenessMonitor(runtime, registry, settings);
-    NodeClient nodeClient = new NodeClient(runtime, registry, liveness);
+    NodeClient nodeClient = new NodeClient(runtime, registry, liveness::suspectNode);
     NodeSelector selector = new NodeSelector(runtime.getRandom(), registry);
     LinkGraph graph = new LinkGraph(runtime, registry, liveness);
     planner = new ChainPlanner(runtime, registry, liveness, graph, selector, settings);
@@ -73,11 +72,11 @@ final class ClusterLeader implements Leader {
             runtime, registry, liveness, nodeClient, planner, new PeerProber(runtime, registry));
     leases = new LeaseMonitor(runtime, leaseTimeout);
     recoveries = new LeaseRecoveryService(recoveryContext);
-    updateSender = new ReplicaUpdateSender(runtime, registry, nodeClient);
-    replication =
-        new ReplicationManager(runtime, registry, nodeClient, selector, updateSender, settings);
+    NodeMirror mirror = new NodeMirror(runtime, registry, liveness);
+    replication = new ReplicationManager(runtime, registry, mirror, settings);
     recoveryLog = new PipelineRecoveryLog(runtime);
-    ClusterReporter reporter = new ClusterReporter(runtime, registry, leases, recoveries, settings);
+    ClusterReporter reporter =
+        new ClusterReporter(runtime, registry, mirror, leases, recoveries, settings);
     new StatusReporter(runtime, registry, reporter, recoveryLog, replication).registerHandlers();
 
     HealthMonitor health = new HealthMonitor(runtime, registry, graph, settings);
@@ -86,7 +85,7 @@ final class ClusterLeader implements Leader {
     new QuarantineService(runtime, reporter, settings).registerHandlers();
     leases.registerHandlers();
     recoveries.registerHandlers();
-    updateSender.registerHandlers();
+    replication.registerHandlers();
     runtime.schedulePeriodic(
         GAUGE_INTERVAL,
         () -> metrics.publishGauges(reporter.summarizeCluster(), reporter.countNodesByState()));
@@ -171,13 +170,13 @@ final class ClusterLeader implements Leader {
     planner.recordSeal(block);
     if (recoveries.isRecovering(block.getFileId())) {
       recoveryLog.discardRecovery(block);
-      updateSender.sealReplicas(block);
+      replication.sealReplicas(block);
     } else {
       recoveryLog.recordCommit(block);
     }
     if (block.getContinuationStamp() != 0) {
       runtime.countEvent(LeaderEvent.BLOCK_CONTINUED);
-      updateSender.sealReplicas(block);
+      replication.sealReplicas(block);
     }
     replication.checkBlock(block);
   }
@@ -194,11 +193,11 @@ final class ClusterLeader implements Leader {
 
   @Override
   public void onRepairQueued(long blockId, int priority) {
-    replication.scheduleRepairs();
+    replication.scheduleRepair(blockId, priority);
   }
 
   @Override
   public void onDeletionQueued(long storageId) {
-    updateSender.scheduleDeletions(storageId);
+    replication.scheduleDeletions(storageId);
   }
 }

@@ -44,7 +44,7 @@ public final class MetadataServer implements AutoCloseable {
 
   private MetadataServer(Settings settings) {
     this.settings = settings;
-    transport = NettyTransport.create("metadata", 3, settings, this::handleUncaughtError);
+    transport = NettyTransport.create("metadata", 4, settings, this::handleUncaughtError);
   }
 
   /** Prepares {@code metadata.directory} for a new group. Refuses a formatted directory. */
@@ -114,6 +114,7 @@ public final class MetadataServer implements AutoCloseable {
         new ServiceHost(
             settings,
             serviceNetwork,
+            transport.createNetwork(settings),
             transport.createNetwork(settings),
             httpEndpoint,
             new ReloadHandler(transport, serviceNetwork.getEventLoop(), settings, SETTINGS));

@@ -33,6 +33,7 @@ final class ServiceHost implements GroupMember.Service {
   private final Settings settings;
   private final Network network;
   private final Network clientNetwork;
+  private final Network managementNetwork;
   private final EventLoop loop;
   private final HttpEndpoint httpEndpoint;
   private final ReloadHandler reloadHandler;
@@ -44,11 +45,13 @@ final class ServiceHost implements GroupMember.Service {
       Settings settings,
       Network network,
       Network clientNetwork,
+      Network managementNetwork,
       HttpEndpoint httpEndpoint,
       ReloadHandler reloadHandler) {
     this.reloadHandler = reloadHandler;
     this.settings = settings;
     this.network = network;
+    this.managementNetwork = managementNetwork;
     this.clientNetwork = clientNetwork;
     this.httpEndpoint = httpEndpoint;
     loop = network.getEventLoop();
@@ -73,7 +76,14 @@ final class ServiceHost implements GroupMember.Service {
     MeterRegistry registry = httpEndpoint.getMeterRegistry();
     MetadataService newService =
         new MetadataService(
-            network, member.getLog(), member.getStore(), rpcServer, settings, clusterId, registry);
+            network,
+            managementNetwork,
+            member.getLog(),
+            member.getStore(),
+            rpcServer,
+            settings,
+            clusterId,
+            registry);
     service = newService;
     newService.start();
     closeActions.push(newService::close);

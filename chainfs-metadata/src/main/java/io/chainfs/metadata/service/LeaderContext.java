@@ -2,15 +2,10 @@ package io.chainfs.metadata.service;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import io.chainfs.config.Settings;
-import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.Authority;
-import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -20,15 +15,11 @@ import java.util.concurrent.CompletableFuture;
  * What a {@link Leader} may use during one leadership, on the event loop. When the leadership ends,
  * the leader is closed first; then pending and later futures fail with {@code NOT_LEADER}.
  */
-public interface LeaderContext {
-  EventLoop getEventLoop();
-
-  /** Returns a client that is closed when the leadership ends. */
-  RpcClient getRpcClient();
-
+public interface LeaderContext extends JobContext {
+  @Override
   StateView getView();
 
-  Settings getSettings();
+  ManagementContext getManagement();
 
   MeterRegistry getMeterRegistry();
 
@@ -52,19 +43,13 @@ public interface LeaderContext {
   <Q extends MessageLite, R extends MessageLite> void register(
       RpcMethod<Q, R> method, RpcServer.Handler<Q, R> handler);
 
-  /**
-   * Completes once the command is committed and applied. Fails with the command's error, or with
-   * {@code OVERLOADED} if the queue is full. Commands of one class are applied in call order.
-   */
-  CompletableFuture<CommandResult> propose(Command command, RequestClass requestClass);
-
   /** Completes once the view reflects every operation that finished before this call. */
   CompletableFuture<Void> awaitReadBarrier(RequestClass requestClass);
 
   /** Reports a committed index that a storage node has seen. A leader behind it stops. */
   void reportWitnessedIndex(long logIndex, String witness);
 
-  /** Returns the authority for a message to the node, at the applied index. */
+  @Override
   default Authority createAuthority(long storageId) {
     return Authority.newBuilder()
         .setClusterId(getClusterId())

@@ -8,6 +8,7 @@ import io.chainfs.config.Settings;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
@@ -27,15 +28,17 @@ final class LeadershipContext implements LeaderContext {
   private final RpcClient rpcClient;
   private final ProposalBatcher batcher;
   private final ReadBarriers barriers;
+  private final ManagementContext management;
   private final Map<Integer, RpcServer.Handler<?, ?>> handlers = new HashMap<>();
   private boolean closed;
 
-  LeadershipContext(ServiceDependencies dependencies, StateView view) {
+  LeadershipContext(ServiceDependencies dependencies, MetadataState view) {
     this.dependencies = dependencies;
     this.view = view;
     rpcClient = new RpcClient(dependencies.network());
     batcher = new ProposalBatcher(dependencies, view.getSummary());
     barriers = new ReadBarriers(dependencies);
+    management = new ManagementContext(this, view, dependencies.managementNetwork());
   }
 
   @SuppressWarnings("unchecked") // register stores each handler under a method of the same types.
@@ -46,6 +49,7 @@ final class LeadershipContext implements LeaderContext {
 
   void completeBatch(LogEntry entry, List<CommandResult> results) {
     batcher.completeBatch(entry, results);
+    management.scheduleBatch();
   }
 
   CompletableFuture<Void> commitFeatureLevel(int level) {
@@ -58,6 +62,7 @@ final class LeadershipContext implements LeaderContext {
 
   void close() {
     closed = true;
+    management.close();
     ChainFsException error = dependencies.createNotLeaderError();
     batcher.failProposals(error);
     barriers.failReads(error);
@@ -98,6 +103,11 @@ final class LeadershipContext implements LeaderContext {
   @Override
   public StateView getView() {
     return view;
+  }
+
+  @Override
+  public ManagementContext getManagement() {
+    return management;
   }
 
   @Override

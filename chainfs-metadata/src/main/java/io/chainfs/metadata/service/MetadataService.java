@@ -54,6 +54,7 @@ public final class MetadataService {
   /** Creates a service with the production leader and a secure source for the token key. */
   public MetadataService(
       Network network,
+      Network managementNetwork,
       ReplicatedLog log,
       KeyValueStore store,
       RpcServer rpcServer,
@@ -62,6 +63,7 @@ public final class MetadataService {
       MeterRegistry registry) {
     this(
         network,
+        managementNetwork,
         log,
         store,
         rpcServer,
@@ -79,6 +81,7 @@ public final class MetadataService {
    */
   public MetadataService(
       Network network,
+      Network managementNetwork,
       ReplicatedLog log,
       KeyValueStore store,
       RpcServer rpcServer,
@@ -90,6 +93,7 @@ public final class MetadataService {
     this(
         new ServiceDependencies(
             network,
+            managementNetwork,
             log,
             settings,
             clusterId,

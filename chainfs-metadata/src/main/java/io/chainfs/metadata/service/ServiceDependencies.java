@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
 /** What every leadership of one service shares. */
 record ServiceDependencies(
     Network network,
+    Network managementNetwork,
     ReplicatedLog log,
     Settings settings,
     String clusterId,

@@ -20,6 +20,7 @@ import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.node.NodeTable;
+import io.chainfs.metadata.state.replica.Quarantine;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.protocol.ChainFsException;
@@ -42,6 +43,7 @@ public final class MetadataState implements StateView {
   public static final int FORMAT_VERSION = VersionRange.FEATURE_LEVELS.max();
 
   private final int maxFormatVersion;
+  private final KeyValueStore store;
   private final Tables tables;
   private final Reclaimer reclaimer;
   private final CommandDispatcher dispatcher;
@@ -56,6 +58,7 @@ public final class MetadataState implements StateView {
 
   public MetadataState(KeyValueStore store, int cacheCapacity, int maxFormatVersion) {
     this.maxFormatVersion = maxFormatVersion;
+    this.store = store;
     tables = new Tables(store, cacheCapacity);
     checkFormatVersion("the metadata store", tables.counters.getSummary().getFormatVersion());
     reclaimer = new Reclaimer(tables);
@@ -72,7 +75,7 @@ public final class MetadataState implements StateView {
     counters.recordRestore(floor);
     new NodeTable(records, new Notifications()).recordRestore(floor);
     counters.storeSummary();
-    records.flush(floor);
+    records.flush(store, floor);
   }
 
   public static LogEntry parseEntry(long index, ByteString bytes) {
@@ -108,10 +111,15 @@ public final class MetadataState implements StateView {
     }
     List<CommandResult> results = dispatcher.applyCommands(entry);
     tables.counters.storeSummary();
-    tables.records.flush(index);
+    tables.records.flush(store, index);
     appliedIndex = index;
     tables.notifications.deliverEvents(listener);
     return results;
+  }
+
+  public SnapshotView.Snapshot createSnapshot() {
+    return new SnapshotView.Snapshot(
+        store.createSnapshot(), getSummary(), tables.nodes.copyNodes());
   }
 
   public Prefetcher getPrefetcher() {
@@ -229,7 +237,7 @@ public final class MetadataState implements StateView {
 
   @Override
   public CompletableFuture<Void> loadBlocks(List<Long> blockIds) {
-    return prefetcher.loadBlocks(blockIds);
+    return Prefetcher.loadBlocks(tables.records, getSummary(), blockIds);
   }
 
   @Override
@@ -255,7 +263,7 @@ public final class MetadataState implements StateView {
   }
 
   @Override
-  public List<StateView.IndexedReplica> listReplicas(
+  public List<ReplicaView.IndexedReplica> listReplicas(
       long storageId, long startAfterReplicaId, int limit) {
     return tables.replicas.listReplicas(storageId, startAfterReplicaId, limit);
   }
@@ -281,13 +289,13 @@ public final class MetadataState implements StateView {
   }
 
   @Override
-  public StateView.DeletionBatch listDeletions(long storageId, int limit) {
+  public ReplicaView.DeletionBatch listDeletions(long storageId, int limit) {
     return tables.replicas.listDeletions(storageId, limit);
   }
 
   @Override
   public List<QuarantineRecord> listQuarantine(
       long storageId, long startAfterReplicaId, int limit) {
-    return tables.quarantine.listRecords(storageId, startAfterReplicaId, limit);
+    return Quarantine.listRecords(tables.records, storageId, startAfterReplicaId, limit);
   }
 }

@@ -7,6 +7,7 @@ import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
 import java.util.ArrayList;
@@ -31,7 +32,10 @@ public final class Prefetcher {
 
   /** Returns whether the state is large enough for cache misses to outweigh the extra reads. */
   public boolean isEnabled() {
-    StateSummary summary = tables.counters.getSummary();
+    return isLarge(tables.counters.getSummary());
+  }
+
+  private static boolean isLarge(StateSummary summary) {
     return summary.getFileCount() + summary.getDirectoryCount() + summary.getBlockCount()
         > MAX_CACHED_OBJECT_COUNT;
   }
@@ -41,9 +45,10 @@ public final class Prefetcher {
     tables.records.readInParallel(queries);
   }
 
-  CompletableFuture<Void> loadBlocks(List<Long> blockIds) {
-    return isEnabled()
-        ? tables.records.loadKeys(blockIds.stream().map(Table.BLOCKS::createKey).toList())
+  static CompletableFuture<Void> loadBlocks(
+      RecordStore records, StateSummary summary, List<Long> blockIds) {
+    return isLarge(summary)
+        ? records.loadKeys(blockIds.stream().map(Table.BLOCKS::createKey).toList())
         : CompletableFuture.completedFuture(null);
   }
 

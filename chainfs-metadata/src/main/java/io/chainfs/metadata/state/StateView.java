@@ -2,39 +2,18 @@ package io.chainfs.metadata.state;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
-import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.OpenFile;
-import io.chainfs.metadata.message.QuarantineRecord;
-import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.message.ReplicaLocation;
-import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to the applied state, on the event loop. A read is linearizable after a barrier. */
-public interface StateView {
+public interface StateView extends ReplicaView {
   /** The most block updates, invalidated replicas or acknowledged deletions in one command. */
   int MAX_BATCH_SIZE = 4096;
 
-  /** An entry of the replica index. */
-  record IndexedReplica(long replicaId, long blockId) {}
-
-  /** The head of a deletion queue. {@code endPosition} acknowledges it. */
-  record DeletionBatch(List<Long> replicaIds, long endPosition) {}
-
   long getAppliedIndex();
-
-  /** Returns the counts, the token key and the last issued identifiers. */
-  StateSummary getSummary();
-
-  @Nullable NodeRecord getNode(long storageId);
-
-  /** Returns a live in-memory view, ordered by storage ID. */
-  Collection<NodeRecord> getNodes();
 
   /** Returns a live in-memory view, keyed by file ID. */
   NavigableMap<Long, OpenFile> getOpenFiles();
@@ -42,40 +21,8 @@ public interface StateView {
   /** Returns null if the file or one of its ancestors is deleted. */
   @Nullable String getPath(long fileId);
 
-  @Nullable BlockRecord getBlock(long blockId);
-
-  /** Reads the blocks from the disk on other threads. The result completes on any thread. */
-  CompletableFuture<Void> loadBlocks(List<Long> blockIds);
-
   /** Returns the sealed and then the open blocks of a file that the caller may read. */
   List<BlockRecord> listFileBlocks(
       Caller caller, String path, long trashId, int startBlockIndex, int limit)
       throws ChainFsException;
-
-  ReplicaLocation getLocation(ReplicaRecord replica);
-
-  /** Returns the number of replicas, in any state, that blocks reference on the node. */
-  long getReplicaCount(long storageId);
-
-  /** Returns the block that references the replica, in any state. */
-  @Nullable BlockRecord findBlockOfReplica(long storageId, long replicaId);
-
-  /** Lists a node's referenced replicas in ascending order of replica ID. */
-  List<IndexedReplica> listReplicas(long storageId, long startAfterReplicaId, int limit);
-
-  /** Returns the number of blocks in the repair index. */
-  long getRepairBacklog();
-
-  /** Returns the number of those blocks that have {@code priority} (0 to 2) counted replicas. */
-  long getRepairCount(int priority);
-
-  /** Lists the IDs of the blocks with {@code priority} (0 to 2) counted replicas, ascending. */
-  List<Long> listRepairs(int priority, long startAfterBlockId, int limit);
-
-  long getDeletionBacklog(long storageId);
-
-  DeletionBatch listDeletions(long storageId, int limit);
-
-  /** Lists a node's quarantined replicas in ascending order of replica ID. */
-  List<QuarantineRecord> listQuarantine(long storageId, long startAfterReplicaId, int limit);
 }

@@ -1,16 +1,14 @@
 package io.chainfs.metadata.warmup;
 
+import io.chainfs.metadata.kv.HeapTable;
 import io.chainfs.metadata.kv.KeyValueStore;
-import java.util.Arrays;
+import io.chainfs.metadata.kv.StoreSnapshot;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A store on the heap. */
 final class TransientStore implements KeyValueStore {
-  private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+  private final HeapTable entries = new HeapTable();
   private long appliedIndex;
 
   @Override
@@ -20,18 +18,17 @@ final class TransientStore implements KeyValueStore {
 
   @Override
   public void scan(byte[] startKey, byte[] endKey, Visitor visitor) {
-    for (Map.Entry<byte[], byte[]> entry : entries.tailMap(startKey, true).entrySet()) {
-      if (Arrays.compareUnsigned(entry.getKey(), endKey) >= 0
-          || !visitor.visit(entry.getKey(), entry.getValue())) {
-        return;
-      }
-    }
+    entries.scan(startKey, endKey, visitor);
+  }
+
+  @Override
+  public StoreSnapshot createSnapshot() {
+    return entries.createSnapshot();
   }
 
   @Override
   public void write(List<Mutation> mutations, long appliedIndex) {
-    mutations.forEach(
-        mutation -> entries.compute(mutation.key(), (key, value) -> mutation.value()));
+    mutations.forEach(mutation -> entries.put(mutation.key(), mutation.value()));
     this.appliedIndex = appliedIndex;
   }
 

@@ -123,6 +123,7 @@ public final class WarmUp {
     TransientLog log = new TransientLog(network.getEventLoop(), addresses.get(0));
     new MetadataService(
             network,
+            network,
             log,
             new TransientStore(),
             server,

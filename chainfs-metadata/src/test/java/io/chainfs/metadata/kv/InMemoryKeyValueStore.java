@@ -5,9 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** A store for tests and simulation that can lose a suffix of its batches in a crash. */
@@ -17,7 +14,7 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
   private record UndoBatch(
       List<Mutation> previousValues, long previousAppliedIndex, long previousDigest) {}
 
-  private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+  private final HeapTable entries = new HeapTable();
   private final Deque<UndoBatch> undoLog = new ArrayDeque<>();
   private long appliedIndex;
   private long digest;
@@ -35,14 +32,12 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
 
   @Override
   public void scan(byte[] startKey, byte[] endKey, Visitor visitor) {
-    if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
-      return;
-    }
-    for (Map.Entry<byte[], byte[]> entry : entries.subMap(startKey, endKey).entrySet()) {
-      if (!visitor.visit(entry.getKey().clone(), entry.getValue().clone())) {
-        return;
-      }
-    }
+    entries.scan(startKey, endKey, (key, value) -> visitor.visit(key.clone(), value.clone()));
+  }
+
+  @Override
+  public StoreSnapshot createSnapshot() {
+    return entries.createSnapshot();
   }
 
   @Override
@@ -77,6 +72,7 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
 
   /** Reverts a random number of the most recent unsynced batches. */
   public void crash(RandomGenerator random) {
+    entries.discardSnapshots();
     for (int lostCount = random.nextInt(undoLog.size() + 1); lostCount > 0; lostCount--) {
       UndoBatch batch = undoLog.removeLast();
       for (int index = batch.previousValues().size() - 1; index >= 0; index--) {
@@ -90,8 +86,8 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
 
   /** Durably replaces the content with that of {@code source}. */
   public void installSnapshot(InMemoryKeyValueStore source) {
-    entries.clear();
-    entries.putAll(source.entries);
+    List.copyOf(entries.getEntries().keySet()).forEach(key -> entries.put(key, null));
+    source.entries.getEntries().forEach(entries::put);
     appliedIndex = source.appliedIndex;
     digest = source.digest;
     sync();
@@ -99,15 +95,14 @@ public final class InMemoryKeyValueStore implements KeyValueStore {
 
   /** Returns whether both stores hold the same keys and values. */
   public boolean hasSameEntries(InMemoryKeyValueStore other) {
-    return entries.size() == other.entries.size()
-        && entries.entrySet().stream()
+    return entries.getEntries().size() == other.entries.getEntries().size()
+        && entries.getEntries().entrySet().stream()
             .allMatch(entry -> Arrays.equals(entry.getValue(), other.entries.get(entry.getKey())));
   }
 
   /** Returns the previous value. */
   private byte[] applyMutation(Mutation mutation) {
-    return mutation.value() == null
-        ? entries.remove(mutation.key())
-        : entries.put(mutation.key().clone(), mutation.value().clone());
+    return entries.put(
+        mutation.key().clone(), mutation.value() == null ? null : mutation.value().clone());
   }
 }

@@ -51,6 +51,31 @@ class RocksDbStoreTest {
   }
 
   @Test
+  void snapshotIsUnaffectedByLaterWritesAndExpiresWithItsDatabase() throws IOException {
+    for (int index = 1; index <= 300; index += 3) {
+      writeBatch(index, store, expected);
+      List<StoreSnapshot> snapshots = List.of(store.createSnapshot(), expected.createSnapshot());
+      byte[] key = drawKey();
+      byte[] expectedValue = expected.get(key);
+      var expectedRows = scanRange(expected, key, LAST_KEY, 20);
+      writeBatch(index + 1, store, expected);
+      writeBatch(index + 2, store, expected);
+      for (StoreSnapshot snapshot : snapshots) {
+        assertThat(snapshot.get(key)).isEqualTo(expectedValue);
+        assertThat(scanRange(snapshot, key, LAST_KEY, 20)).isEqualTo(expectedRows);
+        snapshot.release();
+      }
+    }
+
+    StoreSnapshot snapshot = store.createSnapshot();
+    Path checkpoint = directory.resolve("checkpoint");
+    store.loadCheckpoint(checkpoint, store.createCheckpoint(checkpoint));
+    assertThatThrownBy(() -> snapshot.get(LAST_KEY))
+        .isInstanceOf(StoreSnapshot.ExpiredException.class);
+    snapshot.release();
+  }
+
+  @Test
   void checkpointIsUnaffectedByLaterWritesAndCanBeLoadedRepeatedly() throws IOException {
     writeBatch(7, store, expected);
     List<CheckpointFile> files = store.createCheckpoint(directory.resolve("first"));
@@ -149,7 +174,7 @@ class RocksDbStoreTest {
   }
 
   private static List<String> scanRange(
-      KeyValueStore source, byte[] startKey, byte[] endKey, int limit) {
+      KeyValueReader source, byte[] startKey, byte[] endKey, int limit) {
     List<String> entries = new ArrayList<>();
     source.scan(
         startKey,

@@ -98,6 +98,7 @@ final class LeaderFixture {
       MetadataService service =
           new MetadataService(
               process,
+              process.startThread(),
               group.startMember(address, process),
               group.getStore(address),
               server,

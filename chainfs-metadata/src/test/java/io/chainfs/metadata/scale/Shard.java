@@ -1,6 +1,7 @@
 package io.chainfs.metadata.scale;
 
 import io.chainfs.metadata.kv.KeyValueStore;
+import io.chainfs.metadata.kv.StoreSnapshot;
 import io.chainfs.metadata.message.AllocatePipelineCommand;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
@@ -80,6 +81,11 @@ final class Shard implements KeyValueStore {
   @Override
   public void scan(byte[] startKey, byte[] endKey, Visitor visitor) {
     base.scan(startKey, endKey, visitor);
+  }
+
+  @Override
+  public StoreSnapshot createSnapshot() {
+    throw new UnsupportedOperationException("a shard has no leader");
   }
 
   @Override

@@ -654,6 +654,7 @@ class MetadataServiceTest {
         };
     new MetadataService(
             process,
+            process.startThread(),
             log,
             group.getStore(address),
             server,

@@ -298,6 +298,7 @@ class RollingUpgradeTest {
     new MetadataService(
             new ServiceDependencies(
                 process,
+                process.startThread(),
                 log,
                 Settings.empty(),
                 "cluster",

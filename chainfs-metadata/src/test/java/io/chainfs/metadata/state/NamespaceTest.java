@@ -215,7 +215,7 @@ class NamespaceTest {
         Table.SUMMARY,
         Table.SUMMARY.prefix(),
         StateSummary.newBuilder().setFormatVersion(99).build());
-    records.flush(100);
+    records.flush(fixture.store, 100);
     assertThatThrownBy(fixture::reloadState).hasMessageContaining("store has formatVersion=99");
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.kv.KeyValueStore.Mutation;
+import io.chainfs.metadata.kv.StoreSnapshot;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Namespace;
@@ -97,7 +98,7 @@ class PrefetcherTest {
         Table.SUMMARY,
         Table.SUMMARY.prefix(),
         fixture.state.getSummary().toBuilder().setFileCount(fileCount).build());
-    records.flush(fixture.state.getAppliedIndex());
+    records.flush(fixture.store, fixture.state.getAppliedIndex());
     fixture.state = new MetadataState(new RecordingStore(), 64);
     readKeys.clear();
   }
@@ -128,6 +129,11 @@ class PrefetcherTest {
     public void scan(byte[] startKey, byte[] endKey, Visitor visitor) {
       recordedKeys.add(new Key(startKey));
       fixture.store.scan(startKey, endKey, visitor);
+    }
+
+    @Override
+    public StoreSnapshot createSnapshot() {
+      return fixture.store.createSnapshot();
     }
 
     @Override

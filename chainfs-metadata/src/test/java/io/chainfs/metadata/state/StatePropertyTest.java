@@ -271,11 +271,11 @@ class StatePropertyTest {
 
   private void changeReplicas() {
     long storageId = chooseStorageId();
-    List<StateView.IndexedReplica> replicas = fixture.state.listReplicas(storageId, 0, 1000);
+    List<ReplicaView.IndexedReplica> replicas = fixture.state.listReplicas(storageId, 0, 1000);
     if (replicas.isEmpty()) {
       return;
     }
-    StateView.IndexedReplica replica = chooseElement(replicas);
+    ReplicaView.IndexedReplica replica = chooseElement(replicas);
     BlockUpdate.Builder update = BlockUpdate.newBuilder().setBlockId(replica.blockId());
     fixture.applyCommand(
         switch (random.nextInt(6)) {
@@ -319,7 +319,7 @@ class StatePropertyTest {
     assertThat(state.getSummary().getBlockCount()).isEqualTo(blocks.size());
     for (NodeRecord node : state.getNodes()) {
       long storageId = node.getStorageId();
-      List<StateView.IndexedReplica> expected =
+      List<ReplicaView.IndexedReplica> expected =
           blocks.stream()
               .flatMap(
                   block ->
@@ -327,7 +327,7 @@ class StatePropertyTest {
                           .filter(replica -> replica.getStorageId() == storageId)
                           .map(
                               replica ->
-                                  new StateView.IndexedReplica(
+                                  new ReplicaView.IndexedReplica(
                                       replica.getReplicaId(), block.getBlockId())))
               .toList();
       List<Long> deletedIds = fixture.listDeletions(storageId);

@@ -59,6 +59,7 @@ public final class MetadataHost extends SimulatedHost {
     MetadataService service =
         new MetadataService(
             process,
+            process.startThread(),
             log,
             getStore(),
             server,

@@ -56,11 +56,13 @@ final class BlockCensus {
     }
   }
 
-  BlockCensus(LeaderRuntime runtime, NodeRegistry registry) {
+  BlockCensus(LeaderRuntime runtime, NodeRegistry registry, NodeRegistry copies) {
     this.runtime = runtime;
     this.registry = registry;
     view = runtime.getView();
-    sealedBlocks = new UnderReplicationScan(runtime, registry, this::isUnderReplicated);
+    sealedBlocks =
+        new UnderReplicationScan(
+            runtime.getManagementRuntime(), copies, block -> isUnderReplicated(copies, block));
     startWhenLivenessIsKnown();
   }
 
@@ -88,7 +90,7 @@ final class BlockCensus {
 
   private void startWhenLivenessIsKnown() {
     if (registry.isLivenessKnown()) {
-      sealedBlocks.startPass();
+      runtime.submitToManagement(sealedBlocks::startPass);
       runtime.schedulePeriodic(
           STEP_INTERVAL,
           () -> runtime.runAfter(runtime.loadBlocks(listUncountedPage()), this::countPages));
@@ -114,7 +116,9 @@ final class BlockCensus {
     missingOpenBlocks.addPage(
         fileIds, fileId -> streamOpenBlocks(fileId).filter(this::isMissing).count());
     underReplicatedOpenBlocks.addPage(
-        fileIds, fileId -> streamOpenBlocks(fileId).filter(this::isUnderReplicated).count());
+        fileIds,
+        fileId ->
+            streamOpenBlocks(fileId).filter(block -> isUnderReplicated(registry, block)).count());
   }
 
   private Stream<BlockRecord> streamOpenBlocks(long fileId) {
@@ -128,15 +132,15 @@ final class BlockCensus {
 
   /** A block without a committed pipeline holds no data. */
   private boolean isMissing(BlockRecord block) {
-    return block.getStamp() != 0 && countReachableReplicas(block) == 0;
+    return block.getStamp() != 0 && countReachableReplicas(registry, block) == 0;
   }
 
-  private boolean isUnderReplicated(BlockRecord block) {
-    long replicaCount = countReachableReplicas(block);
+  private static boolean isUnderReplicated(NodeRegistry registry, BlockRecord block) {
+    long replicaCount = countReachableReplicas(registry, block);
     return replicaCount > 0 && replicaCount < Limits.REPLICA_COUNT;
   }
 
-  private long countReachableReplicas(BlockRecord block) {
+  private static long countReachableReplicas(NodeRegistry registry, BlockRecord block) {
     return Blocks.getValidReplicas(block).stream()
         .map(registry::getNode)
         .filter(Node::isReachable)

@@ -2,6 +2,7 @@ package io.chainfs.metadata.leader.admin;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeMirror;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
@@ -38,6 +39,7 @@ public final class ClusterReporter {
   public ClusterReporter(
       LeaderRuntime runtime,
       NodeRegistry registry,
+      NodeMirror mirror,
       LeaseMonitor leases,
       LeaseRecoveryService recoveries,
       Settings settings) {
@@ -45,7 +47,7 @@ public final class ClusterReporter {
     this.registry = registry;
     this.leases = leases;
     this.recoveries = recoveries;
-    census = new BlockCensus(runtime, registry);
+    census = new BlockCensus(runtime, registry, mirror.getCopies());
     defaultBlockSize = settings.get(ServiceSettings.BLOCK_SIZE);
   }
 

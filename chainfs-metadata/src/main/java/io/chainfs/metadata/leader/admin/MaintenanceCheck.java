@@ -7,6 +7,7 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.protocol.ChainFsException;
@@ -44,9 +45,9 @@ final class MaintenanceCheck {
 
   private CompletableFuture<Void> checkPage(long startAfterReplicaId) {
     StateView view = runtime.getView();
-    List<StateView.IndexedReplica> page =
+    List<ReplicaView.IndexedReplica> page =
         view.listReplicas(node.getStorageId(), startAfterReplicaId, REPLICAS_PER_STEP);
-    for (StateView.IndexedReplica replica : page) {
+    for (ReplicaView.IndexedReplica replica : page) {
       BlockRecord block = requireNonNull(view.getBlock(replica.blockId()));
       List<Node> holders = Blocks.getValidReplicas(block).stream().map(registry::getNode).toList();
       if (holders.stream().filter(MaintenanceCheck::isAvailable).toList().equals(List.of(node))) {

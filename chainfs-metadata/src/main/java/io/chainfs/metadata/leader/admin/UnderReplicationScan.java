@@ -2,10 +2,10 @@ package io.chainfs.metadata.leader.admin;
 
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.protocol.Limits;
 import java.time.Duration;
@@ -40,21 +40,21 @@ final class UnderReplicationScan {
   private record Index(
       @Nullable Long storageId, long entryCount, LongFunction<List<Entry>> pages) {}
 
-  private final LeaderRuntime runtime;
-  private final StateView view;
+  private final JobRuntime runtime;
+  private final ReplicaView view;
   private final NodeRegistry registry;
   private final Predicate<BlockRecord> underReplicated;
-  private @Nullable Result result;
+  private volatile @Nullable Result result;
 
   UnderReplicationScan(
-      LeaderRuntime runtime, NodeRegistry registry, Predicate<BlockRecord> underReplicated) {
+      JobRuntime runtime, NodeRegistry registry, Predicate<BlockRecord> underReplicated) {
     this.runtime = runtime;
     this.registry = registry;
     this.underReplicated = underReplicated;
     view = runtime.getView();
   }
 
-  /** Returns null before the first pass has ended. */
+  /** Returns null before the first pass has ended. Thread-safe. */
   @Nullable Result getResult() {
     return result;
   }

@@ -3,6 +3,7 @@ package io.chainfs.metadata.leader.health;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.Exclusions.Exclusion;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.protocol.message.HeartbeatResponse;
@@ -68,7 +69,7 @@ public final class HealthMonitor {
     floorMicros = settings.get(LeaderSettings.SLOW_NODE_FLOOR).toNanos() / 1e3;
     maxExcludedPercent = settings.get(LeaderSettings.SLOW_NODE_MAX_PERCENT);
     runtime.schedulePeriodic(
-        LeaderRuntime.TICK_INTERVAL,
+        JobRuntime.TICK_INTERVAL,
         () -> {
           updateBaselines();
           applyExclusions();

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader.health;
 
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.protocol.Limits;
@@ -37,7 +38,7 @@ public final class LinkGraph {
     this.runtime = runtime;
     this.registry = registry;
     this.liveness = liveness;
-    runtime.schedulePeriodic(LeaderRuntime.TICK_INTERVAL, this::updateComponents);
+    runtime.schedulePeriodic(JobRuntime.TICK_INTERVAL, this::updateComponents);
   }
 
   /** Returns the tests of whether two nodes may share a chain, strictest first. */
@@ -111,7 +112,7 @@ public final class LinkGraph {
     long nowMillis = runtime.getTimeMillis();
     removeLinksBefore(nowMillis - RETENTION_MILLIS);
     if (!partitioned) {
-      partitionStartMillis = nowMillis - LeaderRuntime.TICK_INTERVAL.toMillis();
+      partitionStartMillis = nowMillis - JobRuntime.TICK_INTERVAL.toMillis();
     }
     partitioned =
         links.stream()

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.Command;
@@ -42,7 +43,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
     this.registry = registry;
     repairDelayMillis = settings.get(LeaderSettings.REPAIR_DELAY).toMillis();
     registry.addListener(this);
-    runtime.schedulePeriodic(LeaderRuntime.TICK_INTERVAL, this::checkDeadlines);
+    runtime.schedulePeriodic(JobRuntime.TICK_INTERVAL, this::checkDeadlines);
     // The previous leader may have been cut off itself.
     registry.getNodes().stream().filter(node -> !node.isReachable()).forEach(this::probeNode);
   }
@@ -164,6 +165,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
     node.probing = true;
     node.probeStartMillis = runtime.getTimeMillis();
     runtime.countEvent(LeaderEvent.NODE_PROBED);
+    registry.notifyListeners(listener -> listener.onProbeChanged(node));
     long bootId = node.record.getBootId();
     runtime.handleResult(
         checkReady(node),
@@ -190,6 +192,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
       logger.warn("Node {} is unreachable: {}", node, node.unreachableReason);
       changeLiveness(node, Node.Liveness.UNREACHABLE, LeaderEvent.NODE_UNREACHABLE);
     }
+    registry.notifyListeners(listener -> listener.onProbeChanged(node));
   }
 
   private void changeLiveness(Node node, Node.Liveness liveness, LeaderEvent event) {

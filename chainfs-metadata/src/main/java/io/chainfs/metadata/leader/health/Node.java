@@ -47,7 +47,10 @@ public final class Node {
   /** The latest queue delay, or what remains of an earlier one. */
   long queueMicros;
 
-  private long uncomparedReplicaCount;
+  long uncomparedReplicaCount;
+
+  /** Grows whenever an inventory comparison must start again. */
+  long comparisonId;
 
   /** The node is probed if no heartbeat arrives by this time. */
   long deadlineMillis;
@@ -146,10 +149,6 @@ public final class Node {
     return uncomparedReplicaCount;
   }
 
-  public void setUncomparedReplicaCount(long replicaCount) {
-    uncomparedReplicaCount = replicaCount;
-  }
-
   public boolean isSlow() {
     return !slowReason.isEmpty();
   }
@@ -226,6 +225,30 @@ public final class Node {
 
   public boolean hasRecoveryCopy() {
     return clockMillis.getAsLong() < recoveryCopyEndMillis;
+  }
+
+  Node createCopy() {
+    Node copy = new Node(record, clockMillis);
+    copy.copyState(this);
+    return copy;
+  }
+
+  /** Copies what the jobs of the management loop read. */
+  void copyState(Node source) {
+    record = source.record;
+    load = source.load;
+    liveness = source.liveness;
+    livenessKnown = source.livenessKnown;
+    unreachableSinceMillis = source.unreachableSinceMillis;
+    heartbeatReceived = source.heartbeatReceived;
+    draining = source.draining;
+    inMaintenance = source.inMaintenance;
+    comparisonId = source.comparisonId;
+    probing = source.probing;
+    probeStartMillis = source.probeStartMillis;
+    slowReason = source.slowReason;
+    readmissionMillis = source.readmissionMillis;
+    recentPlacementCount = source.recentPlacementCount;
   }
 
   boolean hasTraffic() {

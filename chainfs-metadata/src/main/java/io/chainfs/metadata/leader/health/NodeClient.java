@@ -1,7 +1,7 @@
 package io.chainfs.metadata.leader.health;
 
 import com.google.protobuf.MessageLite;
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Sends commands to storage nodes. A call fails as soon as its node is found unreachable, so a long
@@ -33,17 +34,17 @@ public final class NodeClient implements NodeRegistry.Listener {
 
   private static final Duration MIN_COPY_TIMEOUT = Duration.ofSeconds(20);
 
-  private final LeaderRuntime runtime;
-  private final LivenessMonitor liveness;
+  private final JobRuntime runtime;
+  private final Consumer<Node> suspicionHandler;
 
   /** By storage ID and call number. */
   private final Map<Long, Map<Long, CompletableFuture<?>>> pendingCalls = new HashMap<>();
 
   private long callCount;
 
-  public NodeClient(LeaderRuntime runtime, NodeRegistry registry, LivenessMonitor liveness) {
+  public NodeClient(JobRuntime runtime, NodeRegistry registry, Consumer<Node> suspicionHandler) {
     this.runtime = runtime;
-    this.liveness = liveness;
+    this.suspicionHandler = suspicionHandler;
     registry.addListener(this);
   }
 
@@ -130,7 +131,7 @@ public final class NodeClient implements NodeRegistry.Listener {
           if (calls.remove(callNumber) != null
               && (error.getCode() == ErrorCode.UNAVAILABLE
                   || error.getCode() == ErrorCode.TIMEOUT)) {
-            liveness.suspectNode(node);
+            suspicionHandler.accept(node);
           }
           result.completeExceptionally(error);
         });

@@ -2,7 +2,7 @@ package io.chainfs.metadata.leader.health;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.service.ServiceSettings;
@@ -12,6 +12,7 @@ import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.NodeState;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,9 @@ public final class NodeRegistry {
     /** The node's record changed, or it became unreachable, dead or reachable. */
     default void onNodeUpdated(Node node) {}
 
+    /** A probe of the node has started or ended. */
+    default void onProbeChanged(Node node) {}
+
     default void onLoadReported(NodeLoad load) {}
 
     /** A disk has failed or has returned. */
@@ -43,7 +47,7 @@ public final class NodeRegistry {
     default void onIdleOpenBlocks(Node node, List<Long> blockIds) {}
   }
 
-  private final LeaderRuntime runtime;
+  private final JobRuntime runtime;
   private final Map<Long, Node> nodesByStorageId = new HashMap<>();
   private final List<Node> nodes = new ArrayList<>();
   private final Map<String, Integer> nodeCountsByRack = new HashMap<>();
@@ -52,11 +56,11 @@ public final class NodeRegistry {
   final HeartbeatIntervals heartbeatIntervals;
   private boolean threeRacksUsable;
 
-  public NodeRegistry(LeaderRuntime runtime) {
+  public NodeRegistry(JobRuntime runtime, Collection<NodeRecord> records) {
     this.runtime = runtime;
     defaultBlockSize = runtime.getContext().getSettings().get(ServiceSettings.BLOCK_SIZE);
     heartbeatIntervals = new HeartbeatIntervals(runtime.getContext().getSettings());
-    runtime.getView().getNodes().forEach(this::addNode);
+    records.forEach(this::addNode);
   }
 
   /** Calls {@link Listener#onNodeAdded} for the existing nodes. */
@@ -178,21 +182,40 @@ public final class NodeRegistry {
     listeners.forEach(notification);
   }
 
-  private Node addNode(NodeRecord record) {
-    Node node = new Node(record, runtime::getTimeMillis);
+  /** Adds or updates a node of a {@link NodeMirror}, and notifies no listener. */
+  Node storeCopy(Node state) {
+    Node node = findNode(state.getStorageId());
+    if (node == null) {
+      return indexNode(state);
+    }
+    updateRack(node, state.record);
+    node.copyState(state);
+    return node;
+  }
+
+  private Node indexNode(Node node) {
     nodesByStorageId.put(node.getStorageId(), node);
     nodes.add(node);
-    addRackCount(record, 1);
+    addRackCount(node.record, 1);
+    return node;
+  }
+
+  private void updateRack(Node node, NodeRecord record) {
+    if (!record.getRack().equals(node.getRack())) {
+      addRackCount(node.record, -1);
+      addRackCount(record, 1);
+    }
+  }
+
+  private Node addNode(NodeRecord record) {
+    Node node = indexNode(new Node(record, runtime::getTimeMillis));
     notifyListeners(listener -> listener.onNodeAdded(node));
     return node;
   }
 
   private void updateNode(Node node, NodeRecord record) {
     boolean registered = record.getBootId() != node.record.getBootId();
-    if (!record.getRack().equals(node.getRack())) {
-      addRackCount(node.record, -1);
-      addRackCount(record, 1);
-    }
+    updateRack(node, record);
     node.record = record;
     if (registered) {
       node.draining = false;
@@ -202,7 +225,7 @@ public final class NodeRegistry {
     notifyListeners(listener -> listener.onNodeUpdated(node));
   }
 
-  private void removeNode(Node node) {
+  void removeNode(Node node) {
     nodesByStorageId.remove(node.getStorageId());
     nodes.remove(node);
     addRackCount(node.record, -1);

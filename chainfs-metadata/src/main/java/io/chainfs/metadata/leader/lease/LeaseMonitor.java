@@ -2,6 +2,7 @@ package io.chainfs.metadata.leader.lease;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.Caller;
@@ -47,7 +48,7 @@ public final class LeaseMonitor {
         restartTimer(file.getFileId());
       }
     }
-    runtime.schedulePeriodic(LeaderRuntime.TICK_INTERVAL, this::expireLeases);
+    runtime.schedulePeriodic(JobRuntime.TICK_INTERVAL, this::expireLeases);
   }
 
   public void registerHandlers() {

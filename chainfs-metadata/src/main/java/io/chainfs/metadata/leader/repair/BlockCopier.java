@@ -5,8 +5,8 @@ import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.ReplicaRecord;
@@ -40,7 +40,7 @@ final class BlockCopier {
 
   private record SlotOwner(long storageId, Role role) {}
 
-  private final LeaderRuntime runtime;
+  private final JobRuntime runtime;
   private final NodeRegistry registry;
   private final NodeClient nodeClient;
   private final BlockUpdateBatcher batcher;
@@ -49,7 +49,7 @@ final class BlockCopier {
   private final Set<Long> activeBlockIds = new HashSet<>();
 
   BlockCopier(
-      LeaderRuntime runtime,
+      JobRuntime runtime,
       NodeRegistry registry,
       NodeClient nodeClient,
       BlockUpdateBatcher batcher,

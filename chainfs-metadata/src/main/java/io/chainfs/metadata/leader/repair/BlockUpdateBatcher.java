@@ -2,7 +2,7 @@ package io.chainfs.metadata.leader.repair;
 
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
@@ -29,13 +29,13 @@ final class BlockUpdateBatcher {
   private record QueuedUpdate(
       BlockUpdate update, List<Long> uncountedStorageIds, CompletableFuture<Void> result) {}
 
-  private final LeaderRuntime runtime;
+  private final JobRuntime runtime;
   private final NodeRegistry registry;
   private final Queue<QueuedUpdate> queue = new ArrayDeque<>();
   private CompletableFuture<Void> lastResult = CompletableFuture.completedFuture(null);
   private boolean committing;
 
-  BlockUpdateBatcher(LeaderRuntime runtime, NodeRegistry registry) {
+  BlockUpdateBatcher(JobRuntime runtime, NodeRegistry registry) {
     this.runtime = runtime;
     this.registry = registry;
   }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.FinishVerificationCommand;
@@ -14,7 +14,7 @@ import io.chainfs.metadata.message.RecordInventoryCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.RequestClass;
-import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
@@ -41,8 +41,8 @@ final class InventoryComparison {
   /** The differences among the replica IDs up to {@code endId}. */
   private record Page(RecordInventoryCommand.Builder differences, long endId) {}
 
-  private final LeaderRuntime runtime;
-  private final StateView view;
+  private final JobRuntime runtime;
+  private final ReplicaView view;
   private final NodeClient nodeClient;
   private final ReplicaUpdateSender updateSender;
   private final Node node;
@@ -52,7 +52,7 @@ final class InventoryComparison {
   private long cursor;
 
   InventoryComparison(
-      LeaderRuntime runtime, NodeClient nodeClient, ReplicaUpdateSender updateSender, Node node) {
+      JobRuntime runtime, NodeClient nodeClient, ReplicaUpdateSender updateSender, Node node) {
     this.runtime = runtime;
     this.nodeClient = nodeClient;
     this.updateSender = updateSender;
@@ -81,12 +81,12 @@ final class InventoryComparison {
     return listReplicas()
         .thenCompose(
             listing -> {
-              List<StateView.IndexedReplica> sealedReplicas =
+              List<ReplicaView.IndexedReplica> sealedReplicas =
                   listing.getReplicasList().stream()
                       .filter(report -> report.getSealed() && !report.getDamaged())
                       .map(
                           report ->
-                              new StateView.IndexedReplica(
+                              new ReplicaView.IndexedReplica(
                                   report.getReplicaId(), report.getBlockId()))
                       .toList();
               if (!listing.getHasMore()
@@ -100,7 +100,7 @@ final class InventoryComparison {
   }
 
   private CompletableFuture<Page> comparePage() {
-    List<StateView.IndexedReplica> indexPage =
+    List<ReplicaView.IndexedReplica> indexPage =
         view.listReplicas(node.getStorageId(), cursor, PAGE_SIZE);
 
     NavigableMap<Long, BlockRecord> blocks = new TreeMap<>();

@@ -7,15 +7,16 @@ import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
-import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.ReplicaView;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +54,11 @@ final class InventoryScheduler implements NodeRegistry.Listener {
     }
   }
 
-  private final LeaderRuntime runtime;
+  private final JobRuntime runtime;
   private final NodeClient nodeClient;
   private final ReplicaUpdateSender updateSender;
   private final BlockUpdateBatcher batcher;
+  private final Consumer<Node> completionListener;
   private final long intervalMillis;
   private final LongSupplier replicasPerStep;
   private final Map<Long, Schedule> schedules = new LinkedHashMap<>();
@@ -69,15 +71,17 @@ final class InventoryScheduler implements NodeRegistry.Listener {
   private long budget;
 
   InventoryScheduler(
-      LeaderRuntime runtime,
+      JobRuntime runtime,
       NodeClient nodeClient,
       ReplicaUpdateSender updateSender,
       BlockUpdateBatcher batcher,
+      Consumer<Node> completionListener,
       Settings settings) {
     this.runtime = runtime;
     this.nodeClient = nodeClient;
     this.updateSender = updateSender;
     this.batcher = batcher;
+    this.completionListener = completionListener;
     intervalMillis = settings.get(LeaderSettings.INVENTORY_INTERVAL).toMillis();
     replicasPerStep =
         () -> settings.get(LeaderSettings.INVENTORY_RATE) * STEP_INTERVAL.toMillis() / 1000;
@@ -110,7 +114,6 @@ final class InventoryScheduler implements NodeRegistry.Listener {
   }
 
   private void startUrgentComparison(Node node) {
-    node.setUncomparedReplicaCount(runtime.getView().getReplicaCount(node.getStorageId()));
     startComparison(requireNonNull(schedules.get(node.getStorageId())), true);
   }
 
@@ -135,7 +138,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
 
   /** The counts of a node with streams or queued deletions differ in normal operation. */
   private boolean hasCountMismatch(Node node) {
-    StateView view = runtime.getView();
+    ReplicaView view = runtime.getView();
     return node.getLoad().getStreamCount() == 0
         && view.getDeletionBacklog(node.getStorageId()) == 0
         && view.getReplicaCount(node.getStorageId()) + getQuarantinedCount(node)
@@ -203,7 +206,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
             queueNextPage(schedule, comparison);
           } else if (comparison.equals(schedule.comparison)) {
             runtime.countEvent(LeaderEvent.INVENTORY_COMPLETED);
-            schedule.node.setUncomparedReplicaCount(0);
+            completionListener.accept(schedule.node);
             schedule.comparison = null;
             schedule.dueMillis = runtime.getTimeMillis() + intervalMillis;
             schedule.countCheckMillis = runtime.getTimeMillis() + COUNT_CHECK_INTERVAL_MILLIS;

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.RemoveNodeCommand;
 import io.chainfs.metadata.service.RequestClass;
-import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.ReplicaView;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,12 +20,12 @@ import java.util.concurrent.CompletableFuture;
 final class NodeRemover {
   private static final int MAX_DELETIONS_PER_COMMAND = 1024;
 
-  private final LeaderRuntime runtime;
+  private final JobRuntime runtime;
   private final NodeRegistry registry;
   private final ReplicaUpdateSender updateSender;
   private boolean proposing;
 
-  NodeRemover(LeaderRuntime runtime, NodeRegistry registry, ReplicaUpdateSender updateSender) {
+  NodeRemover(JobRuntime runtime, NodeRegistry registry, ReplicaUpdateSender updateSender) {
     this.runtime = runtime;
     this.registry = registry;
     this.updateSender = updateSender;
@@ -55,7 +55,7 @@ final class NodeRemover {
 
   private void advanceRemoval(Node node) {
     long storageId = node.getStorageId();
-    StateView.DeletionBatch deletions =
+    ReplicaView.DeletionBatch deletions =
         runtime.getView().listDeletions(storageId, MAX_DELETIONS_PER_COMMAND);
     proposing = true;
     runtime.runAfter(

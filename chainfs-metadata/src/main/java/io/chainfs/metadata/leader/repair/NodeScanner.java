@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.Command;
@@ -12,7 +12,7 @@ import io.chainfs.metadata.message.DropPendingPipelineCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.RequestClass;
-import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.block.Blocks;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class NodeScanner implements NodeRegistry.Listener {
   /** An active writer commits its pending pipeline well within this time. */
   private static final Duration PENDING_PIPELINE_TIMEOUT = Duration.ofSeconds(3);
 
-  private final LeaderRuntime runtime;
+  private final JobRuntime runtime;
   private final NodeRegistry registry;
   private final BlockUpdateBatcher batcher;
 
@@ -38,7 +38,7 @@ final class NodeScanner implements NodeRegistry.Listener {
 
   private boolean stepScheduled;
 
-  NodeScanner(LeaderRuntime runtime, NodeRegistry registry, BlockUpdateBatcher batcher) {
+  NodeScanner(JobRuntime runtime, NodeRegistry registry, BlockUpdateBatcher batcher) {
     this.runtime = runtime;
     this.registry = registry;
     this.batcher = batcher;
@@ -103,12 +103,12 @@ final class NodeScanner implements NodeRegistry.Listener {
   }
 
   private void scanPage(long storageId) {
-    StateView view = runtime.getView();
+    ReplicaView view = runtime.getView();
     long cursor = requireNonNull(cursors.remove(storageId));
-    List<StateView.IndexedReplica> page = view.listReplicas(storageId, cursor, REPLICAS_PER_STEP);
+    List<ReplicaView.IndexedReplica> page = view.listReplicas(storageId, cursor, REPLICAS_PER_STEP);
 
     List<CompletableFuture<?>> updates = new ArrayList<>();
-    for (StateView.IndexedReplica replica : page) {
+    for (ReplicaView.IndexedReplica replica : page) {
       updates.add(queueIfUnderReplicated(replica.blockId()));
       if (requireNonNull(view.getNode(storageId)).getDecommissioning()) {
         updates.add(dropUnusedPipeline(replica));
@@ -149,7 +149,7 @@ final class NodeScanner implements NodeRegistry.Listener {
   /**
    * No stream can ask a writer to leave a pipeline that it has not opened. It allocates another.
    */
-  private CompletableFuture<?> dropUnusedPipeline(StateView.IndexedReplica replica) {
+  private CompletableFuture<?> dropUnusedPipeline(ReplicaView.IndexedReplica replica) {
     BlockRecord block = requireNonNull(runtime.getView().getBlock(replica.blockId()));
     if (!block.getPendingReplicaIdsList().contains(replica.replicaId())
         || Blocks.getReplica(block, replica.replicaId()).getState() == ReplicaState.REPLICA_VALID) {

@@ -2,15 +2,15 @@ package io.chainfs.metadata.leader.repair;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.service.RequestClass;
-import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.replica.Quarantine;
 import io.chainfs.protocol.message.ReplicaReport;
@@ -30,8 +30,8 @@ final class QuarantineScanner {
   private static final Duration PAGE_DELAY = Duration.ofMillis(50);
   private static final Duration PASS_DELAY = Duration.ofSeconds(1);
 
-  private final LeaderRuntime runtime;
-  private final StateView view;
+  private final JobRuntime runtime;
+  private final ReplicaView view;
   private final ReplicaUpdateSender updateSender;
   private final long retentionMillis;
   private final Queue<Long> remainingStorageIds = new ArrayDeque<>();
@@ -39,7 +39,7 @@ final class QuarantineScanner {
   /** The last examined replica ID of the first remaining node. */
   private long cursor;
 
-  QuarantineScanner(LeaderRuntime runtime, ReplicaUpdateSender updateSender, Settings settings) {
+  QuarantineScanner(JobRuntime runtime, ReplicaUpdateSender updateSender, Settings settings) {
     this.runtime = runtime;
     this.updateSender = updateSender;
     view = runtime.getView();

@@ -7,10 +7,10 @@ import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.placement.NodeSelector;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
-import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,7 +28,7 @@ final class Rebalancer {
   private static final int MAX_PAIRS_PER_ROUND = 8;
   private static final int REPLICAS_PER_PAIR = 32;
 
-  private final LeaderRuntime runtime;
+  private final JobRuntime runtime;
   private final NodeRegistry registry;
   private final NodeSelector selector;
   private final BlockCopier copier;
@@ -43,7 +43,7 @@ final class Rebalancer {
   private final Map<Long, Long> throttleEndMillis = new HashMap<>();
 
   Rebalancer(
-      LeaderRuntime runtime,
+      JobRuntime runtime,
       NodeRegistry registry,
       NodeSelector selector,
       BlockCopier copier,
@@ -100,21 +100,21 @@ final class Rebalancer {
   }
 
   private void moveReplicas(Node source, Node target) {
-    StateView view = runtime.getView();
+    ReplicaView view = runtime.getView();
     long storageId = source.getStorageId();
     // Moving more would make the target the fuller node, and the blocks would move back.
     double maxBytes =
         (getUtilization(source) - getUtilization(target))
             / 2
             * Math.min(source.getLoad().getCapacityBytes(), target.getLoad().getCapacityBytes());
-    List<StateView.IndexedReplica> page =
+    List<ReplicaView.IndexedReplica> page =
         view.listReplicas(storageId, cursors.getOrDefault(storageId, 0L), REPLICAS_PER_PAIR);
     if (page.isEmpty()) {
       cursors.remove(storageId);
     }
     long bytesPerSecond = settings.get(LeaderSettings.REBALANCE_RATE);
     long movedBytes = 0;
-    for (StateView.IndexedReplica replica : page) {
+    for (ReplicaView.IndexedReplica replica : page) {
       if (movedBytes >= bytesPerSecond
           || !copier.hasFreeSlot(target, BlockCopier.Role.TARGET, false)) {
         break;

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.placement.NodeSelector;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.ReplicaRecord;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ final class RepairScheduler {
 
   private record Backoff(long delayMillis, long endMillis) {}
 
-  private final LeaderRuntime runtime;
+  private final JobRuntime runtime;
   private final NodeRegistry registry;
   private final NodeSelector selector;
   private final BlockUpdateBatcher batcher;
@@ -59,11 +60,11 @@ final class RepairScheduler {
   /** Blocks with a suspected replica, which are examined before the index. */
   private final Set<Long> expeditedBlockIds = new LinkedHashSet<>();
 
-  private int runningCopyCount;
+  private final AtomicInteger runningCopyCount = new AtomicInteger();
   private boolean stepScheduled;
 
   RepairScheduler(
-      LeaderRuntime runtime,
+      JobRuntime runtime,
       NodeRegistry registry,
       NodeSelector selector,
       BlockUpdateBatcher batcher,
@@ -76,12 +77,13 @@ final class RepairScheduler {
     runtime.schedulePeriodic(IDLE_INTERVAL, this::scheduleStep);
   }
 
+  /** Thread-safe. */
   int getRunningCopyCount() {
-    return runningCopyCount;
+    return runningCopyCount.get();
   }
 
   boolean isRepairing() {
-    return runningCopyCount > 0;
+    return runningCopyCount.get() > 0;
   }
 
   void expediteBlock(BlockRecord block) {
@@ -236,7 +238,7 @@ final class RepairScheduler {
   }
 
   private void repairBlock(BlockRecord block, List<ReplicaRecord> sources, Node target) {
-    runningCopyCount++;
+    runningCopyCount.incrementAndGet();
     CompletableFuture<Void> copy = copier.copyBlock(block, sources, target, List.of());
     runtime.handleResult(
         copy,
@@ -251,7 +253,7 @@ final class RepairScheduler {
     runtime.runAfter(
         copy,
         () -> {
-          runningCopyCount--;
+          runningCopyCount.decrementAndGet();
           scheduleStep();
         });
   }

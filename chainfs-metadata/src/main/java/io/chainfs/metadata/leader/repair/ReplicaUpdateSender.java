@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
-import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.AcknowledgeDeletionsCommand;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
@@ -14,10 +14,8 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.RequestClass;
-import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.NamespaceMethods;
-import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaSeal;
 import io.chainfs.protocol.message.ReportCorruptReplicaRequest;
@@ -36,7 +34,7 @@ import java.util.function.Consumer;
  * deletion queues are durable: inventory comparison finds a lost seal again, and a reader repeats
  * its corruption report.
  */
-public final class ReplicaUpdateSender implements NodeRegistry.Listener {
+final class ReplicaUpdateSender implements NodeRegistry.Listener {
   private static final int MAX_DELETIONS_PER_BATCH = 512;
 
   /** Each batch costs a command, which queues ahead of the next step of a recursive delete. */
@@ -46,7 +44,7 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
   private static final Duration SEAL_DELAY = Duration.ofMillis(10);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
-  private final LeaderRuntime runtime;
+  private final JobRuntime runtime;
   private final NodeRegistry registry;
   private final NodeClient nodeClient;
 
@@ -56,32 +54,21 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
   private final Set<Long> busyStorageIds = new HashSet<>();
   private boolean sendScheduled;
 
-  public ReplicaUpdateSender(LeaderRuntime runtime, NodeRegistry registry, NodeClient nodeClient) {
+  ReplicaUpdateSender(JobRuntime runtime, NodeRegistry registry, NodeClient nodeClient) {
     this.runtime = runtime;
     this.registry = registry;
     this.nodeClient = nodeClient;
     registry.addListener(this);
-    runtime.schedulePeriodic(LeaderRuntime.TICK_INTERVAL, this::sendBatches);
-  }
-
-  public void registerHandlers() {
-    runtime
-        .getContext()
-        .register(
-            NamespaceMethods.REPORT_CORRUPT_REPLICA,
-            (peer, request) -> {
-              requestScrub(request);
-              return CompletableFuture.completedFuture(Empty.getDefaultInstance());
-            });
+    runtime.schedulePeriodic(JobRuntime.TICK_INTERVAL, this::sendBatches);
   }
 
   /** Sends the node's durable deletion queue. */
-  public void scheduleDeletions(long storageId) {
+  void scheduleDeletions(long storageId) {
     queueUpdate(storageId, request -> {});
   }
 
   /** Seals the valid replicas of a sealed block. That also wakes its followers. */
-  public void sealReplicas(BlockRecord block) {
+  void sealReplicas(BlockRecord block) {
     if (!sendScheduled) {
       sendScheduled = true;
       runtime.schedule(SEAL_DELAY, this::sendBatches);
@@ -138,7 +125,7 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
     if (getQueueHead(node) >= endPosition) {
       result.complete(null);
     } else if (node.isServing()) {
-      runtime.schedule(LeaderRuntime.TICK_INTERVAL, () -> pollDeletions(node, endPosition, result));
+      runtime.schedule(JobRuntime.TICK_INTERVAL, () -> pollDeletions(node, endPosition, result));
     } else {
       result.completeExceptionally(
           new ChainFsException(ErrorCode.UNAVAILABLE, node + " is not serving"));
@@ -150,7 +137,7 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
   }
 
   /** A reader's report invalidates nothing: the node verifies the replica and reports damage. */
-  private void requestScrub(ReportCorruptReplicaRequest report) {
+  void requestScrub(ReportCorruptReplicaRequest report) {
     BlockRecord block = runtime.getView().getBlock(report.getBlockId());
     if (block == null) {
       return;
@@ -197,7 +184,7 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
 
   private void sendBatch(Node node, UpdateReplicasRequest volatileUpdates) {
     long storageId = node.getStorageId();
-    StateView.DeletionBatch deletions =
+    ReplicaView.DeletionBatch deletions =
         runtime.getView().listDeletions(storageId, MAX_DELETIONS_PER_BATCH);
     UpdateReplicasRequest.Builder request =
         volatileUpdates.toBuilder().addAllDeletedReplicaIds(deletions.replicaIds());
@@ -222,7 +209,7 @@ public final class ReplicaUpdateSender implements NodeRegistry.Listener {
 
   /** Removes the batch from the node's durable deletion queue. */
   CompletableFuture<CommandResult> acknowledgeDeletions(
-      long storageId, StateView.DeletionBatch deletions) {
+      long storageId, ReplicaView.DeletionBatch deletions) {
     if (deletions.replicaIds().isEmpty()) {
       return CompletableFuture.completedFuture(CommandResult.getDefaultInstance());
     }

@@ -3,53 +3,69 @@ package io.chainfs.metadata.leader.repair;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.health.NodeMirror;
 import io.chainfs.metadata.leader.health.NodeRegistry;
-import io.chainfs.metadata.leader.placement.NodeSelector;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.RepairStatus;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Starts the jobs that keep every sealed block on three healthy nodes. */
+/** Passes events of the serving loop to the {@link ReplicationJobs}. */
 public final class ReplicationManager {
+  private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final long repairDelayMillis;
-  private final NodeScanner scanner;
-  private final RepairScheduler scheduler;
+  private volatile @Nullable ReplicationJobs jobs;
 
   public ReplicationManager(
-      LeaderRuntime runtime,
-      NodeRegistry registry,
-      NodeClient nodeClient,
-      NodeSelector selector,
-      ReplicaUpdateSender updateSender,
-      Settings settings) {
+      LeaderRuntime runtime, NodeRegistry registry, NodeMirror mirror, Settings settings) {
+    this.runtime = runtime;
     this.registry = registry;
     repairDelayMillis = settings.get(LeaderSettings.REPAIR_DELAY).toMillis();
-    BlockUpdateBatcher batcher = new BlockUpdateBatcher(runtime, registry);
-    BlockCopier copier = new BlockCopier(runtime, registry, nodeClient, batcher, settings);
-    scanner = new NodeScanner(runtime, registry, batcher);
-    scheduler = new RepairScheduler(runtime, registry, selector, batcher, copier);
-    registry.addListener(scanner);
-    registry.addListener(
-        new InventoryScheduler(runtime, nodeClient, updateSender, batcher, settings));
-    new Rebalancer(runtime, registry, selector, copier, scheduler, settings).start();
-    new QuarantineScanner(runtime, updateSender, settings).start();
-    new NodeRemover(runtime, registry, updateSender).start();
+    runtime.submitToManagement(
+        () -> jobs = new ReplicationJobs(runtime.getManagementRuntime(), mirror, settings));
+  }
+
+  public void registerHandlers() {
+    runtime
+        .getContext()
+        .register(
+            NamespaceMethods.REPORT_CORRUPT_REPLICA,
+            (peer, request) -> {
+              submitEvent(started -> started.updateSender.requestScrub(request));
+              return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+            });
   }
 
   public void checkBlock(BlockRecord block) {
-    scanner.checkBlock(block);
-    scheduler.expediteBlock(block);
+    submitEvent(
+        started -> {
+          started.scanner.checkBlock(block);
+          started.scheduler.expediteBlock(block);
+        });
+  }
+
+  public void sealReplicas(BlockRecord block) {
+    submitEvent(started -> started.updateSender.sealReplicas(block));
+  }
+
+  public void scheduleDeletions(long storageId) {
+    submitEvent(started -> started.updateSender.scheduleDeletions(storageId));
   }
 
   public RepairStatus describeRepair() {
+    ReplicationJobs started = jobs;
     List<Node> awaitedNodes =
         registry.getNodes().stream().filter(node -> !node.isReachable() && !node.isDead()).toList();
     RepairStatus.Builder status =
         RepairStatus.newBuilder()
-            .setRunningCopyCount(scheduler.getRunningCopyCount())
+            .setRunningCopyCount(started == null ? 0 : started.scheduler.getRunningCopyCount())
             .setWaitsForMaintenance(awaitedNodes.stream().anyMatch(Node::isInMaintenance));
     awaitedNodes.stream()
         .filter(node -> !node.isInMaintenance())
@@ -59,7 +75,16 @@ public final class ReplicationManager {
     return status.build();
   }
 
-  public void scheduleRepairs() {
-    scheduler.scheduleStep();
+  public void scheduleRepair(long blockId, int priority) {
+    submitEvent(
+        started -> {
+          runtime.getContext().getManagement().getView().recordRepair(blockId, priority);
+          started.scheduler.scheduleStep();
+        });
+  }
+
+  /** The jobs are absent only if the store was closed while they started. */
+  private void submitEvent(Consumer<ReplicationJobs> event) {
+    runtime.submitToManagement(() -> Optional.ofNullable(jobs).ifPresent(event));
   }
 }

@@ -31,6 +31,8 @@ public final class NodeTable {
   private final Notifications notifications;
   private final NavigableMap<Long, NodeRecord> nodes = new TreeMap<>();
 
+  private @Nullable NavigableMap<Long, NodeRecord> copy;
+
   public NodeTable(RecordStore records, Notifications notifications) {
     this.records = records;
     this.notifications = notifications;
@@ -53,9 +55,21 @@ public final class NodeTable {
     return Collections.unmodifiableCollection(nodes.values());
   }
 
+  /** Returns an immutable map, and the same one until a record changes. */
+  public NavigableMap<Long, NodeRecord> copyNodes() {
+    if (copy == null) {
+      copy = Collections.unmodifiableNavigableMap(new TreeMap<>(nodes));
+    }
+    return copy;
+  }
+
   /** The address is empty if the node has been removed since the replica was deleted. */
   public ReplicaLocation getLocation(ReplicaRecord replica) {
-    NodeRecord node = nodes.getOrDefault(replica.getStorageId(), NodeRecord.getDefaultInstance());
+    return getLocation(
+        replica, nodes.getOrDefault(replica.getStorageId(), NodeRecord.getDefaultInstance()));
+  }
+
+  public static ReplicaLocation getLocation(ReplicaRecord replica, NodeRecord node) {
     return ReplicaLocation.newBuilder()
         .setReplicaId(replica.getReplicaId())
         .setStorageId(replica.getStorageId())
@@ -99,6 +113,7 @@ public final class NodeTable {
   }
 
   void removeNode(long storageId) {
+    copy = null;
     nodes.remove(storageId);
     records.delete(Table.NODES.createKey(storageId));
     notifications.add(listener -> listener.onNodeChanged(storageId));
@@ -148,6 +163,7 @@ public final class NodeTable {
   }
 
   private void storeNode(NodeRecord node) {
+    copy = null;
     nodes.put(node.getStorageId(), node);
     records.put(Table.NODES, Table.NODES.createKey(node.getStorageId()), node);
   }

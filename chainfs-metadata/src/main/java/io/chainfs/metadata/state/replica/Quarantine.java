@@ -80,7 +80,8 @@ public final class Quarantine {
     return record;
   }
 
-  public List<QuarantineRecord> listRecords(long storageId, long startAfterReplicaId, int limit) {
+  public static List<QuarantineRecord> listRecords(
+      RecordStore records, long storageId, long startAfterReplicaId, int limit) {
     return records
         .scan(
             Table.QUARANTINE,

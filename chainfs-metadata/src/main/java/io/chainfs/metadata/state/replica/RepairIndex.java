@@ -24,14 +24,22 @@ public final class RepairIndex {
   }
 
   public void addBlock(int priority, long blockId) {
-    boolean empty = records.getRowCount(Table.REPAIRS, priority) == 0;
-    lowestBlockIds[priority] = empty ? blockId : Math.min(lowestBlockIds[priority], blockId);
-    highestBlockIds[priority] = empty ? blockId : Math.max(highestBlockIds[priority], blockId);
+    if (records.getRowCount(Table.REPAIRS, priority) == 0) {
+      lowestBlockIds[priority] = blockId;
+      highestBlockIds[priority] = blockId;
+    }
+    extendRange(priority, blockId);
     records.put(
         Table.REPAIRS,
         Table.REPAIRS.createKey(priority).append(blockId),
         Empty.getDefaultInstance());
     records.addRowCount(Table.REPAIRS, priority, 1);
+  }
+
+  /** An index over snapshots must be told of each row that a later snapshot has added. */
+  public void extendRange(int priority, long blockId) {
+    lowestBlockIds[priority] = Math.min(lowestBlockIds[priority], blockId);
+    highestBlockIds[priority] = Math.max(highestBlockIds[priority], blockId);
   }
 
   public void removeBlock(int priority, long blockId) {

@@ -5,6 +5,7 @@ import io.chainfs.metadata.message.Int64Record;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.state.Arguments;
 import io.chainfs.metadata.state.Notifications;
+import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.store.DurableQueue;
 import io.chainfs.metadata.state.store.Key;
@@ -51,7 +52,7 @@ public final class ReplicaIndex {
     return records.getRowCount(Table.REPLICAS, storageId);
   }
 
-  public List<StateView.IndexedReplica> listReplicas(
+  public List<ReplicaView.IndexedReplica> listReplicas(
       long storageId, long startAfterReplicaId, int limit) {
     Key prefix = Table.REPLICAS.createKey(storageId);
     return records
@@ -63,7 +64,7 @@ public final class ReplicaIndex {
         .stream()
         .map(
             row ->
-                new StateView.IndexedReplica(
+                new ReplicaView.IndexedReplica(
                     row.key().getLongAfter(prefix), row.value().getValue()))
         .toList();
   }
@@ -72,10 +73,11 @@ public final class ReplicaIndex {
     return getDeletionQueue(storageId).getSize();
   }
 
-  public StateView.DeletionBatch listDeletions(long storageId, int limit) {
+  public ReplicaView.DeletionBatch listDeletions(long storageId, int limit) {
     DurableQueue<Int64Record> queue = getDeletionQueue(storageId);
     List<Long> replicaIds = queue.listFirst(limit).stream().map(Int64Record::getValue).toList();
-    return new StateView.DeletionBatch(replicaIds, queue.getBounds().getHead() + replicaIds.size());
+    return new ReplicaView.DeletionBatch(
+        replicaIds, queue.getBounds().getHead() + replicaIds.size());
   }
 
   public void acknowledgeDeletions(AcknowledgeDeletionsCommand command) throws ChainFsException {

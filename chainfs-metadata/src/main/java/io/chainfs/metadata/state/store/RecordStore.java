@@ -2,6 +2,7 @@ package io.chainfs.metadata.state.store;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.kv.KeyValueReader;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.message.Int64Record;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordStore {
   public record Row<M>(Key key, M value) {}
 
-  private final KeyValueStore store;
+  private final KeyValueReader store;
   private final int cacheCapacity;
   private final Map<Key, MessageLite> cache = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -36,7 +37,7 @@ public final class RecordStore {
   /** Receives the decoded records in place of the cache while several threads read. */
   private @Nullable BiConsumer<Key, MessageLite> parallelReadSink;
 
-  public RecordStore(KeyValueStore store, int cacheCapacity) {
+  public RecordStore(KeyValueReader store, int cacheCapacity) {
     this.store = store;
     this.cacheCapacity = cacheCapacity;
   }
@@ -76,7 +77,7 @@ public final class RecordStore {
     return value == null ? defaultValue : value;
   }
 
-  /** Runs lookups as {@link KeyValueStore#prefetch} does. They bypass the cache. */
+  /** Runs lookups as {@link KeyValueReader#prefetch} does. They bypass the cache. */
   public void readInParallel(List<Runnable> lookups) {
     runLookups(lookups, (key, value) -> {});
   }
@@ -174,14 +175,14 @@ public final class RecordStore {
   }
 
   /** Writes the buffer and {@code appliedIndex} as one batch. */
-  public void flush(long appliedIndex) {
+  public void flush(KeyValueStore target, long appliedIndex) {
     List<KeyValueStore.Mutation> mutations = new ArrayList<>(writeBuffer.size());
     writeBuffer.forEach(
         (key, value) ->
             mutations.add(
                 new KeyValueStore.Mutation(
                     key.getBytes(), value.map(MessageLite::toByteArray).orElse(null))));
-    store.write(mutations, appliedIndex);
+    target.write(mutations, appliedIndex);
     writeBuffer.clear();
   }
 
