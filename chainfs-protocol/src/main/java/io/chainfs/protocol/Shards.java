@@ -19,6 +19,11 @@ public final class Shards {
     return shardIndex == 0 ? replica.getAddress() : replica.getAddress() + SEPARATOR + shardIndex;
   }
 
+  /** Returns the address of the node's probe loop. On release 0.2.0 it selects shard 0. */
+  public static String getProbeAddress(String nodeAddress, int shardCount) {
+    return nodeAddress + SEPARATOR + shardCount;
+  }
+
   /** Returns the {@code host:port} of a shard's address. */
   public static String parseNodeAddress(String address) {
     Matcher matcher = SHARD_ADDRESS.matcher(address);

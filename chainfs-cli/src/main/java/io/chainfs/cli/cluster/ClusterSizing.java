@@ -35,7 +35,7 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
   private static final long METADATA_OVERHEAD_BYTES = 192 * MIB;
 
   // Threads besides those that settings control.
-  private static final int STORAGE_BASE_THREAD_COUNT = 21;
+  private static final int STORAGE_BASE_THREAD_COUNT = 22;
   private static final int METADATA_THREAD_COUNT = 128;
 
   private static final int OVERSUBSCRIBED_PROCESSES_PER_CORE = 4;

@@ -235,7 +235,7 @@ public final class StorageHost extends SimulatedHost {
     stores = openedStores;
     node =
         new StorageNode(
-            networks,
+networks, getProcess().startThread(),
             stores.stream().map(options.storeDecorator).toList(),
             settings,
             meters,

@@ -36,6 +36,7 @@ public final class StorageNode {
   private static final Duration PEER_PING_TIMEOUT = Duration.ofMillis(200);
 
   private final Network network;
+  private final Network probeNetwork;
   private final Settings settings;
   private final Consumer<ChainFsException> fatalErrorHandler;
   private final RpcClient rpcClient;
@@ -50,16 +51,19 @@ public final class StorageNode {
    * Creates a node that is not yet listening.
    *
    * @param networks the network on the loop of each store
+   * @param probeNetwork accepts connections and answers probes, on a loop that carries no data
    * @param fatalErrorHandler called after the node has closed itself, because its journal has
    *     failed or the cluster refuses it
    */
   public StorageNode(
       List<Network> networks,
+      Network probeNetwork,
       List<ReplicaStore> stores,
       Settings settings,
       MeterRegistry meters,
       Consumer<ChainFsException> fatalErrorHandler) {
     network = networks.get(0);
+    this.probeNetwork = probeNetwork;
     this.settings = settings;
     this.fatalErrorHandler = fatalErrorHandler;
     EventLoop loop = network.getEventLoop();
@@ -82,6 +86,7 @@ public final class StorageNode {
                 index -> new Shard(index, networks.get(index), stores.get(index), environment))
             .toList();
     shardList.forEach(shard -> addAcceptor(shard, shardList, access));
+    addProbeAcceptor(access);
     shards = new ShardSet(loop, shardList);
     registerHandler(
         StorageMethods.PING_PEER,
@@ -134,7 +139,7 @@ public final class StorageNode {
           }
         };
     shards.runOnAll(shard -> shard.start(shardListener));
-    listener = network.listen(settings.get(TransportSettings.LISTEN_ADDRESS), acceptors);
+    listener = probeNetwork.listen(settings.get(TransportSettings.LISTEN_ADDRESS), acceptors);
     membership.start();
   }
 
@@ -177,6 +182,13 @@ public final class StorageNode {
         new Network.Acceptor(
             shard.getNetwork(),
             connection -> shard.getStreams().accept(connection, server.accept(connection))));
+  }
+
+  /** Its index follows those of the shards; see {@link io.chainfs.protocol.Shards#getProbeAddress}. */
+  private void addProbeAcceptor(AccessControl access) {
+    var server = new RpcServer(probeNetwork.getEventLoop());
+    RequestRouter.registerProbeHandler(server, access);
+    acceptors.add(new Network.Acceptor(probeNetwork, server::accept));
   }
 
   private void fail(ChainFsException cause) {

@@ -103,7 +103,7 @@ public final class StorageServer implements AutoCloseable {
                   () -> {
                     StorageNode newNode =
                         new StorageNode(
-                            networks,
+networks, transport.createProbeNetwork(settings),
                             stores,
                             fittedSettings,
                             meters,

@@ -76,6 +76,10 @@ public final class RequestRouter {
         (peer, request) -> completedFuture(access.getWitnessedHistory()));
     server.register(StorageMethods.LIST_STALLS, (peer, request) -> listStalls(request));
     server.register(StorageMethods.PING, (peer, request) -> completedFuture(request));
+    registerProbeHandler(server, access);
+  }
+
+  public static void registerProbeHandler(RpcServer server, AccessControl access) {
     server.register(
         StorageMethods.CHECK_READY,
         (peer, authority) -> {

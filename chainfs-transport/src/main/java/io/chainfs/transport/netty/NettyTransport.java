@@ -56,7 +56,8 @@ public final class NettyTransport implements AutoCloseable {
   private final Supplier<NettyEventLoop> loopFactory;
   private final Map<Integer, NettyEventLoop> loops = new ConcurrentHashMap<>();
   private final Supplier<NettyEventLoop> bulkLoopFactory;
-  private final List<NettyEventLoop> bulkLoops = new CopyOnWriteArrayList<>();
+  private final Supplier<NettyEventLoop> probeLoopFactory;
+  private final List<NettyEventLoop> dedicatedLoops = new CopyOnWriteArrayList<>();
 
   /** Serves HTTP and trims the buffer cache. */
   private final NettyEventLoop backgroundLoop;
@@ -97,6 +98,7 @@ public final class NettyTransport implements AutoCloseable {
     this.loopCount = loopCount;
     loopFactory = createLoopFactory(threadName, uncaughtErrorHandler);
     bulkLoopFactory = createLoopFactory(threadName + "-bulk", uncaughtErrorHandler);
+    probeLoopFactory = createLoopFactory(threadName + "-probe", uncaughtErrorHandler);
     handshakeLoopFactory = createLoopFactory(threadName + "-handshake", uncaughtErrorHandler);
     backgroundLoop = createLoopFactory(threadName + "-background", uncaughtErrorHandler).get();
     resolverExecutor =
@@ -147,9 +149,12 @@ public final class NettyTransport implements AutoCloseable {
 
   /** Like {@link #createNetwork}, with a new loop for the sockets of its bulk connections. */
   public Network createNetworkWithBulkLoop(Settings settings) {
-    NettyEventLoop bulkLoop = bulkLoopFactory.get();
-    bulkLoops.add(bulkLoop);
-    return new RelayNetwork(createNetwork(settings), new NettyNetwork(this, bulkLoop, settings));
+    return new RelayNetwork(createNetwork(settings), createDedicatedNetwork(bulkLoopFactory, settings));
+  }
+
+  /** Returns a network on a new loop, for work that must not wait behind data. */
+  public Network createProbeNetwork(Settings settings) {
+    return createDedicatedNetwork(probeLoopFactory, settings);
   }
 
   /** Serves another protocol on a thread of its own, under the same TLS rules as every listener. */
@@ -192,7 +197,7 @@ public final class NettyTransport implements AutoCloseable {
     resolverExecutor.shutdownNow();
     tlsContexts.values().forEach(TlsContext::close);
     List<NettyEventLoop> allLoops =
-        Stream.of(loops.values(), bulkLoops, handshakeLoops.values(), List.of(backgroundLoop))
+        Stream.of(loops.values(), dedicatedLoops, handshakeLoops.values(), List.of(backgroundLoop))
             .flatMap(Collection::stream)
             .toList();
     List<? extends Future<?>> terminations =
@@ -231,6 +236,12 @@ public final class NettyTransport implements AutoCloseable {
     TlsContext context = tlsContexts.computeIfAbsent(Path.of(directoryName), TlsContext::new);
     context.reloadChangedFiles();
     return context;
+  }
+
+  private Network createDedicatedNetwork(Supplier<NettyEventLoop> factory, Settings settings) {
+    NettyEventLoop loop = factory.get();
+    dedicatedLoops.add(loop);
+    return new NettyNetwork(this, loop, settings);
   }
 
   private void scheduleBufferTrim(Runnable task) {
