@@ -134,11 +134,12 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     } else {
       // The collector, gRPC and Ratis derive their thread counts from the processor count.
       jvmOptions.add("-XX:ActiveProcessorCount=" + Math.min(host.coreCount(), 8));
-      jvmOptions.addAll(CollectorOptions.CONCURRENT);
+      jvmOptions.addAll(LatencyOptions.CONCURRENT);
       jvmOptions.addAll(List.of("-Xms" + Math.min(heapBytes / MIB, 256) + "m", HUGE_PAGES_OPTION));
     }
     if (!isOversubscribed(processCount, host.coreCount())) {
       jvmOptions.addAll(EARLY_COMPILATION_JVM_OPTIONS);
+      jvmOptions.addAll(LatencyOptions.BACKGROUND_COMPILATION);
     }
     long cacheBytes = heapBytes / 2;
     Map<String, String> settings = new TreeMap<>();
@@ -238,6 +239,7 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
       // The kernel frees a killed process's pages before it resets the connections.
       options.add(HUGE_PAGES_OPTION);
       options.addAll(EARLY_COMPILATION_JVM_OPTIONS);
+      options.addAll(LatencyOptions.BACKGROUND_COMPILATION);
     }
     return options;
   }
@@ -251,7 +253,7 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
 
   /** A pause waits for each of its threads to get a core, and has little work for them. */
   private static List<String> createConcurrentOptions(long heapBytes) {
-    List<String> options = new ArrayList<>(CollectorOptions.CONCURRENT);
+    List<String> options = new ArrayList<>(LatencyOptions.CONCURRENT);
     options.addAll(
         List.of(
             "-Xms" + Math.min(heapBytes / MIB, 256) + "m",

@@ -24,6 +24,8 @@ import java.util.Optional;
  */
 public final class LocalNode {
   static final String DATA_DIRECTORY_NAME = "data";
+  static final String JAVA_COMMAND =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
   static final Duration STOP_TIMEOUT = Duration.ofMinutes(2);
 
   private static final String LOW_PRIORITY_NICENESS = "19";
@@ -219,7 +221,7 @@ public final class LocalNode {
     if (lowPriority) {
       command.addAll(List.of("nice", "-n", LOW_PRIORITY_NICENESS));
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JAVA_COMMAND);
     command.addAll(COMMON_JVM_OPTIONS);
     String userOptions = Objects.toString(System.getenv("CHAINFS_" + role + "_OPTS"), "");
     List<String> defaults = new ArrayList<>(jvmOptions);
@@ -227,7 +229,7 @@ public final class LocalNode {
         .filter(option -> option.startsWith("-XX:SharedArchiveFile="))
         .forEach(defaults::add);
     command.addAll(
-        CollectorOptions.mergeOptions(
+        LatencyOptions.mergeOptions(
             defaults,
             userOptions.isBlank() ? List.of() : List.of(userOptions.strip().split("\\s+", -1))));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));

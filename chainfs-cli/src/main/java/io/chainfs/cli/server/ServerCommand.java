@@ -81,6 +81,7 @@ abstract class ServerCommand implements Callable<Integer> {
       thread.setDaemon(true);
       thread.start();
     }
+    FirstCollection.runCollection();
     runServer(settings);
     return ExitCode.OK;
   }

@@ -35,7 +35,7 @@ class ClusterSizingTest {
   @Test
   void collectorOfTheUserReplacesTheDefault() {
     assertThat(
-            CollectorOptions.mergeOptions(
+            LatencyOptions.mergeOptions(
                 List.of("-XX:+UseShenandoahGC", "-Xmx1g"), List.of("-XX:+UseG1GC")))
         .containsExactly("-Xmx1g", "-XX:+UseG1GC");
   }

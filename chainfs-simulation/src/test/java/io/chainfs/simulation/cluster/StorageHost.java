@@ -235,7 +235,8 @@ public final class StorageHost extends SimulatedHost {
     stores = openedStores;
     node =
         new StorageNode(
-networks, getProcess().startThread(),
+            networks,
+            getProcess().startThread(),
             stores.stream().map(options.storeDecorator).toList(),
             settings,
             meters,

@@ -184,7 +184,9 @@ public final class StorageNode {
             connection -> shard.getStreams().accept(connection, server.accept(connection))));
   }
 
-  /** Its index follows those of the shards; see {@link io.chainfs.protocol.Shards#getProbeAddress}. */
+  /**
+   * Its index follows those of the shards; see {@link io.chainfs.protocol.Shards#getProbeAddress}.
+   */
   private void addProbeAcceptor(AccessControl access) {
     var server = new RpcServer(probeNetwork.getEventLoop());
     RequestRouter.registerProbeHandler(server, access);

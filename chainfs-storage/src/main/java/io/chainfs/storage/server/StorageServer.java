@@ -103,7 +103,8 @@ public final class StorageServer implements AutoCloseable {
                   () -> {
                     StorageNode newNode =
                         new StorageNode(
-networks, transport.createProbeNetwork(settings),
+                            networks,
+                            transport.createProbeNetwork(settings),
                             stores,
                             fittedSettings,
                             meters,

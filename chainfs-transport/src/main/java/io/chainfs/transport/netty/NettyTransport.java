@@ -149,7 +149,8 @@ public final class NettyTransport implements AutoCloseable {
 
   /** Like {@link #createNetwork}, with a new loop for the sockets of its bulk connections. */
   public Network createNetworkWithBulkLoop(Settings settings) {
-    return new RelayNetwork(createNetwork(settings), createDedicatedNetwork(bulkLoopFactory, settings));
+    return new RelayNetwork(
+        createNetwork(settings), createDedicatedNetwork(bulkLoopFactory, settings));
   }
 
   /** Returns a network on a new loop, for work that must not wait behind data. */

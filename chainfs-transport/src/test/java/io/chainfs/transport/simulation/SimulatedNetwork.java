@@ -168,7 +168,9 @@ public final class SimulatedNetwork {
 
   void unbind(String address, SimulatedProcess process) {
     bindings.computeIfPresent(
-        address, (key, shards) -> shards.stream().anyMatch(shard -> shard.process() == process) ? null : shards);
+        address,
+        (key, shards) ->
+            shards.stream().anyMatch(shard -> shard.process() == process) ? null : shards);
   }
 
   Binding findBinding(String address) {
