@@ -35,7 +35,7 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
   private static final long METADATA_OVERHEAD_BYTES = 192 * MIB;
 
   // Threads besides those that settings control.
-  private static final int STORAGE_BASE_THREAD_COUNT = 22;
+  private static final int STORAGE_BASE_THREAD_COUNT = 21;
   private static final int METADATA_THREAD_COUNT = 128;
 
   private static final int OVERSUBSCRIBED_PROCESSES_PER_CORE = 4;
@@ -233,6 +233,7 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
     if (oversubscribed) {
       // Otherwise every process spends CPU time and memory on optimizing the same code.
       options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1"));
+      options.add(LatencyOptions.NO_NOTIFICATION_THREAD_OPTION);
     } else {
       // Otherwise flushes wait for page faults until the first collection.
       options.add("-XX:+AlwaysPreTouch");

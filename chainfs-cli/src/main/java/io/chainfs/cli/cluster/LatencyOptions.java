@@ -5,12 +5,16 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /** The collector and compiler options of a local node. bin/chainfs sets the same for servers. */
 final class LatencyOptions {
   private static final String INLINE_CACHE_OPTION = "-XX:InlineCacheBufferSize=524288";
+  static final String NO_NOTIFICATION_THREAD_OPTION = "-XX:-UseNotificationThread";
+  private static final Set<String> OPTIONS_ABSENT_FROM_JAVA_25 =
+      Set.of(INLINE_CACHE_OPTION, NO_NOTIFICATION_THREAD_OPTION);
   private static final Map<String, Boolean> SUPPORT_BY_OPTION = new ConcurrentHashMap<>();
 
   /**
@@ -49,12 +53,13 @@ final class LatencyOptions {
         && !isSupported("-XX:+UseShenandoahGC")) {
       options.removeIf(option -> option.contains("Shenandoah"));
     }
-    options.removeIf(option -> option.equals(INLINE_CACHE_OPTION) && !isSupported(option));
+    options.removeIf(
+        option -> OPTIONS_ABSENT_FROM_JAVA_25.contains(option) && !isSupported(option));
     options.addAll(userOptions);
     return options;
   }
 
-  /** Oracle's builds omit Shenandoah, and Java 23 removed the inline cache buffer. */
+  /** Oracle's builds omit Shenandoah. */
   private static boolean isSupported(String option) {
     return SUPPORT_BY_OPTION.computeIfAbsent(option, LatencyOptions::probeOption);
   }

@@ -8,6 +8,7 @@ import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.WriterStatistics;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.transport.simulation.CpuCosts;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +76,21 @@ class SuspicionScenarioTest extends Scenario {
     assertThat(responses).hasSizeBetween(1, 4).allMatch(pipeline -> pipeline.getStamp() == 0);
     assertThat(file.locateChain()).isEqualTo(chain);
     file.closeAndVerify();
+  }
+
+  @Test
+  void memberWithASaturatedShardAnswersTheProbe() {
+    file.writeAndFlush(300);
+    simulation.runFor(Duration.ofSeconds(3));
+    List<StorageHost> chain = file.locateChain();
+    chain.get(1).getProcess().setCpuCosts(new CpuCosts(0, 0, 5_000));
+    var suspicion =
+        interceptOnce(frame -> frame.isRequest(NamespaceMethods.ALLOCATE_PIPELINE), frame -> {});
+
+    file.writeAndFlush(15_000);
+
+    assertThat(suspicion).isDone();
+    assertThat(getMetrics().recoveryCount() + getMetrics().wastedReplacementCount()).isZero();
   }
 
   @Test

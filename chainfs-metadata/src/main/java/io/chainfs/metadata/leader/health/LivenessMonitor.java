@@ -13,6 +13,7 @@ import io.chainfs.metadata.message.RecordLivenessCommand;
 import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.metadata.service.RequestClass;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Empty;
 import java.time.Duration;
@@ -103,11 +104,20 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
   }
 
   CompletableFuture<Empty> checkReady(Node node) {
+    return checkReady(node, node.getAddress());
+  }
+
+  /** Unlike {@link #checkReady}, does not wait behind the data of a saturated shard. */
+  CompletableFuture<Empty> checkRunning(Node node) {
+    return checkReady(node, Shards.getProbeAddress(node.getAddress(), node.record.getShardCount()));
+  }
+
+  private CompletableFuture<Empty> checkReady(Node node, String address) {
     LeaderContext context = runtime.getContext();
     return context
         .getRpcClient()
         .call(
-            node.getAddress(),
+            address,
             StorageMethods.CHECK_READY,
             context.createAuthority(node.getStorageId()),
             PROBE_TIMEOUT);

@@ -102,7 +102,7 @@ public final class SuspicionCheck {
     probe.startNanos = getNanos();
     latestProbes.put(node, probe);
     runtime.handleResult(
-        liveness.checkReady(node),
+        liveness.checkRunning(node),
         ready -> finishProbe(probe, /* answered= */ true),
         error -> finishProbe(probe, /* answered= */ false));
     return probe;
