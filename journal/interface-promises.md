@@ -42,4 +42,72 @@ history checker's results apply to it. Entries in bold were wrong and are fixed.
 | P7 | Each call is one log entry. A listing is atomic per page. | **`rename` into a directory is two calls, and returned false if the directory vanished between them.** It now starts again. `create` with `CREATE` and `APPEND` can lose a race and fail without an effect. | Native. A commit is one rename that replaces nothing. | `mv`, `rm` and `mkdir` are one call per argument |
 
 `UnknownLengthIT`, `FlinkFileSystemIT`, `NamespaceCommandsIT` and `AuthorizationIT` have the cases, which failed before the change.
-The race in `rename` has no test.
+`RenameRaceIT` has the race in `rename`.
+
+## An interrupted WebHDFS append
+
+It leaves a prefix of its body. HDFS 3.5.0 does the same (read in `HdfsWriter`: it writes each chunk, and closes the stream when the
+channel ends). The request gets no success, and after a gateway's crash the file stays leased, so P4 covers it and nothing was changed.
+Staging the body and concatenating it would make it atomic, but the request would hold no lease on the file, so P3 would not refuse a second writer.
+
+## `hadoop fs -expunge`
+
+Hadoop's policy lists each trash root, and deletes the children whose names are old dates; with `-immediate`, all that are dates.
+
+| Option | Result |
+|---|---|
+| Purge when the roots are listed | Plain `-expunge`, often run by cron, would end the retention of fresh entries. |
+| A virtual checkpoint whose deletion is `trash empty` | An administrator, and everyone on a cluster without TLS, would purge all users' entries. In HDFS it is only the caller's. |
+| **A virtual checkpoint with a future date, and `PurgeOwnTrash`** | Chosen. A method of its own, because a leader of 0.2.0 would ignore a flag. |
+
+Hadoop 3.3's `webhdfs://` client has no `GETTRASHROOTS`, so its `-expunge` reaches only `~/.Trash`.
+
+## The tests of the defects, on a00744f
+
+The test files were copied into an export of a00744f, and each was run once there. Methods that did not compile were removed.
+*Ported* means that the waits for `/metrics` and `/ready` became sleeps, and that the options and assertions which only 0.3.0 knows were
+removed, so that the test cannot fail merely for their absence. Ported tests had a timeout of 55 s, except `idleTransfers`.
+
+| Defect | Test | On a00744f |
+|---|---|---|
+| A9 | `ReturningDiskIT.openFileReturnsAfterReadErrors…`, `flushWaitsForTheDisk…` | "No valid replica" for the journal (the data disk's case passes); writes to both bare mount points succeed |
+| A10 | `ReturningDiskIT.openFileReturnsAfterAWrongDeclaration` | "No valid replica"; the node refuses the returned data disk |
+| A11 | `NamespaceCommandsIT.removedDirectoryReturns…` | Fails |
+| A12 | `MetadataServiceTest.moveBelowARetentionRule…` (simulator) | The move succeeds |
+| A13 | `FsShellIT.removeUsesTheTrashOfTheCluster` | Both cases fail |
+| B12 | `UnknownLengthIT`, `FlinkFileSystemIT.listedLength…` | All four fail |
+| B13 | `StreamEndpointIT.refusedResumeFencesNobody`, `refusesResumeWithoutWriterId` | The refused resume fences the writer; the old writer takes the successor's file |
+| B14 | `RevocationIT`, four tests | All fail |
+| B15 | `AtomicUploadIT`, `WebHdfsIT.refusesPartial…` | 11 of 12 cases fail. The killed gateway's case passes, probably because the previous case's leftover satisfies its wait. |
+| B16 | `QuotaScenarioTest.parallelWriters…` (simulator), `NamespaceCommandsIT.trashUsesQuota…` | Both fail |
+| B17 | `WebHdfsIT.reportsUnavailability…` | Fails |
+| B18 | `WebHdfsIT.terminationCompletesRunningAppend` | Fails |
+| B19 | `alerts-test.yml` (`PromtoolTest`, only with `-Ppromtool`) | `ChainFsNoLeader` and `ChainFsStorageNodeDown` do not fire |
+| B20 | `DistributionIT` (new) | Both fail |
+| C13 | `GatewayLimitsIT.idleTransfers…`, `requestsThatWait…`, ported | Both time out. With a sleep of 2 s instead of 6, the second passed. |
+| C14 | `GatewayLimitsIT.stalledWriters…`, `incompleteHeaders…`, ported | Both time out. The first needs the node paused for 8 s. |
+| C15 | `GatewayLimitsIT.servesNewUsers…`, ported | Status 503 |
+| C16 | `StorageMemoryIT` | No end within 200 s. Its command, run by hand, ends a node with a direct-memory `OutOfMemoryError`. |
+| C17 | `MetadataServerTest.newGroupAnswersClients…` | "Has no metadata yet" for 30 s |
+| C18 | `JournalSpaceTest.journalOfSeveralShards…`, `manyOpenLogs…`, `SpaceScenarioTest.leaseRecoveryExtends…` (simulator) | All fail |
+| C19 | `RevocationIT.gatewayServesAUserInManyGroups` | Fails |
+| C20 | `AdminTest.maintenanceOfTheLastHolder…` (simulator) | Fails |
+| C21 | `QuotaScenarioTest.streamThatExceeds…` (simulator); `GatewayLimitsIT.closesFileOfWriter…`, ported | `LEASE_HELD`; timeout |
+| Rename race | `RenameRaceIT` (new) | Returns false in the second round |
+
+Not run on a00744f: the other tests of the same defects, such as `OutsideProgramsIT` and `ReturningDiskScenarioTest`. Two new tests cover
+regressions within 0.3.0: `DriverLauncherTest` (the peer driver's class path) and `FileCommandsIT.recoverLeaseReleases…`. Writing the latter showed that
+`recover-lease` released an unfinished upload, and then failed because the path had no file.
+
+## Review of the test edits from a00744f to 28fe848
+
+A model that had not written them read every removed or changed line of the gateway, Hadoop, Flink, HTTP, transport, security and metadata-state tests.
+
+| Test | Had become looser | Now |
+|---|---|---|
+| Hadoop's `IdentityIT`, trash | Passed if the file was deleted permanently | Restores it as that user |
+| `QuotaTest` | No exact second block, and no refused restore to the same directory | Both are checked at level 2, where they still apply |
+| `WebHdfsIT`, ranges | A length just beyond the end was replaced by the largest one | Has both |
+| `FileCommandsIT`, interrupted `put` | Did not look at the directory during the upload | Requires it to be empty |
+| `ChainLinkTest.timeoutFollowsALongRoundTrip` | Two silences instead of one | Unchanged: the detector now needs two slow pings |
+| `AdminCommandsIT`, maintenance | Checks the next byte's chain instead of the first block's | Unchanged: a continuation leaves the old block in place |
