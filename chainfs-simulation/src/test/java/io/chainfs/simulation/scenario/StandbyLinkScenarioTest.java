@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.message.OpenStream;
+import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.Frames;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +65,22 @@ class StandbyLinkScenarioTest extends Scenario {
     file.closeAndVerify();
   }
 
+  @Test
+  void lostSpareIsReplacedByAConnectedNode() {
+    List<ScenarioFile> logs =
+        IntStream.range(0, 80).mapToObj(index -> new ScenarioFile(cluster, "log" + index)).toList();
+    logs.forEach(log -> log.writeAndFlush(100));
+    CompletableFuture<SimulatedFrame> open =
+        interceptOnce(frame -> frame.getType() == FrameType.OPEN_STREAM, frame -> {});
+    file.writeAndFlush(100);
+    Pipeline pipeline = Frames.parseControlMessage(open.join(), OpenStream.parser()).getPipeline();
+    cluster.getHost(pipeline.getSpares(0).getAddress().split(":", -1)[0]).crash();
+    logs.forEach(log -> log.writeAndFlush(100));
+    simulation.runFor(SETUP_DURATION);
+
+    assertChangeUsesExistingLinks(file, 0);
+  }
+
   /** Returns the requests that opened the new chain. */
   private List<OpenStream> assertChangeUsesExistingLinks(ScenarioFile target, int memberIndex) {
     StorageHost failed = target.locateChain().get(memberIndex);
@@ -71,8 +91,13 @@ class StandbyLinkScenarioTest extends Scenario {
         network.addInterceptor(
             frame -> {
               if (frame.getType() == FrameType.OPEN_STREAM) {
-                requests.add(Frames.parseControlMessage(frame, OpenStream.parser()));
-                connectionNanos.add(frame.getConnectionStartNanos());
+                OpenStream request = Frames.parseControlMessage(frame, OpenStream.parser());
+                if (frame.getSource().equals(target.getClient().getName())
+                    || (!requests.isEmpty()
+                        && request.getClientId() == requests.get(0).getClientId())) {
+                  requests.add(request);
+                  connectionNanos.add(frame.getConnectionStartNanos());
+                }
               }
             });
     failed.crash();

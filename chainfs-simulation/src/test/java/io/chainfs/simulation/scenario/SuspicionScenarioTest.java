@@ -121,7 +121,7 @@ class SuspicionScenarioTest extends Scenario {
         frame -> frame.getType() == FrameType.OPEN_STREAM,
         frame -> cluster.getHost(frame.getDestination()).pause());
 
-    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofMillis(150));
+    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofMillis(250));
 
     file.closeAndVerify();
   }

@@ -28,7 +28,7 @@ final class LinkLiveness {
   private static final long IDLE_PING_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MIN_TIMEOUT_NANOS = 2 * MIN_TICK_NANOS;
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final int ROUND_TRIP_FACTOR = 4;
+  private static final int ROUND_TRIP_FACTOR = 3;
 
   /** Covers the TCP and TLS handshakes. */
   private static final long FIRST_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();

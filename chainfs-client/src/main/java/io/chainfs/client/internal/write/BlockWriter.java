@@ -251,7 +251,8 @@ final class BlockWriter {
     } else if (fault != null
         && !(fault.isPlanned() && state == State.OPENING)
         && next.requestReplacement(fault)
-        && !fault.isPlanned()) {
+        && !fault.isPlanned()
+        && state == State.STREAMING) {
       startRecovery(fault);
     }
   }

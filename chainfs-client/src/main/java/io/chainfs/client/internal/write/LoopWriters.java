@@ -57,6 +57,7 @@ final class LoopWriters {
             metadata,
             new ChainLinkPool(network),
             new SuspectList(loop),
+            new TypicalAckWait(),
             resources.budget(),
             statistics,
             new WriteSettings.Options(settings),

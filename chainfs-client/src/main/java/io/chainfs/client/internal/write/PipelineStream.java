@@ -165,6 +165,9 @@ final class PipelineStream implements StreamLinks.Listener {
               "ack with length=%d is outside [%d, %d]".formatted(length, ackedLength, sentLength)));
     } else if (!delayed) {
       if (isAwaitingAck()) {
+        if (!bulk) {
+          context.ackWait().recordWait(context.loop().nanoTime() - monitor.getWaitStartNanos());
+        }
         monitor.recordProgress();
       }
       ackedLength = length;

@@ -34,6 +34,8 @@ public final class RecoveryWarmUp {
         AllocatePipelineRequest.newBuilder().setEarly(fault.describeEarly()), fault);
     RecoveryTimeline timeline = new RecoveryTimeline(fault, 0);
     timeline.startAttempt(0);
-    timeline.finish(pipeline, 0);
+    timeline
+        .finish(pipeline, 0)
+        .ifPresent(recovery -> WriteStatistics.formatRecovery("", recovery));
   }
 }

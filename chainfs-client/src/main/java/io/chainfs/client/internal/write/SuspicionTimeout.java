@@ -9,7 +9,7 @@ import java.time.Duration;
 final class SuspicionTimeout {
   private static final long MIN_FINAL_NANOS = Duration.ofMillis(600).toNanos();
   private static final long NANOS_PER_BACKOFF_MILLI = Duration.ofMillis(4).toNanos();
-  private static final int DECLINED_WAIT_FACTOR = 3;
+  private static final int WAIT_FACTOR = 3;
   private static final int BURST_COUNT = 4;
   private static final long REFILL_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -34,7 +34,8 @@ final class SuspicionTimeout {
     boolean allowed =
         !demand.bulk
             && refillEndNanos - context.loop().nanoTime() <= (BURST_COUNT - 1) * REFILL_NANOS;
-    return allowed ? computeNanos(DECLINED_WAIT_FACTOR * declinedWaitNanos) : getFinalNanos();
+    long waitNanos = Math.max(context.ackWait().getNanos(), declinedWaitNanos);
+    return allowed ? computeNanos(WAIT_FACTOR * waitNanos) : getFinalNanos();
   }
 
   long getFinalNanos() {

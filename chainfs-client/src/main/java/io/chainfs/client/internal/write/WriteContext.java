@@ -16,6 +16,7 @@ record WriteContext(
     MetadataChannel metadata,
     ChainLinkPool links,
     SuspectList suspects,
+    TypicalAckWait ackWait,
     WriteBudget budget,
     WriteStatistics statistics,
     WriteSettings.Options options,

@@ -23,7 +23,7 @@ public final class WriteSettings {
       Setting.ofDuration(
               "client.write.ack.timeout",
               "15ms",
-              "How long a silent member may delay a flush before the writer asks the leader for a new chain. A change that copies the block waits at least 600 ms.")
+              "How long a silent member may delay a flush before the writer asks the leader for a new chain, or three typical flushes if that is longer. A change that copies the block waits at least 600 ms.")
           .withRange("10ms", "60s");
 
   // "copy" keeps a log at one block record per block size, and its flushed bytes on three machines

@@ -51,10 +51,16 @@ public final class WriteStatistics {
   }
 
   static void logRecovery(String path, PipelineRecovery recovery) {
-    logger.info(
-        "path={} {}",
-        URLEncoder.encode(path, StandardCharsets.UTF_8).replace("%2F", "/"),
-        recovery);
+    if (logger.isInfoEnabled()) {
+      logger.info("{}", formatRecovery(path, recovery));
+    }
+  }
+
+  static String formatRecovery(String path, PipelineRecovery recovery) {
+    return "path="
+        + URLEncoder.encode(path, StandardCharsets.UTF_8).replace("%2F", "/")
+        + " "
+        + recovery;
   }
 
   void recordRecovery(PipelineRecovery recovery) {

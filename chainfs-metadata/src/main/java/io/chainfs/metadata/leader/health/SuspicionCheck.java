@@ -116,7 +116,7 @@ public final class SuspicionCheck {
   private void refreshConnections() {
     latestProbes.keySet().removeIf(node -> !node.isServing());
     for (Node node : registry.getNodes()) {
-      if (node.isServing() && node.hasTraffic()) {
+      if (node.isServing()) {
         getProbe(node, REFRESH_NANOS);
       }
     }

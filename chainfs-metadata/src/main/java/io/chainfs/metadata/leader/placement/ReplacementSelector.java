@@ -5,8 +5,10 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,7 +139,7 @@ final class ReplacementSelector {
             > MAX_COST_RATIO * selector.estimateCost(other) + MAX_COST_EXCESS;
   }
 
-  /** Without a spare, the last member's ring successor probably has a link for another chain. */
+  /** Without a spare, prefers a node to which the last member reports a link. */
   private @Nullable Node findConnectedNode(
       List<Node> chain, Predicate<Node> eligible, List<Node> suspects, Preference preference) {
     for (Node spare : preference.spares()) {
@@ -145,17 +147,16 @@ final class ReplacementSelector {
         return spare;
       }
     }
-    if (preference.spares().isEmpty() || chain.isEmpty()) {
+    if (preference.spares().isEmpty() || preference.bulk() || chain.isEmpty()) {
       return null;
     }
-    Node last = chain.get(chain.size() - 1);
-    int ringIndex = rings.chooseRing(preference.bulk());
-    Node inOtherRack =
-        rings.findSuccessor(
-            ringIndex,
-            last,
-            node -> !NodeSelector.sharesRack(suspects, node) && eligible.test(node),
-            MAX_RACK_SEARCH_LENGTH);
-    return inOtherRack == null ? rings.findSuccessor(ringIndex, last, eligible) : inOtherRack;
+    return chain.get(chain.size() - 1).getLoad().getLinksList().stream()
+        .filter(link -> link.getSampleCount() > 0)
+        .flatMap(link -> Stream.ofNullable(registry.findNode(link.getPeerStorageId())))
+        .filter(eligible)
+        .min(
+            Comparator.comparing((Node node) -> NodeSelector.sharesRack(suspects, node))
+                .thenComparingDouble(selector::estimateCost))
+        .orElse(null);
   }
 }
