@@ -72,16 +72,16 @@ removed, so that the test cannot fail merely for their absence. Ported tests had
 |---|---|---|
 | A9 | `ReturningDiskIT.openFileReturnsAfterReadErrors…`, `flushWaitsForTheDisk…` | "No valid replica" for the journal (the data disk's case passes); writes to both bare mount points succeed |
 | A10 | `ReturningDiskIT.openFileReturnsAfterAWrongDeclaration` | "No valid replica"; the node refuses the returned data disk |
-| A11 | `NamespaceCommandsIT.removedDirectoryReturns…` | Fails |
+| A11 | `NamespaceCommandsIT.removedDirectoryReturns…` | The flush after `rm` succeeds |
 | A12 | `MetadataServiceTest.moveBelowARetentionRule…` (simulator) | The move succeeds |
 | A13 | `FsShellIT.removeUsesTheTrashOfTheCluster` | Both cases fail |
 | B12 | `UnknownLengthIT`, `FlinkFileSystemIT.listedLength…` | All four fail |
 | B13 | `StreamEndpointIT.refusedResumeFencesNobody`, `refusesResumeWithoutWriterId` | The refused resume fences the writer; the old writer takes the successor's file |
 | B14 | `RevocationIT`, four tests | All fail |
 | B15 | `AtomicUploadIT`, `WebHdfsIT.refusesPartial…` | 11 of 12 cases fail. The killed gateway's case passes, probably because the previous case's leftover satisfies its wait. |
-| B16 | `QuotaScenarioTest.parallelWriters…` (simulator), `NamespaceCommandsIT.trashUsesQuota…` | Both fail |
-| B17 | `WebHdfsIT.reportsUnavailability…` | Fails |
-| B18 | `WebHdfsIT.terminationCompletesRunningAppend` | Fails |
+| B16 | `QuotaScenarioTest.parallelWriters…` (simulator), `NamespaceCommandsIT.trashUsesQuota…` | Both fail, the second already at its replacement (B15), before it reaches the trash |
+| B17 | `WebHdfsIT.reportsUnavailability…` | Status 503 |
+| B18 | `WebHdfsIT.terminationCompletesRunningAppend` | No response |
 | B19 | `alerts-test.yml` (`PromtoolTest`, only with `-Ppromtool`) | `ChainFsNoLeader` and `ChainFsStorageNodeDown` do not fire |
 | B20 | `DistributionIT` (new) | Both fail |
 | C13 | `GatewayLimitsIT.idleTransfers…`, `requestsThatWait…`, ported | Both time out. With a sleep of 2 s instead of 6, the second passed. |
@@ -99,6 +99,9 @@ Not run on a00744f: the other tests of the same defects, such as `OutsideProgram
 regressions within 0.3.0: `DriverLauncherTest` (the peer driver's class path) and `FileCommandsIT.recoverLeaseReleases…`. Writing the latter showed that
 `recover-lease` released an unfinished upload, and then failed because the path had no file.
 
+With the changes above, each module of the profile `applications` passed once: `webhdfs` (135 requests), `spring-boot`, `distcp`, `flink`, `spark-3`,
+`spark-4` and `hbase`. So did `OutsideProgramsIT`, and `alerts-test.yml` in promtool 2.42.
+
 ## Review of the test edits from a00744f to 28fe848
 
 A model that had not written them read every removed or changed line of the gateway, Hadoop, Flink, HTTP, transport, security and metadata-state tests.
@@ -110,4 +113,5 @@ A model that had not written them read every removed or changed line of the gate
 | `WebHdfsIT`, ranges | A length just beyond the end was replaced by the largest one | Has both |
 | `FileCommandsIT`, interrupted `put` | Did not look at the directory during the upload | Requires it to be empty |
 | `ChainLinkTest.timeoutFollowsALongRoundTrip` | Two silences instead of one | Unchanged: the detector now needs two slow pings |
+| `GatewayLog` | Resumes after `LEASE_LOST` in an open stream, and retries `UNAVAILABLE` | Unchanged: docs/gateway.md prescribes both, and a refused resume still ends the writer |
 | `AdminCommandsIT`, maintenance | Checks the next byte's chain instead of the first block's | Unchanged: a continuation leaves the old block in place |
