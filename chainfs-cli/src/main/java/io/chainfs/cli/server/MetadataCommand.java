@@ -10,8 +10,7 @@ import io.chainfs.metadata.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,8 +27,13 @@ import picocli.CommandLine.ParameterException;
       "  chainfs metadata --config metadata.properties"
     })
 public final class MetadataCommand extends ServerCommand {
-  /** The warm-up must not compete with the replay of the log and the first election. */
-  private static final Duration WARM_UP_DELAY = Duration.ofSeconds(5);
+  /** A warm-up waits for an idle member, so that it does not compete with a restart's writers. */
+  private static final Duration MAX_WARM_UP_DELAY = Duration.ofSeconds(30);
+
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** With fewer, the compilers of a long warm-up would delay the member's own work. */
+  private static final int MIN_LONG_WARM_UP_PROCESSOR_COUNT = 4;
 
   @Option(
       names = "--format",
@@ -78,21 +82,26 @@ public final class MetadataCommand extends ServerCommand {
     }
     MetadataServer server = MetadataServer.start(settings);
     try (Cleanup unused = Cleanup.register(server::close)) {
-      Thread warmUp = new Thread(() -> runWarmUp(settings), "warm-up");
+      Thread warmUp = new Thread(() -> runWarmUp(settings, server), "warm-up");
       warmUp.setDaemon(true);
-      CompletableFuture.delayedExecutor(WARM_UP_DELAY.toMillis(), TimeUnit.MILLISECONDS)
-          .execute(warmUp::start);
+      warmUp.start();
       server.awaitTermination();
     }
   }
 
   /** Never fails, because the member also works without a warm-up. */
-  private static void runWarmUp(Settings settings) {
+  private static void runWarmUp(Settings settings, MetadataServer server) {
+    long deadlineNanos = System.nanoTime() + MAX_WARM_UP_DELAY.toNanos();
+    while (!server.isIdle() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(IDLE_POLL_INTERVAL.toNanos());
+    }
+    boolean hasSpareProcessors =
+        Runtime.getRuntime().availableProcessors() >= MIN_LONG_WARM_UP_PROCESSOR_COUNT;
     Logger logger = LoggerFactory.getLogger(WarmUp.class);
     Runnable unmute = Logging.muteThreads(WarmUp.THREAD_NAME);
     long startNanos = System.nanoTime();
     try {
-      int changeCount = WarmUp.runWorkload(settings);
+      int changeCount = WarmUp.runWorkload(settings, () -> hasSpareProcessors && server.isIdle());
       logger.info(
           "Warmed up with chainChanges={} in durationMillis={}",
           changeCount,

@@ -37,6 +37,7 @@ public final class MetadataServer implements AutoCloseable {
   private final Settings settings;
   private final NettyTransport transport;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final IdlenessMeter idleness = new IdlenessMeter();
   private final CountDownLatch terminated = new CountDownLatch(1);
   private volatile @Nullable GroupMember member;
   private volatile @Nullable ServiceHost serviceHost;
@@ -124,6 +125,12 @@ public final class MetadataServer implements AutoCloseable {
             settings, serviceNetwork, transport.createNetwork(settings), host, this::fail);
     member = newMember;
     newMember.start();
+  }
+
+  /** Returns whether the member is ready, and has applied few entries in the last second or two. */
+  public boolean isIdle() {
+    GroupMember current = member;
+    return current != null && isReady() && idleness.isIdle(current.getApplyNanos());
   }
 
   private boolean isReady() {

@@ -15,6 +15,7 @@ import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.RegisterNodeRequest;
+import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
@@ -30,13 +31,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Changes chains on a temporary service with imaginary storage nodes, on loopback ports. A leader
- * runs that code only after a failure, and would otherwise load and interpret it while flushes
- * wait. See journal/standby-links.md.
+ * Changes chains, rolls logs and recovers leases on a temporary service with imaginary storage
+ * nodes, on loopback ports. A leader runs that code in rare bursts, and would otherwise load and
+ * compile it while writers wait. See journal/standby-links.md.
  */
 public final class WarmUp {
   /** The prefix of the threads, whose log and audit records the caller must discard. */
@@ -44,7 +46,12 @@ public final class WarmUp {
 
   static final Duration TIMEOUT = Duration.ofSeconds(30);
   static final int WRITER_COUNT = 32;
+
+  /** Enough for the first compiler. */
   static final int ROUND_COUNT = 12;
+
+  /** Enough for the optimizing compiler. */
+  private static final int MAX_ROUND_COUNT = 200;
 
   private static final String CLUSTER_ID = "warm-up";
   private static final int NODE_COUNT = 16;
@@ -65,8 +72,12 @@ public final class WarmUp {
             network.getEventLoop(), new RpcClient(network), addresses.subList(0, 1));
   }
 
-  /** Blocks, and returns the number of committed continuations. */
-  public static int runWorkload(Settings serverSettings) throws IOException {
+  /**
+   * Blocks, and returns the number of committed continuations.
+   *
+   * @param idle whether the process can spare the CPU time for another round
+   */
+  public static int runWorkload(Settings serverSettings, BooleanSupplier idle) throws IOException {
     Settings settings =
         Settings.of(
             Map.of(
@@ -93,7 +104,7 @@ public final class WarmUp {
       for (String address : addresses) {
         connectionNetwork.listen(address, server::accept);
       }
-      Tasks.startCall(connectionNetwork.getEventLoop(), warmUp::runRounds)
+      Tasks.startCall(connectionNetwork.getEventLoop(), () -> warmUp.runRounds(idle))
           .handle(
               (count, error) ->
                   error == null ? result.complete(count) : result.completeExceptionally(error));
@@ -116,6 +127,9 @@ public final class WarmUp {
           }
           return done;
         });
+    server.register(
+        StorageMethods.FENCE_REPLICA,
+        (peer, request) -> completedFuture(ReplicaLength.newBuilder().setLength(1).build()));
     server.register(StorageMethods.COPY_REPLICA, (peer, request) -> done);
     server.register(StorageMethods.UPDATE_REPLICAS, (peer, request) -> done);
     // An empty inventory would invalidate all replicas.
@@ -134,25 +148,23 @@ public final class WarmUp {
     return server;
   }
 
-  private CompletableFuture<Integer> runRounds() {
-    IntStream.range(0, WRITER_COUNT).forEach(index -> writers.add(new WarmUpWriter(channel)));
-    CompletableFuture<Void> rounds =
-        runAll(NODE_COUNT, this::startNode)
-            .thenCompose(
-                started ->
-                    runAll(WRITER_COUNT, index -> writers.get(index).createFile("/" + index)));
-    for (int count = 0; count < ROUND_COUNT; count++) {
-      int round = count;
-      rounds = rounds.thenCompose(finished -> runRound(round));
-    }
-    return rounds.thenApply(
-        finished -> writers.stream().mapToInt(WarmUpWriter::getContinuationCount).sum());
+  private CompletableFuture<Integer> runRounds(BooleanSupplier idle) {
+    IntStream.range(0, WRITER_COUNT)
+        .forEach(index -> writers.add(new WarmUpWriter(channel, "/logs/" + index)));
+    return runAll(NODE_COUNT, this::startNode)
+        .thenCompose(started -> runAll(WRITER_COUNT, index -> writers.get(index).createFile()))
+        .thenCompose(created -> runRounds(0, idle))
+        .thenApply(finished -> writers.stream().mapToInt(WarmUpWriter::getContinuationCount).sum());
   }
 
-  /** Every second round, another node fails. */
-  private CompletableFuture<Void> runRound(int round) {
-    failedStorageId = 1L + round / 2;
-    return runAll(WRITER_COUNT, index -> writers.get(index).changeChain(round, failedStorageId));
+  /** In every second one of the first rounds, another node fails. */
+  private CompletableFuture<Void> runRounds(int round, BooleanSupplier idle) {
+    if (round >= ROUND_COUNT && (round == MAX_ROUND_COUNT || !idle.getAsBoolean())) {
+      return completedFuture(null);
+    }
+    failedStorageId = 1L + Math.min(round, ROUND_COUNT - 1) / 2;
+    return runAll(WRITER_COUNT, index -> writers.get(index).runRound(round, failedStorageId))
+        .thenCompose(finished -> runRounds(round + 1, idle));
   }
 
   private CompletableFuture<?> startNode(int index) {

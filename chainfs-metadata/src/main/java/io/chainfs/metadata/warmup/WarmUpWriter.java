@@ -1,12 +1,17 @@
 package io.chainfs.metadata.warmup;
 
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Spares;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.protocol.message.CommitRequest;
 import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.RecoverLeaseRequest;
+import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.SuspectLink;
 import io.chainfs.protocol.message.WriterHandle;
@@ -14,14 +19,16 @@ import io.chainfs.transport.rpc.MetadataChannel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Makes the metadata calls of a log whose chain changes repeatedly. */
+/** Makes the metadata calls of a log whose chain changes, and which rolls or is recovered. */
 final class WarmUpWriter {
   private final MetadataChannel channel;
+  private final String path;
   private WriterHandle handle = WriterHandle.getDefaultInstance();
   private Pipeline pipeline = Pipeline.getDefaultInstance();
   private int continuationCount;
 
-  WarmUpWriter(MetadataChannel channel) {
+  WarmUpWriter(MetadataChannel channel, String path) {
+    this.path = path;
     this.channel = channel;
   }
 
@@ -29,8 +36,15 @@ final class WarmUpWriter {
     return continuationCount;
   }
 
-  CompletableFuture<?> createFile(String path) {
-    CreateRequest.Builder request = CreateRequest.newBuilder().setPath(path);
+  CompletableFuture<?> runRound(int round, long failedStorageId) {
+    return changeChain(round, failedStorageId)
+        .thenCompose(changed -> round % 2 == 0 ? closeFile() : recoverLease())
+        .thenCompose(closed -> renameFile(path + "-" + round))
+        .thenCompose(renamed -> createFile());
+  }
+
+  CompletableFuture<?> createFile() {
+    CreateRequest.Builder request = CreateRequest.newBuilder().setPath(path).setCreateParents(true);
     return channel
         .mutate(NamespaceMethods.CREATE, call -> request.setCall(call).build(), WarmUp.TIMEOUT)
         .thenCompose(
@@ -41,7 +55,7 @@ final class WarmUpWriter {
   }
 
   /** Replaces the member with {@code failedStorageId}, or else the one that the round selects. */
-  CompletableFuture<?> changeChain(int round, long failedStorageId) {
+  private CompletableFuture<?> changeChain(int round, long failedStorageId) {
     List<Long> memberIds =
         pipeline.getMembersList().stream().map(ReplicaLocation::getStorageId).toList();
     int index =
@@ -70,6 +84,42 @@ final class WarmUpWriter {
             call -> request.setCall(call).build(),
             WarmUp.TIMEOUT)
         .thenCompose(this::commitPipeline);
+  }
+
+  private CompletableFuture<Empty> closeFile() {
+    CommitRequest.Builder request =
+        CommitRequest.newBuilder()
+            .setHandle(handle)
+            .setBlock(
+                BlockCommit.newBuilder().setStamp(pipeline.getStamp()).setLength(1).setSeal(true))
+            .setCloseFile(true)
+            .setFileLength(2);
+    return channel.mutate(
+        NamespaceMethods.COMMIT, call -> request.setCall(call).build(), WarmUp.TIMEOUT);
+  }
+
+  private CompletableFuture<Empty> recoverLease() {
+    RecoverLeaseRequest.Builder request =
+        RecoverLeaseRequest.newBuilder().setPath(path).setWaitMillis(Limits.MAX_WAIT_MILLIS);
+    return channel
+        .mutate(
+            NamespaceMethods.RECOVER_LEASE, call -> request.setCall(call).build(), WarmUp.TIMEOUT)
+        .thenApply(closed -> Empty.getDefaultInstance());
+  }
+
+  /** Also locates the file, as its reader would. */
+  private CompletableFuture<?> renameFile(String destination) {
+    RenameRequest.Builder request =
+        RenameRequest.newBuilder().setSource(path).setDestination(destination);
+    LocateBlocksRequest locate =
+        LocateBlocksRequest.newBuilder()
+            .setPath(destination)
+            .setSupportsContinuations(true)
+            .build();
+    return channel
+        .mutate(NamespaceMethods.RENAME, call -> request.setCall(call).build(), WarmUp.TIMEOUT)
+        .thenCompose(
+            renamed -> channel.call(NamespaceMethods.LOCATE_BLOCKS, locate, WarmUp.TIMEOUT));
   }
 
   private CompletableFuture<?> commitPipeline(Pipeline allocated) {

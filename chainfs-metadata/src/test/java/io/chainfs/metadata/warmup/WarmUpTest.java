@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Timeout;
 class WarmUpTest {
   @Test
   void everyWriterContinuesItsBlockInEveryRound() throws IOException {
-    assertThat(WarmUp.runWorkload(Settings.empty()))
+    assertThat(WarmUp.runWorkload(Settings.empty(), () -> false))
         .isEqualTo(WarmUp.WRITER_COUNT * WarmUp.ROUND_COUNT);
   }
 }

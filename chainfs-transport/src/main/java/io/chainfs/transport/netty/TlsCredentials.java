@@ -1,5 +1,7 @@
 package io.chainfs.transport.netty;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.chainfs.config.ConfigurationException;
 import io.chainfs.transport.TransportSettings;
 import io.netty.buffer.ByteBufAllocator;
@@ -16,14 +18,22 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.security.spec.KeySpec;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
@@ -39,6 +49,8 @@ record TlsCredentials(
     List<X509Certificate> authorities,
     X509TrustManager trustManager,
     RevocationList revocations) {
+  private static final Pattern PRIVATE_KEY_PEM =
+      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
   private static final String PROTOCOL = "TLSv1.3";
 
   /** Throws {@link ConfigurationException} if a file is missing or invalid. */
@@ -47,7 +59,8 @@ record TlsCredentials(
     File certificate = getReadableFile(directory, TlsContext.CERTIFICATE_FILE);
     File key = getReadableFile(directory, TlsContext.KEY_FILE);
     try {
-      X509Certificate ownCertificate = readCertificates(certificate).get(0);
+      List<X509Certificate> chain = readCertificates(certificate);
+      X509Certificate ownCertificate = chain.get(0);
       Instant expiry = ownCertificate.getNotAfter().toInstant();
       if (expiry.isBefore(Instant.now())) {
         throw new CertificateExpiredException(
@@ -60,15 +73,16 @@ record TlsCredentials(
         throw new CertificateException(TlsContext.CERTIFICATE_FILE + " is revoked");
       }
       TrustManagerFactory trust = createTrustManagers(authorities, revocations);
+      PrivateKey privateKey = readPrivateKey(key, ownCertificate.getPublicKey().getAlgorithm());
       // Servers are verified by role, not by host name: all nodes have the same privileges.
       return new TlsCredentials(
           SslContextBuilder.forClient()
-              .keyManager(certificate, key)
+              .keyManager(privateKey, chain)
               .trustManager(trust)
               .protocols(PROTOCOL)
               .endpointIdentificationAlgorithm(null)
               .build(),
-          SslContextBuilder.forServer(certificate, key)
+          SslContextBuilder.forServer(privateKey, chain)
               .sslProvider(serverProvider)
               .trustManager(trust)
               .protocols(PROTOCOL)
@@ -157,6 +171,17 @@ record TlsCredentials(
       }
       return certificates;
     }
+  }
+
+  /** Netty's reader loads Bouncy Castle if it is present, which delays a server's start. */
+  private static PrivateKey readPrivateKey(File file, String algorithm)
+      throws IOException, GeneralSecurityException {
+    Matcher pem = PRIVATE_KEY_PEM.matcher(Files.readString(file.toPath(), ISO_8859_1));
+    if (!pem.find()) {
+      throw new KeyException(file.getName() + " holds no unencrypted PKCS #8 private key");
+    }
+    KeySpec spec = new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1)));
+    return KeyFactory.getInstance(algorithm).generatePrivate(spec);
   }
 
   private static File getReadableFile(Path directory, String name) {

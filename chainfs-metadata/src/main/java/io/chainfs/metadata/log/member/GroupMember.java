@@ -120,6 +120,11 @@ public final class GroupMember implements AutoCloseable {
     return log;
   }
 
+  /** Returns the total time spent applying entries. */
+  public long getApplyNanos() {
+    return log.getApplyNanos();
+  }
+
   public RocksDbStore getStore() {
     return context.directory().getStore();
   }
