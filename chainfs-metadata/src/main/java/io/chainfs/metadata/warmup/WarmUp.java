@@ -8,12 +8,14 @@ import io.chainfs.metadata.service.MetadataService;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.transport.EventLoop;
@@ -54,10 +56,12 @@ public final class WarmUp {
   private static final int MAX_ROUND_COUNT = 200;
 
   private static final String CLUSTER_ID = "warm-up";
+  private static final int CONNECTIONS_PER_ROUND = 4;
   private static final int NODE_COUNT = 16;
   private static final int RACK_COUNT = 4;
   private static final long NODE_BYTES = 1L << 50;
 
+  private final Network network;
   private final MetadataChannel channel;
   private final List<String> addresses;
   private final List<WarmUpWriter> writers = new ArrayList<>();
@@ -66,6 +70,7 @@ public final class WarmUp {
   private volatile long failedStorageId;
 
   private WarmUp(Network network, List<String> addresses) {
+    this.network = network;
     this.addresses = addresses;
     channel =
         new MetadataChannel(
@@ -164,7 +169,17 @@ public final class WarmUp {
     }
     failedStorageId = 1L + Math.min(round, ROUND_COUNT - 1) / 2;
     return runAll(WRITER_COUNT, index -> writers.get(index).runRound(round, failedStorageId))
+        .thenCompose(finished -> runAll(CONNECTIONS_PER_ROUND, index -> relayCall()))
         .thenCompose(finished -> runRounds(round + 1, idle));
+  }
+
+  /** After a leader's failure, each client connects to a member that has had no connections. */
+  private CompletableFuture<?> relayCall() {
+    RpcClient client = new RpcClient(network);
+    PathRequest request = PathRequest.newBuilder().setPath("/").build();
+    return client
+        .call(addresses.get(0), NamespaceMethods.GET_STATUS.withRelayFlag(), request, TIMEOUT)
+        .whenComplete((status, error) -> client.close());
   }
 
   private CompletableFuture<?> startNode(int index) {

@@ -19,6 +19,10 @@ final class MemberSelector {
   private final EventLoop eventLoop;
   private List<String> addresses;
   private String target;
+
+  /** 1 or -1, so that two members share the handshakes of a failed leader's clients. */
+  private int direction;
+
   private boolean relaying;
   private String unreachableAddress = "";
   private long unreachableNanos;
@@ -86,6 +90,9 @@ final class MemberSelector {
   }
 
   private String getSuccessor(String address) {
-    return addresses.get((addresses.indexOf(address) + 1) % addresses.size());
+    if (direction == 0) {
+      direction = eventLoop.getRandom().nextBoolean() ? 1 : -1;
+    }
+    return addresses.get(Math.floorMod(addresses.indexOf(address) + direction, addresses.size()));
   }
 }
