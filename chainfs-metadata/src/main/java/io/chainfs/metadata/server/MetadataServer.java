@@ -16,6 +16,7 @@ import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.netty.NettyTransport;
 import io.chainfs.transport.netty.ReloadHandler;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
@@ -34,6 +35,9 @@ public final class MetadataServer implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
 
+  private static final long RESTART_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private final long startNanos = System.nanoTime();
   private final Settings settings;
   private final NettyTransport transport;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -127,10 +131,16 @@ public final class MetadataServer implements AutoCloseable {
     newMember.start();
   }
 
-  /** Returns whether the member is ready, and has applied few entries in the last second or two. */
+  /**
+   * Returns whether the member is ready, and has applied few entries in the last second or two.
+   * After a restart it is busy for a while, because clients connect before they propose anything.
+   */
   public boolean isIdle() {
     GroupMember current = member;
-    return current != null && isReady() && idleness.isIdle(current.getApplyNanos());
+    return current != null
+        && isReady()
+        && (!current.isRestarted() || System.nanoTime() - startNanos > RESTART_NANOS)
+        && idleness.isIdle(current.getApplyNanos());
   }
 
   private boolean isReady() {

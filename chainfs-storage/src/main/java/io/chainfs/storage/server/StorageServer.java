@@ -92,7 +92,13 @@ public final class StorageServer implements AutoCloseable {
                           network.getAllocator(),
                           fittedSettings,
                           meters)));
-    } finally {
+    } catch (IOException | RuntimeException e) {
+      warmUp.join();
+      throw e;
+    }
+    // After a power loss, writers wait for the open replicas, and the node must register before
+    // their handshakes queue at the leader.
+    if (await(callOnLoop(loop, () -> CompletableFuture.completedFuture(stores.get(0).listOpenReplicas().isEmpty())))) {
       warmUp.join();
     }
     try {

@@ -39,6 +39,7 @@ public final class GroupMember implements AutoCloseable {
   private final Network raftNetwork;
   private final Service service;
   private final Consumer<Throwable> fatalErrorHandler;
+  private final boolean restarted;
   private final RatisLog log;
   private final MemberContext context;
   private final MembershipChanges membershipChanges;
@@ -74,6 +75,7 @@ public final class GroupMember implements AutoCloseable {
     this.fatalErrorHandler = fatalErrorHandler;
     serviceLoop = serviceNetwork.getEventLoop();
     MemberDirectory directory = MemberDirectory.open(settings);
+    restarted = !directory.getClusterUuid().isEmpty();
     log = new RatisLog(serviceNetwork, directory.getStore(), this::fail);
     context =
         new MemberContext(
@@ -118,6 +120,11 @@ public final class GroupMember implements AutoCloseable {
 
   public ReplicatedLog getLog() {
     return log;
+  }
+
+  /** Returns whether an earlier process has served on this directory. */
+  public boolean isRestarted() {
+    return restarted;
   }
 
   /** Returns the total time spent applying entries. */
