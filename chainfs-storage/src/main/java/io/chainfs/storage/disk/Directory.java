@@ -66,6 +66,19 @@ public interface Directory {
   /** Has no effect if the file is absent. */
   void delete(String name) throws IOException;
 
+  /**
+   * Like {@link #delete}, but may leave the file's space to {@link #freeSpace} or {@link #unlock}.
+   * Until then, a reader that has the file open may see it shrink.
+   */
+  default void unlink(String name) throws IOException {
+    delete(name);
+  }
+
+  /** Frees about {@code maxBytes} of the unlinked files. Returns whether any remain. */
+  default boolean freeSpace(long maxBytes) throws IOException {
+    return false;
+  }
+
   void sync() throws IOException;
 
   Space getSpace() throws IOException;

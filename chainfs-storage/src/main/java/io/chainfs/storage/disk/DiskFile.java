@@ -15,6 +15,11 @@ public interface DiskFile extends Closeable {
    */
   void read(long position, ByteBuffer destination) throws IOException;
 
+  /** Returns true only if the page cache holds the whole range. Reads nothing from the device. */
+  default boolean isCached(long position, long length) throws IOException {
+    return false;
+  }
+
   /** Writes the remainder of every source, consecutively. */
   void write(long position, ByteBuffer... sources) throws IOException;
 

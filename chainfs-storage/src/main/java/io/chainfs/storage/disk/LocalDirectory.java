@@ -50,6 +50,7 @@ final class LocalDirectory implements Directory, Closeable {
 
   private final Path path;
   private final RetainedChannels retainedChannels;
+  private final UnlinkedFiles unlinkedFiles = new UnlinkedFiles();
   private final List<DirectoryLock> locks = new CopyOnWriteArrayList<>();
   private final Queue<ByteBuffer> alignedBuffers = new ConcurrentLinkedQueue<>();
   private volatile @Nullable OpenOption directOption;
@@ -237,6 +238,17 @@ final class LocalDirectory implements Directory, Closeable {
   }
 
   @Override
+  public void unlink(String name) throws IOException {
+    retainedChannels.closeChannel(name);
+    callVerified(unused -> unlinkedFiles.unlinkFile(path.resolve(name)));
+  }
+
+  @Override
+  public boolean freeSpace(long maxBytes) throws IOException {
+    return callVerified(unused -> unlinkedFiles.freeSpace(maxBytes));
+  }
+
+  @Override
   public void sync() throws IOException {
     callVerified(
         directory -> {
@@ -277,6 +289,7 @@ final class LocalDirectory implements Directory, Closeable {
       directoryChannel.close();
     }
     retainedChannels.closeAllChannels();
+    unlinkedFiles.closeAllFiles();
   }
 
   static IOException classifyError(IOException error) {

@@ -1,5 +1,7 @@
 package io.chainfs.storage.disk;
 
+import io.netty.util.internal.PlatformDependent;
+import java.nio.MappedByteBuffer;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -33,6 +35,21 @@ record LocalFile(
       if (channel.read(destination, end - destination.remaining()) < 0) {
         throw new EOFException("%s ends before position=%d".formatted(path, end));
       }
+    }
+  }
+
+  /** Java 17 offers {@code mincore} only on a mapping, and only Netty's cleaner releases that. */
+  @Override
+  @SuppressWarnings("deprecation")
+  public boolean isCached(long position, long length) throws IOException {
+    if (!PlatformDependent.hasUnsafe() || position + length > channel.size()) {
+      return false;
+    }
+    MappedByteBuffer mapping = channel.map(FileChannel.MapMode.READ_ONLY, position, length);
+    try {
+      return mapping.isLoaded();
+    } finally {
+      PlatformDependent.freeDirectBuffer(mapping);
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.Queue;
  */
 record UncachedFile(LocalFile file, Queue<ByteBuffer> spareBuffers) implements DiskFile {
   /** Holds a short sync step and a page of checksums. */
-  private static final int BUFFER_BYTES = (256 << 10) + Disk.PAGE_BYTES;
+  private static final int BUFFER_BYTES = (1 << 20) + Disk.PAGE_BYTES;
 
   @Override
   public long getSize() throws IOException {

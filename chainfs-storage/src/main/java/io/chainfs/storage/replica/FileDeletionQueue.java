@@ -25,13 +25,16 @@ final class FileDeletionQueue {
   private static final long LONG_BATCH_BYTES = 32 << 20;
 
   /** On a file system that is mounted with {@code discard}, a deletion occupies the device. */
-  private static final long SHORT_BATCH_BYTES = 8 << 20;
+  private static final long SHORT_BATCH_BYTES = 4 << 20;
 
   private final EventLoop loop;
   private final Volume volume;
   private final Set<StoredReplica> replicas = new LinkedHashSet<>();
   private boolean running;
   private boolean enabled;
+
+  /** Whether the files of the previous batch still occupy space. */
+  private boolean freeingSpace;
 
   FileDeletionQueue(EventLoop loop, Volume volume) {
     this.loop = loop;
@@ -54,7 +57,7 @@ final class FileDeletionQueue {
   }
 
   private void scheduleBatch(Duration delay) {
-    if (enabled && !running && !replicas.isEmpty()) {
+    if (enabled && !running && (freeingSpace || !replicas.isEmpty())) {
       running = true;
       loop.schedule(delay, () -> volume.submit(loop, WorkClass.DELETION, this::createTask));
     }
@@ -66,8 +69,8 @@ final class FileDeletionQueue {
       return null;
     }
     List<StoredReplica> batch = new ArrayList<>();
-    long remainingBytes =
-        volume.getQueue().isLogBusy(loop.nanoTime()) ? SHORT_BATCH_BYTES : LONG_BATCH_BYTES;
+    boolean logBusy = volume.getQueue().isLogBusy(loop.nanoTime());
+    long remainingBytes = freeingSpace ? 0 : logBusy ? SHORT_BATCH_BYTES : LONG_BATCH_BYTES;
     for (StoredReplica replica : replicas) {
       if (batch.size() == MAX_BATCH_FILE_COUNT || remainingBytes <= 0) {
         break;
@@ -78,14 +81,17 @@ final class FileDeletionQueue {
         remainingBytes -= replica.getStoredLength();
       }
     }
-    return new DeletionTask(batch);
+    return new DeletionTask(batch, logBusy);
   }
 
   private final class DeletionTask implements Disk.Task {
     private final List<StoredReplica> batch;
     private final List<ReplicaFileName> names;
+    private final boolean logBusy;
+    private boolean spaceRemains;
 
-    DeletionTask(List<StoredReplica> batch) {
+    DeletionTask(List<StoredReplica> batch, boolean logBusy) {
+      this.logBusy = logBusy;
       this.batch = batch;
       names = batch.stream().map(StoredReplica::getName).toList();
     }
@@ -93,13 +99,24 @@ final class FileDeletionQueue {
     @Override
     public void run(Directory directory) throws IOException {
       for (ReplicaFileName name : names) {
-        directory.delete(name.toOpen().toString());
+        removeFile(directory, name.toOpen());
         if (name.isSealed()) {
-          directory.delete(name.toString());
+          removeFile(directory, name);
         }
       }
-      directory.sync();
+      if (!names.isEmpty()) {
+        directory.sync();
+      }
+      spaceRemains = directory.freeSpace(logBusy ? SHORT_BATCH_BYTES : Long.MAX_VALUE);
       volume.setSpace(directory.getSpace());
+    }
+
+    private void removeFile(Directory directory, ReplicaFileName name) throws IOException {
+      if (logBusy) {
+        directory.unlink(name.toString());
+      } else {
+        directory.delete(name.toString());
+      }
     }
 
     @Override
@@ -107,7 +124,8 @@ final class FileDeletionQueue {
       running = false;
       if (error == null) {
         batch.forEach(replicas::remove);
-        scheduleBatch(BATCH_DELAY);
+        freeingSpace = spaceRemains;
+        scheduleBatch(freeingSpace ? Duration.ZERO : BATCH_DELAY);
       } else if (error instanceof ResourceExhaustedException) {
         scheduleBatch(Volume.RETRY_DELAY);
       } else {

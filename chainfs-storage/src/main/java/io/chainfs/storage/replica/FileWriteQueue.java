@@ -29,7 +29,7 @@ final class FileWriteQueue {
   private static final int MAX_REWRITE_FILE_COUNT = 16;
 
   // The bytes of one sync enter the device queue together, ahead of the log's next write.
-  private static final int SHORT_STEP_BYTES = 256 << 10;
+  private static final int SHORT_STEP_BYTES = 1 << 20;
   private static final int LONG_STEP_BYTES = 2 << 20;
   private static final int RECOVERY_STEP_BYTES = 4 << 20;
 

@@ -101,6 +101,36 @@ final class ReplicaRead implements Disk.Task {
     mode = Directory.Mode.READ_UNCACHED;
   }
 
+  /**
+   * Returns a task that performs this read of a finalized replica if the page cache has its bytes,
+   * and otherwise calls {@code missHandler} on the event loop.
+   */
+  Disk.Task createCachedAttempt(Runnable missHandler) {
+    return new Disk.Task() {
+      private boolean cached;
+
+      @Override
+      public void run(Directory directory) throws IOException {
+        try (DiskFile diskFile = openFile(directory)) {
+          ReplicaFile file = new ReplicaFile(diskFile, storageId, name);
+          cached = file.isCached(start, fileEnd);
+          if (cached) {
+            readFile(file, allocateData());
+          }
+        }
+      }
+
+      @Override
+      public void complete(@Nullable IOException error) {
+        if (cached || error != null) {
+          ReplicaRead.this.complete(error);
+        } else {
+          missHandler.run();
+        }
+      }
+    };
+  }
+
   boolean needsFile() {
     return fileEnd > start;
   }
@@ -120,13 +150,16 @@ final class ReplicaRead implements Disk.Task {
       return;
     }
     try (DiskFile diskFile = openFile(directory)) {
-      ReplicaFile file = new ReplicaFile(diskFile, storageId, name);
-      file.readData(start, dataView.slice(0, fileEnd - start));
-      finishData(dataView);
-      file.verifyChecksums(start, fileEnd, checksums, fileLength, pendingChecksums);
-      if (finalized && resultEnd == name.length()) {
-        file.verifyFooter();
-      }
+      readFile(new ReplicaFile(diskFile, storageId, name), dataView);
+    }
+  }
+
+  private void readFile(ReplicaFile file, ByteBuffer dataView) throws IOException {
+    file.readData(start, dataView.slice(0, fileEnd - start));
+    finishData(dataView);
+    file.verifyChecksums(start, fileEnd, checksums, fileLength, pendingChecksums);
+    if (finalized && resultEnd == name.length()) {
+      file.verifyFooter();
     }
   }
 

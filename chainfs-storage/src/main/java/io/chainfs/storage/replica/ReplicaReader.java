@@ -49,13 +49,13 @@ final class ReplicaReader {
     request.result().whenComplete((chunks, error) -> finishRead());
     Volume volume = replica.getPartition().getVolume();
     if (replica.getWriter() == null && request.length() >= MIN_BULK_BYTES) {
-      boolean scrubbing = request.workClass() == WorkClass.SCRUB;
-      boolean repeated = !scrubbing && recordBulkRead(replica, request.length());
-      // Read-ahead would occupy the device for megabytes at a time, ahead of the log's next write.
-      if (cacheBypassEnabled && !repeated && volume.getQueue().isLogBusy(loop.nanoTime())) {
-        read.bypassPageCache();
+      if (request.workClass() != WorkClass.SCRUB && volume.getQueue().isLogBusy(loop.nanoTime())) {
+        Disk.Task attempt =
+            read.createCachedAttempt(() -> submitBulkRead(volume, replica, request, read));
+        volume.submit(loop, WorkClass.CACHED_READ, () -> attempt);
+      } else {
+        submitBulkRead(volume, replica, request, read);
       }
-      volume.submit(loop, scrubbing ? WorkClass.SCRUB : WorkClass.BULK_READ, () -> read);
     } else if (read.needsFile()) {
       volume.submit(loop, request.workClass(), () -> read);
     } else if (read.needsLog()) {
@@ -66,6 +66,17 @@ final class ReplicaReader {
       read.readFromMemory();
       loop.execute(() -> read.complete(null));
     }
+  }
+
+  private void submitBulkRead(
+      Volume volume, StoredReplica replica, ReplicaRead.Request request, ReplicaRead read) {
+    boolean scrubbing = request.workClass() == WorkClass.SCRUB;
+    boolean repeated = !scrubbing && recordBulkRead(replica, request.length());
+    // Read-ahead would occupy the device for megabytes at a time, ahead of the log's next write.
+    if (cacheBypassEnabled && !repeated && volume.getQueue().isLogBusy(loop.nanoTime())) {
+      read.bypassPageCache();
+    }
+    volume.submit(loop, scrubbing ? WorkClass.SCRUB : WorkClass.BULK_READ, () -> read);
   }
 
   /** Returns whether the replica has been read whole before, and so is worth caching. */

@@ -112,6 +112,11 @@ public final class ReplicaFile {
     return pending;
   }
 
+  /** Returns whether the page cache holds the data between two block offsets. */
+  public boolean isCached(int start, int end) throws IOException {
+    return file.isCached(getPosition(start), getPosition(end - 1) + 1 - getPosition(start));
+  }
+
   /** Reads {@code destination.capacity()} bytes from block offset {@code start}. */
   public void readData(int start, ByteBuffer destination) throws IOException {
     int end = start + destination.capacity();

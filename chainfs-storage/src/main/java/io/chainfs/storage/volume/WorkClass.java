@@ -8,8 +8,10 @@ public enum WorkClass {
   RECOVERY(Disk.Queue.WRITE, 400, 50),
   READ(Disk.Queue.READ, 200, 100),
   BULK(Disk.Queue.WRITE, 100, 50),
-  /** Large reads of finalized replicas. Sending their bytes takes longer than reading them. */
-  BULK_READ(Disk.Queue.READ, 25, 100),
+  /** Large reads of finalized replicas. */
+  BULK_READ(Disk.Queue.READ, 100, 100),
+  /** Those that the page cache serves. They take processor time, but none of the device's. */
+  CACHED_READ(Disk.Queue.READ, 100, 50),
   REPAIR(Disk.Queue.WRITE, 50, 50),
   /** Moves bytes from the log to replica files. */
   REWRITE(Disk.Queue.WRITE, 50, 50),
@@ -17,7 +19,7 @@ public enum WorkClass {
   URGENT_REWRITE(Disk.Queue.WRITE, 400, 100),
   /** Zeroes the next segment, which makes the writes of a growing log faster. */
   LOG_GROWTH(Disk.Queue.WRITE, 50, 50),
-  DELETION(Disk.Queue.WRITE, 10, 25),
+  DELETION(Disk.Queue.WRITE, 50, 25),
   SCRUB(Disk.Queue.READ, 10, 25);
 
   final Disk.Queue queue;
@@ -34,8 +36,11 @@ public enum WorkClass {
     this.threadPercent = threadPercent;
   }
 
-  /** Returns whether the class yields to the log. The others serve flushes and small reads. */
+  /** Returns whether the class yields to the log. */
   boolean isBackground() {
-    return this != RECOVERY && this != READ && this != URGENT_REWRITE && this != LOG_GROWTH;
+    return switch (this) {
+      case BULK, BULK_READ, REPAIR, REWRITE, DELETION, SCRUB -> true;
+      case RECOVERY, READ, CACHED_READ, URGENT_REWRITE, LOG_GROWTH -> false;
+    };
   }
 }

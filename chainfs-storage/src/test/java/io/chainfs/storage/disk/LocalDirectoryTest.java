@@ -62,6 +62,66 @@ class LocalDirectoryTest {
   }
 
   @Test
+  void writtenRangeIsCachedButNoRangeBeyondTheEnd() throws IOException {
+    Files.write(path.resolve("file"), new byte[100_000]);
+    try (LocalDirectory directory = new LocalDirectory(path, 1);
+        DiskFile file = directory.open("file", Directory.Mode.READ)) {
+      assertThat(file.isCached(1, 99_999)).isTrue();
+      assertThat(file.isCached(1, 100_000)).isFalse();
+      assertThat(Path.of("/proc/self/maps")).content().doesNotContain(path.toString());
+    }
+  }
+
+  @Test
+  void unreadHoleIsNotCached() throws IOException {
+    try (LocalDirectory directory = new LocalDirectory(path, 1)) {
+      directory.tryLock("lock");
+      try (DiskFile file = directory.open("file", Directory.Mode.WRITE)) {
+        file.write(16 << 20, ByteBuffer.allocate(1));
+      }
+      try (DiskFile file = directory.open("file", Directory.Mode.READ)) {
+        assertThat(file.isCached(0, 1 << 20)).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void unlinkedFileIsFreedInSteps() throws IOException {
+    Path file = Files.write(path.resolve("file"), new byte[10 << 20]);
+    try (LocalDirectory directory = new LocalDirectory(path, 1);
+        DiskFile reader = directory.open("file", Directory.Mode.READ)) {
+      directory.tryLock("lock");
+      directory.unlink("file");
+      directory.unlink("absent");
+      assertThat(file).doesNotExist();
+
+      assertThat(directory.freeSpace(4 << 20)).isTrue();
+      assertThat(reader.getSize()).isEqualTo(6 << 20);
+      assertThat(directory.freeSpace(4 << 20)).isTrue();
+      assertThat(directory.freeSpace(4 << 20)).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unlinkKeepsTheContentOfALinkedFile(boolean symbolic) throws IOException {
+    Path backup = Files.write(path.resolve("backup"), new byte[10 << 20]);
+    Path file = path.resolve("file");
+    if (symbolic) {
+      Files.createSymbolicLink(file, backup);
+    } else {
+      Files.createLink(file, backup);
+    }
+    try (LocalDirectory directory = new LocalDirectory(path, 1)) {
+      directory.tryLock("lock");
+      directory.unlink("file");
+      assertThat(directory.freeSpace(4 << 20)).isFalse();
+    }
+    assertThat(file).doesNotExist();
+    assertThat(backup).hasSize(10 << 20);
+  }
+
+  @Test
   void bareMountPointIsNeitherWrittenNorTakenForEmpty() throws IOException {
     Path mountPoint = path.resolve("disk");
     try (LocalDirectory directory = new LocalDirectory(mountPoint, 1)) {
@@ -78,6 +138,7 @@ class LocalDirectoryTest {
                     directory::getSpace,
                     () -> directory.rename("file", "renamed"),
                     () -> directory.delete("file"),
+                    () -> directory.unlink("file"),
                     () -> directory.tryLock("second-lock")));
         for (Directory.Mode mode : Directory.Mode.values()) {
           operations.add(() -> directory.open("file", mode));

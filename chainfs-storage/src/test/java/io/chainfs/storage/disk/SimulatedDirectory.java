@@ -222,6 +222,12 @@ final class SimulatedDirectory implements Directory {
       return file.getSize();
     }
 
+    /** Arbitrary, so that reads take both paths. */
+    @Override
+    public boolean isCached(long position, long length) {
+      return readCount % 3 == 0;
+    }
+
     @Override
     public void read(long position, ByteBuffer destination) throws IOException {
       beginOperation();

@@ -1,5 +1,6 @@
 package io.chainfs.storage.volume;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.storage.disk.Directory;
@@ -42,9 +43,9 @@ class FairQueueTest {
         .forEach(this::keepBacklogged);
     simulation.runFor(Duration.ofSeconds(50));
 
-    assertThat(taskCounts.get(WorkClass.RECOVERY)).isBetween(3800, 4300);
-    assertThat(taskCounts.get(WorkClass.REWRITE)).isBetween(470, 540);
-    assertThat(taskCounts.get(WorkClass.DELETION)).isBetween(90, 110);
+    assertThat(taskCounts.get(WorkClass.RECOVERY)).isBetween(3500, 3960);
+    assertThat(taskCounts.get(WorkClass.REWRITE)).isBetween(430, 500);
+    assertThat(taskCounts.get(WorkClass.DELETION)).isBetween(430, 500);
   }
 
   /** The log is slow by itself, as while it waits for a core, and background work adds nothing. */
@@ -80,12 +81,13 @@ class FairQueueTest {
     assertThat(measureBusyFraction(WorkClass.BULK, () -> 500)).isGreaterThan(0.9);
   }
 
-  @Test
-  void recoveryIsNeverThrottled() {
-    keepBacklogged(WorkClass.RECOVERY);
+  @ParameterizedTest
+  @EnumSource(names = {"RECOVERY", "CACHED_READ"})
+  void recoveriesAndCachedReadsAreNeverThrottled(WorkClass workClass) {
+    keepBacklogged(workClass);
     runLog(Duration.ofSeconds(5), () -> 500);
 
-    assertThat(measureBusyFraction(WorkClass.RECOVERY, () -> 5000)).isGreaterThan(0.95);
+    assertThat(measureBusyFraction(workClass, () -> 5000)).isGreaterThan(0.95);
   }
 
   @Test
