@@ -1,11 +1,11 @@
 package io.chainfs.storage.disk;
 
 import io.netty.util.internal.PlatformDependent;
-import java.nio.MappedByteBuffer;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 

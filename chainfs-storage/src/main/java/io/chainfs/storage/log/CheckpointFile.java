@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A checkpoint: a batch with the header, batches of records, and an empty batch. */
 final class CheckpointFile {
@@ -32,8 +33,9 @@ final class CheckpointFile {
     this.file = file;
   }
 
-  /** Returns the batches, without their headers, for the records that {@code source} emits. */
-  static List<ByteBuf> encodeBatches(CheckpointHeader header, Consumer<RecordHandler> source) {
+  /** Encodes a part of the state now. The supplier adds the rest, once and on any thread. */
+  static Supplier<List<ByteBuf>> encodeBatches(
+      CheckpointHeader header, Checkpointer.StateWriter source) {
     List<ByteBuf> batches = new ArrayList<>();
     ByteBuf first = addBatch(batches).writeInt(FORMAT_VERSION);
     first.writeLong(header.storageId()).writeLong(header.salt()).writeLong(header.shardCount());
@@ -41,16 +43,20 @@ final class CheckpointFile {
         .writeLong(header.segmentBytes())
         .writeLong(header.startAddress())
         .writeLong(header.sequence());
-    source.accept(
+    RecordHandler encoder =
         new RecordCodec(
             byteCount -> {
               ByteBuf last = batches.get(batches.size() - 1);
               return batches.size() == 1 || last.writableBytes() < byteCount
                   ? addBatch(batches)
                   : last;
-            }));
-    addBatch(batches);
-    return batches;
+            });
+    List<Consumer<RecordHandler>> deferredWriters = source.writeState(encoder);
+    return () -> {
+      deferredWriters.forEach(writer -> writer.accept(encoder));
+      addBatch(batches);
+      return batches;
+    };
   }
 
   private static ByteBuf addBatch(List<ByteBuf> batches) {

@@ -12,16 +12,26 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Bounds replay by periodically writing a shard's state and extents, but no replica bytes. */
 public final class Checkpointer {
+  /** The source of a checkpoint's records. */
+  public interface StateWriter {
+    /**
+     * Writes the first records, and returns writers of the others, which must not depend on later
+     * changes. Those run on an I/O thread, because thousands of extents would stall the loop.
+     */
+    List<Consumer<RecordHandler>> writeState(RecordHandler records);
+  }
+
   /** Keeps checkpoints below about 3% of the written bytes. */
   private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 32;
 
   private final EventLoop loop;
   private final Disk disk;
   private final SegmentedLog log;
-  private final Consumer<RecordHandler> stateWriter;
+  private final StateWriter stateWriter;
   private final Consumer<IOException> errorListener;
   private final Counter checkpointCounter;
   private long lastClosedBytes;
@@ -36,7 +46,7 @@ public final class Checkpointer {
       EventLoop loop,
       Disk disk,
       SegmentedLog log,
-      Consumer<RecordHandler> stateWriter,
+      StateWriter stateWriter,
       Consumer<IOException> errorListener,
       MeterRegistry meters) {
     this.loop = loop;
@@ -76,15 +86,14 @@ public final class Checkpointer {
     requested = false;
     CompletableFuture<Void> earlierRecords = log.sync();
     CheckpointHeader header = log.createCheckpointHeader();
-    List<ByteBuf> batches = CheckpointFile.encodeBatches(header, stateWriter);
-    long checkpointBytes = batches.stream().mapToLong(ByteBuf::writerIndex).sum();
+    Supplier<List<ByteBuf>> batches = CheckpointFile.encodeBatches(header, stateWriter);
     long closedBytes = log.getClosedBytes();
     return earlierRecords.thenCompose(
         unused ->
-            disk.call(loop, Disk.Queue.WRITE, directory -> writeFile(directory, batches))
+            disk.call(loop, Disk.Queue.WRITE, directory -> writeFile(directory, batches.get()))
                 .whenComplete(
                     loop.guardCallback(
-                        (written, error) -> {
+                        (checkpointBytes, error) -> {
                           if (error instanceof IOException cause) {
                             loop.schedule(Volume.RETRY_DELAY, () -> running = false);
                             errorListener.accept(cause);
@@ -100,7 +109,9 @@ public final class Checkpointer {
                 .thenApply(written -> null));
   }
 
-  private Directory writeFile(Directory directory, List<ByteBuf> batches) throws IOException {
+  /** Returns the size of the file. */
+  private long writeFile(Directory directory, List<ByteBuf> batches) throws IOException {
+    long checkpointBytes = batches.stream().mapToLong(ByteBuf::writerIndex).sum();
     LogLayout layout = log.getLayout();
     String name = LogLayout.getCheckpointName(layout.shardIndex());
     try {
@@ -108,11 +119,11 @@ public final class Checkpointer {
     } catch (ResourceExhaustedException error) {
       ReserveFile.release(directory);
       CheckpointFile.writeBatches(directory, name, batches);
-      return directory;
+      return checkpointBytes;
     }
     if (layout.shardIndex() == 0) {
       ReserveFile.allocate(directory, layout.segmentBytes());
     }
-    return directory;
+    return checkpointBytes;
   }
 }

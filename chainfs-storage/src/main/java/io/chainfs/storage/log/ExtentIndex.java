@@ -3,6 +3,7 @@ package io.chainfs.storage.log;
 import io.chainfs.storage.disk.Disk;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -154,9 +155,18 @@ public final class ExtentIndex {
     }
   }
 
-  public void writeRecords(long instanceId, RecordHandler records) {
-    for (int index = 0; index < extentCount; index++) {
-      records.addExtent(instanceId, getLastAddress(index), getEndOffset(index));
+  /** Returns a writer of the present extents, which any thread may run later. */
+  public Consumer<RecordHandler> captureRecords(long instanceId) {
+    long[] addresses = Arrays.copyOf(lastAddresses, extentCount);
+    int[] offsets = Arrays.copyOf(endOffsets, extentCount);
+    if (extentCount > 0) {
+      addresses[extentCount - 1] = lastAddress;
+      offsets[extentCount - 1] = endOffset;
     }
+    return records -> {
+      for (int index = 0; index < addresses.length; index++) {
+        records.addExtent(instanceId, addresses[index], offsets[index]);
+      }
+    };
   }
 }

@@ -6,6 +6,7 @@ import io.chainfs.storage.log.RecordHandler;
 import io.chainfs.storage.volume.ReplicaFile;
 import io.chainfs.storage.volume.ReplicaFileName;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.function.Consumer;
 
 /**
  * Where the bytes of a replica are until it is finalized: a prefix in its file, the rest in the
@@ -38,15 +39,21 @@ final class ReplicaContent {
     buffer.reset(fileLength);
   }
 
-  void writeRecords(ReplicaFileName name, RecordHandler records) {
+  Consumer<RecordHandler> captureRecords(ReplicaFileName name) {
     long instanceId = name.instanceId();
-    records.createReplica(instanceId, name.replicaId(), name.blockId(), stamp);
-    if (fileLength > 0) {
-      records.setFileLength(instanceId, fileLength, pendingChecksums);
-    }
-    extents.writeRecords(instanceId, records);
-    if (name.isSealed()) {
-      records.sealReplica(instanceId, name.length(), name.storedLength());
-    }
+    long capturedStamp = stamp;
+    int capturedFileLength = fileLength;
+    int[] capturedChecksums = pendingChecksums;
+    Consumer<RecordHandler> extentWriter = extents.captureRecords(instanceId);
+    return records -> {
+      records.createReplica(instanceId, name.replicaId(), name.blockId(), capturedStamp);
+      if (capturedFileLength > 0) {
+        records.setFileLength(instanceId, capturedFileLength, capturedChecksums);
+      }
+      extentWriter.accept(records);
+      if (name.isSealed()) {
+        records.sealReplica(instanceId, name.length(), name.storedLength());
+      }
+    };
   }
 }

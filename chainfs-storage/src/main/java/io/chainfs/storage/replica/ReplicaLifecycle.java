@@ -14,6 +14,8 @@ import io.chainfs.storage.volume.VolumeSet;
 import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, restores and deletes the replicas of one shard, and describes them in checkpoints. */
@@ -165,7 +167,7 @@ final class ReplicaLifecycle {
   }
 
   /** Deletions and damage come first, so that no prefix of a corrupt checkpoint lacks them. */
-  void writeRecords(RecordHandler records) {
+  List<Consumer<RecordHandler>> writeRecords(RecordHandler records) {
     for (Volume volume : volumes.listVolumes()) {
       index
           .getPartition(volume)
@@ -174,9 +176,8 @@ final class ReplicaLifecycle {
           .forEach(replica -> records.deleteReplica(replica.getName().instanceId()));
     }
     unavailableReplicas.writeRecords(records);
-    residents
-        .getWriters()
-        .forEach(
-            writer -> writer.getContent().writeRecords(writer.getReplica().getName(), records));
+    return residents.getWriters().stream()
+        .map(writer -> writer.getContent().captureRecords(writer.getReplica().getName()))
+        .toList();
   }
 }

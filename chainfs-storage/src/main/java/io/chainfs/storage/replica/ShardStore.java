@@ -412,9 +412,9 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     }
   }
 
-  private void writeState(RecordHandler records) {
+  private List<Consumer<RecordHandler>> writeState(RecordHandler records) {
     nodeState.writeRecords(records);
-    lifecycle.writeRecords(records);
+    return lifecycle.writeRecords(records);
   }
 
   private void fail(ChainFsException cause) {
