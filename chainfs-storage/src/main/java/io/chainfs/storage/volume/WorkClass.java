@@ -10,8 +10,8 @@ public enum WorkClass {
   BULK(Disk.Queue.WRITE, 100, 50),
   /** Large reads of finalized replicas. */
   BULK_READ(Disk.Queue.READ, 100, 100),
-  /** Those that the page cache serves. They take processor time, but none of the device's. */
-  CACHED_READ(Disk.Queue.READ, 100, 50),
+  /** Those that the page cache serves. Copying them slows flushes too, but not through the device. */
+  CACHED_READ(Disk.Queue.READ, 25, 50),
   REPAIR(Disk.Queue.WRITE, 50, 50),
   /** Moves bytes from the log to replica files. */
   REWRITE(Disk.Queue.WRITE, 50, 50),

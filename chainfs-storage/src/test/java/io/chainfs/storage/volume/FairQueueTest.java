@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FairQueueTest {
@@ -81,13 +80,20 @@ class FairQueueTest {
     assertThat(measureBusyFraction(WorkClass.BULK, () -> 500)).isGreaterThan(0.9);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"RECOVERY", "CACHED_READ"})
-  void recoveriesAndCachedReadsAreNeverThrottled(WorkClass workClass) {
-    keepBacklogged(workClass);
+  @Test
+  void cachedReadsKeepTheirWeightOnASlowDevice() {
+    keepBacklogged(WorkClass.CACHED_READ);
     runLog(Duration.ofSeconds(5), () -> 500);
 
-    assertThat(measureBusyFraction(workClass, () -> 5000)).isGreaterThan(0.95);
+    assertThat(measureBusyFraction(WorkClass.CACHED_READ, () -> 5000)).isBetween(0.2, 0.3);
+  }
+
+  @Test
+  void recoveryIsNeverThrottled() {
+    keepBacklogged(WorkClass.RECOVERY);
+    runLog(Duration.ofSeconds(5), () -> 500);
+
+    assertThat(measureBusyFraction(WorkClass.RECOVERY, () -> 5000)).isGreaterThan(0.95);
   }
 
   @Test
