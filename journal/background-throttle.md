@@ -58,3 +58,55 @@ The minimum is now 0.03, with steps of half the size. That combination was not m
 No row was alternated with a00744f, and streams without logs were not timed after these changes.
 
 The switches of these trials are in [background-throttle-switches.patch](programs/background-throttle-switches.patch).
+
+## Second pass: what delays a flush beside bulk work
+
+With the settings above, bulk reads beside 60 logs fell from 2,000 MB/s to 120-200, and the logs' p99 was still 9 to 13 ms.
+The readers' files were in the page cache, but each replica's first read used `O_DIRECT`, at a quarter of a share of about 0.2.
+
+### The device alone
+
+[device-interference.c](programs/device-interference.c) runs 24 threads of synced 4 KiB overwrites beside one kind of direct I/O.
+One run, 1.5 s per row, on the host's virtual disk with ext4 and `discard`.
+
+| Background work | MB/s | Log write p50 / p99 / p99.9, ms |
+|---|---|---|
+| None, before and after | | 0.7 / 1.8 / 2.1; 0.8 / 1.8 / 2.2 |
+| Appends of 256 KiB, each synced; three threads of them | 153; 413 | 1.3 / 2.3 / 3.7; 1.5 / 2.6 / 3.1 |
+| The same with every eighth synced; also preallocated | 482; 524 | 1.2 / 2.3 / 4.4; 1.2 / 2.3 / 2.8 |
+| **Appends of 1 MiB, each synced** | 628 | 1.1 / 2.6 / 4.3 |
+| Reads of 256 KiB; **of 1 MiB** | 748; 2,410 | 1.4 / 2.6 / 4.5; 1.4 / 2.6 / 3.0 |
+| Freeing 128 MiB at once | 369 | 0.6 / 1.7 / **25**, at most 53 |
+| Freeing in steps of 8 MiB; of 1 MiB | 367; 313 | 0.7 / 2.7 / 3.8; 0.8 / 2.0 / 4.1 |
+
+So the small steps were a wrong guess: an operation of 256 KiB costs the log as much as one of 1 MiB. And deleting one block stopped the
+device, because a batch of deletions could not be smaller than a file. Steps and direct reads now have 1 MiB. A deleted file stays open and is
+truncated by 4 MiB at a time, with weight 50 instead of 10 so that deletion keeps up with writing. A file with another link is not truncated.
+
+### Cached reads
+
+A large read beside a busy log now first asks `mincore`. Java 17 offers that through `MappedByteBuffer.isLoaded`, and Netty's cleaner
+releases the untouched mapping at once, so the earlier objection was wrong. JNA with `RWF_NOWAIT` was not built: it adds a native library, and a miss starts read-ahead.
+
+Each group below is one run of 60 logs beside two writers and two readers, whose settings changed every 3 s in four cycles
+([background-phases.patch](programs/background-phases.patch)), so these are directions. The latency is the median writer's highest per 100 ms, about
+a p97; it was 2.0 ms without streams. Loopback traffic includes reads, and three copies of the written bytes.
+
+| Setting | Latency, ms | Device writes, MB/s | Loopback, MB/s |
+|---|---|---|---|
+| *One driver:* cached reads of weight 100 | 8.5 | 312 | 5,066 |
+| Also a scheduler slice of 100 µs for the threads that carry flushes | 8.2 | 384 | 4,860 |
+| Also `SCHED_IDLE` for all bulk threads of nodes and driver | 9.2 | 337 | 4,822 |
+| Also a target of 1.7 instead of 1.2 times the baseline | 9.6 | 477 | 5,188 |
+| Also steps of 256 KiB | 7.5 | 288 | 4,963 |
+| Weight 3 | 5.2 | 583 | 930 |
+| *Streams in a second JVM:* weight 100; with reads of 4 MiB | 8.0; 8.1 | 352; 354 | 5,060; 5,079 |
+| **Weight 25**; with reads of 4 MiB | 6.4; 7.1 | 366; 380 | 3,101; 3,981 |
+| Weight 10, reads of 4 MiB | 5.9 | 355 | 2,067 |
+| Weight 1, reads of 4 MiB, a target of 1.0 | 4.5 | 481 | 613 |
+
+Four guesses failed. It is not the guest's run queue, since neither scheduling policy helped. It is not the driver's heap or loops, since a second JVM
+changed nothing. It is not the loops' work per read (180 µs in a profile without a hot spot), since a quarter of the requests changed nothing. And it is not only
+the device: cached reads alone raise the latency. It rises by about 0.8 ms per GB/s that the host copies, and a driver with logs only
+then misses 0.6% of its time. That points to resources below the guest, such as memory bandwidth or shared cores, which I could not measure.
+Weight 25 was chosen because it restores the read rate of a00744f. Steps of 1 MiB gained less in the cluster than on the bare device.

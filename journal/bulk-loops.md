@@ -30,5 +30,27 @@ one loop from delaying each other's pings.
 
 The gain of the relay alone is unknown: its only run without the [throttle](background-throttle.md) had 14 cores of steal time.
 In one run with both, beside 109 MB/s of bulk writes and 473 MB/s of reads, the shard loops of 12 nodes used 3.9 cores against 3.6
-without streams, and the bulk loops 1.0. The duration of single tasks on a shard's loop was not measured. Checkpoints are still
-encoded there, and a read of up to 128 KiB is still sent from it.
+without streams, and the bulk loops 1.0.
+
+## The duration of tasks
+
+[task-meter.patch](programs/task-meter.patch) times every task, timer, frame and socket write of the loops that carry flushes. It reads the thread's CPU
+clock each time, which slows the system. One run per row on 12 local nodes; the light rows cover about 5 s of young JVMs, the dense ones 33 s with rolling logs.
+
+| Load and loop | Tasks, millions | Above 100 µs, wall; CPU | Above 1 ms, wall; CPU | Longest, wall; CPU, ms |
+|---|---|---|---|---|
+| 60 logs, node | 0.84 | 0.77%; 0.64% | 60; 15 | 9.1; 5.9 |
+| 60 logs, client | 0.22 | 0.44%; 0.37% | 19; 8 | 9.6; 2.0 |
+| Beside streams, node | 0.89 | 1.4%; 1.1% | 109; 38 | 4.0; 2.3 |
+| Beside streams, client | 0.22 | 0.81%; 0.64% | 17; 4 | 3.2; 2.2 |
+| 2,000 logs, node | 24 | 0.55%; 0.31% | 7,476; 427 | 28; 17 |
+| 2,000 logs, client | 19 | 0.39%; 0.07% | 12,818; 73 | 185; 9.3 |
+
+**The bound of 100 µs does not hold.** The tasks that usually exceed it are the rare ones: a heartbeat's report (0.8 ms), seals and deletions
+(0.6 ms), opening a stream (0.4 ms), a round of pings and the start of a large read (0.15 to 0.2 ms). They need the shard's state, and are probably slow
+because their code is cold. In the dense run, all tasks above 100 µs took 4% of the nodes' loop time as CPU time. Over 90% of the tasks above 1 ms were not running
+for that long, most of them in socket writes. The writers' p99 was 249 ms while the device wrote 411 to 433 MB/s at 0.2 ms per write; client pauses had 17% of the
+time in slow flushes, node pauses 32% and journal writes 27%. So the first roll's tail is a shortage of cores and JVM pauses, and not one long task.
+
+A checkpoint's work grows with its extents, so the loop now only copies their arrays, and an I/O thread encodes them. The dense rows include that change,
+and checkpoints are not among their 13 most expensive kinds of task. Its gain alone was not measured.

@@ -183,3 +183,16 @@ One suspicion was wrong: that a writer could apply the lengths of a continuation
 
 The edits to tests of the gateway, Hadoop, transport, security and the metadata state were not reviewed. No run had a real power loss or separate machines,
 and only `RestartLoad` used TLS.
+
+### Power loss on separate machines
+
+The author of the storage changes ran the audit against 0.3.0 as of "Declare the replacement of a wiped node in the audit": 3 members, 8 storage nodes, TLS, and 40 log writers,
+which is the load at which batches carry merged records. Each power loss dropped the unsynced writes of all eleven servers within about a second, members first in three
+and nodes first in three. Starts alternated between the default `storage.rewrite.delay` and 2 s.
+
+| Run | Power losses | Flushes | Violations | Longest flush per loss |
+|---|---|---|---|---|
+| 300 s | 1 | 1,145,389 | 0 | 16 s |
+| 330 s | 5, 41 to 55 s apart | 1,126,676 | 0 | 12 to 15 s |
+
+The machines keep `O_DIRECT` writes and tear no page, so this tests the members' stores, checkpoints, replica files and replay, but not the journal's own syncs.

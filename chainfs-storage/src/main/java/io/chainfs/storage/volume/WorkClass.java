@@ -10,7 +10,9 @@ public enum WorkClass {
   BULK(Disk.Queue.WRITE, 100, 50),
   /** Large reads of finalized replicas. */
   BULK_READ(Disk.Queue.READ, 100, 100),
-  /** Those that the page cache serves. Copying them slows flushes too, but not through the device. */
+  /**
+   * Those that the page cache serves. Copying them slows flushes too, but not through the device.
+   */
   CACHED_READ(Disk.Queue.READ, 25, 50),
   REPAIR(Disk.Queue.WRITE, 50, 50),
   /** Moves bytes from the log to replica files. */
