@@ -45,7 +45,6 @@ public final class GatewayCommand extends ClientCommand {
         loadSettings()
             .withOverrides(Map.of(TransportSettings.INSECURE.key(), Boolean.toString(insecure)));
     Logging.configureServer(null);
-    FirstCollection.runCollection();
     GatewayServer server =
         GatewayServer.start(
             getDefaultUri(), listenAddress, settings, PING_INTERVAL.parse(pingInterval));

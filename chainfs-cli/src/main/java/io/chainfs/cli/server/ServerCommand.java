@@ -81,7 +81,6 @@ abstract class ServerCommand implements Callable<Integer> {
       thread.setDaemon(true);
       thread.start();
     }
-    FirstCollection.runCollection();
     runServer(settings);
     return ExitCode.OK;
   }
