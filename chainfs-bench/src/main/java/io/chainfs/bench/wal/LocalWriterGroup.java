@@ -199,6 +199,7 @@ final class LocalWriterGroup implements WriterGroup {
     LogRoller logRoller = new LogRoller(options, files, window, errors);
     members.forEach(
         member -> logRoller.scheduleRoll(member.writer(), member.client(), member.index(), 1));
+    members.forEach(member -> logRoller.scheduleWarmUp(member.client(), member.index()));
     return logRoller;
   }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** Creates log files and retires them: closes, verifies and deletes. Thread-safe. */
 final class LogFiles {
   private static final int MIN_HEADER_LENGTH = 64;
+  private static final int WARM_UP_FILE_LENGTH = 200_000;
 
   private final WalOptions options;
   private final String directory;
@@ -71,6 +72,14 @@ final class LogFiles {
       throw new IOException(
           "a follower has not reached EOF of " + file.path + " at the drain timeout");
     }
+    verifierClient.delete(file.path);
+  }
+
+  /** Runs the calls of a roll on a file that no writer uses. */
+  void cycleWarmUpFile(BackendClient client, int writerIndex) throws IOException {
+    LogFile file = new LogFile(client, directory + "/warm-up-" + writerIndex, options.getBlockSize(), WARM_UP_FILE_LENGTH, 0);
+    file.output.close();
+    ContentFiles.verifyFile(verifierClient, file.path, file.flushedLength, file.writtenLength, length -> true);
     verifierClient.delete(file.path);
   }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class LogRoller {
   private static final int CREATE_THREAD_COUNT = 256;
   private static final int RETIRE_THREAD_COUNT = 32;
+  private static final int WARM_UP_ROLL_COUNT = 32;
 
   private final WalOptions options;
   private final LogFiles files;
@@ -40,6 +41,17 @@ final class LogRoller {
     this.files = files;
     this.window = window;
     this.errors = errors;
+  }
+
+  /** A JVM's first roll deoptimizes its flush path, so the warm-up's first quarter includes some. */
+  void scheduleWarmUp(BackendClient client, int writerIndex) {
+    if (writerIndex < WARM_UP_ROLL_COUNT && !options.warmup.isZero() && !options.rollInterval.isZero()) {
+      long time = window.loadStart() + options.warmup.toNanos() / 4 * writerIndex / WARM_UP_ROLL_COUNT;
+      createExecutor.schedule(
+          () -> errors.runTask("warm-up roll", () -> files.cycleWarmUpFile(client, writerIndex)),
+          time - System.nanoTime(),
+          TimeUnit.NANOSECONDS);
+    }
   }
 
   /** Schedules the switch of a writer to its file number {@code generation}. */

@@ -29,7 +29,7 @@ class OverloadScenarioTest {
 
   enum Resource {
     /** A system call costs as much as 3 KB. The capacity counts only the cost of the bytes. */
-    CPU(70),
+    CPU(75),
     DISK(90),
     NETWORK(90);
 
@@ -79,7 +79,6 @@ class OverloadScenarioTest {
               .set("storage.cache.size", "128MiB")
               .set("storage.buffer.size", "8MiB"));
   private final List<PipelineRecovery> recoveries = new ArrayList<>();
-  private long onsetEndNanos;
 
   @ParameterizedTest
   @CsvSource({"CPU, 2", "CPU, 10", "DISK, 2", "DISK, 10", "NETWORK, 2", "NETWORK, 10"})
@@ -88,9 +87,6 @@ class OverloadScenarioTest {
     resource.applyLimit(cluster, CAPACITY_BYTES_PER_SECOND);
     offerLoad(logs, overloadFactor * CAPACITY_BYTES_PER_SECOND);
     simulation.runFor(Duration.ofSeconds(2));
-    // The abrupt limit resembles a freeze until the first acks report the overload.
-    onsetEndNanos = simulation.nanoTime();
-    recoveries.clear();
 
     int seconds = 3;
     LongSummaryStatistics byteCounts = measureBytes(logs, Duration.ofSeconds(seconds));
@@ -130,16 +126,8 @@ class OverloadScenarioTest {
 
   private ClientHost startClient(String name) {
     ClientHost client = cluster.startClient(name);
-    client.getClient().getWriteSession().setRecoveryListener(this::recordRecovery);
+    client.getClient().getWriteSession().setRecoveryListener(recoveries::add);
     return client;
-  }
-
-  private void recordRecovery(PipelineRecovery recovery) {
-    Duration duration =
-        recovery.stamp().plus(recovery.copy()).plus(recovery.commit()).plus(recovery.resend());
-    if (simulation.nanoTime() - duration.toNanos() > onsetEndNanos) {
-      recoveries.add(recovery);
-    }
   }
 
   /** Starts light logs, each with its own client. */
