@@ -77,9 +77,16 @@ final class LogFiles {
 
   /** Runs the calls of a roll on a file that no writer uses. */
   void cycleWarmUpFile(BackendClient client, int writerIndex) throws IOException {
-    LogFile file = new LogFile(client, directory + "/warm-up-" + writerIndex, options.getBlockSize(), WARM_UP_FILE_LENGTH, 0);
+    LogFile file =
+        new LogFile(
+            client,
+            directory + "/warm-up-" + writerIndex,
+            options.getBlockSize(),
+            WARM_UP_FILE_LENGTH,
+            0);
     file.output.close();
-    ContentFiles.verifyFile(verifierClient, file.path, file.flushedLength, file.writtenLength, length -> true);
+    ContentFiles.verifyFile(
+        verifierClient, file.path, file.flushedLength, file.writtenLength, length -> true);
     verifierClient.delete(file.path);
   }
 

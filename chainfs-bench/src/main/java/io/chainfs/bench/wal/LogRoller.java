@@ -43,10 +43,15 @@ final class LogRoller {
     this.errors = errors;
   }
 
-  /** A JVM's first roll deoptimizes its flush path, so the warm-up's first quarter includes some. */
+  /**
+   * A JVM's first roll deoptimizes its flush path, so the warm-up's first quarter includes some.
+   */
   void scheduleWarmUp(BackendClient client, int writerIndex) {
-    if (writerIndex < WARM_UP_ROLL_COUNT && !options.warmup.isZero() && !options.rollInterval.isZero()) {
-      long time = window.loadStart() + options.warmup.toNanos() / 4 * writerIndex / WARM_UP_ROLL_COUNT;
+    if (writerIndex < WARM_UP_ROLL_COUNT
+        && !options.warmup.isZero()
+        && !options.rollInterval.isZero()) {
+      long time =
+          window.loadStart() + options.warmup.toNanos() / 4 * writerIndex / WARM_UP_ROLL_COUNT;
       createExecutor.schedule(
           () -> errors.runTask("warm-up roll", () -> files.cycleWarmUpFile(client, writerIndex)),
           time - System.nanoTime(),

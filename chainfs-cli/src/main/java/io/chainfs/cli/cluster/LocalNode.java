@@ -28,6 +28,10 @@ public final class LocalNode {
       Path.of(System.getProperty("java.home"), "bin", "java").toString();
   static final Duration STOP_TIMEOUT = Duration.ofMinutes(2);
 
+  /** An arena gets huge pages only for its initial size, which {@code top_pad} sets. */
+  private static final String HUGE_PAGE_TUNABLES =
+      "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.mmap_threshold=33554432";
+
   private static final String LOW_PRIORITY_NICENESS = "19";
   private static final List<String> COMMON_JVM_OPTIONS =
       List.of(
@@ -147,13 +151,13 @@ public final class LocalNode {
     // Each glibc arena retains freed memory, and the default is eight arenas per core.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     // Direct buffers come from malloc, and get the same page size as the heap. The last value wins.
-    int hugePages = jvmOptions.contains(ClusterSizing.HUGE_PAGES_OPTION) ? 1 : 0;
+    String tunables =
+        jvmOptions.contains(ClusterSizing.HUGE_PAGES_OPTION)
+            ? HUGE_PAGE_TUNABLES
+            : "glibc.malloc.hugetlb=0";
     builder
         .environment()
-        .merge(
-            "GLIBC_TUNABLES",
-            "glibc.malloc.hugetlb=" + hugePages,
-            (inherited, added) -> inherited + ":" + added);
+        .merge("GLIBC_TUNABLES", tunables, (inherited, added) -> inherited + ":" + added);
     Optional<ProcessIdentity> identity = ProcessIdentity.find(builder.start().pid());
     if (identity.isPresent()) {
       identity.get().writeRecord(processFile);
