@@ -27,7 +27,7 @@ final class CreditBudget {
    * Heads that share a bottleneck would keep any ratio of their rates. An addition that grows with
    * the number of backlogged clients makes them converge to similar rates per client.
    */
-  private static final int ADDED_BYTES_PER_SQUARE_ROOT = 32 << 10;
+  private static final int ADDED_BYTES_PER_SQUARE_ROOT = 16 << 10;
 
   /** Fewer slow intervals may be the start of streams, or one failure. */
   private static final int MIN_SLOW_INTERVAL_COUNT = 5;
