@@ -59,6 +59,9 @@ final class OutageLoad {
     }
     writeFile(0, directory + "first").close();
     awaitAll(startThreads(CLIENT_COUNT, index -> clients[index].createDirectories(directory)));
+    if (modes.contains("mutate")) {
+      measureMutations();
+    }
     if (modes.contains("lease")) {
       for (int fileCount : List.of(1, 200, CLIENT_COUNT)) {
         long[] millis = new long[5];
@@ -67,9 +70,6 @@ final class OutageLoad {
         }
         System.out.println("lease recovery of " + fileCount + ": " + Arrays.toString(millis) + " ms");
       }
-    }
-    if (modes.contains("mutate")) {
-      measureMutations();
     }
     if (modes.contains("write")) {
       measureWriters();

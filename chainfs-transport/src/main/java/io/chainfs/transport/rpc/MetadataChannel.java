@@ -50,6 +50,7 @@ public final class MetadataChannel {
 
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(5).toNanos();
   private static final long ELECTION_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_OUTAGE_BACKOFF_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final EventLoop eventLoop;
@@ -287,12 +288,7 @@ public final class MetadataChannel {
               if (error != null && !responding) {
                 ChainFsException failure =
                     new ChainFsException(ErrorCode.TIMEOUT, address + " does not answer", error);
-                listCalls(address)
-                    .forEach(
-                        call -> {
-                          call.failedPingCount++;
-                          call.handleFailure(failure);
-                        });
+                listCalls(address).forEach(call -> call.handleFailure(failure));
               }
             });
   }
@@ -335,7 +331,6 @@ public final class MetadataChannel {
     private int attemptCount;
     private boolean redirected;
     private long nextPingNanos;
-    private int failedPingCount;
 
     /** Empty between attempts. */
     private String attemptAddress = "";
@@ -350,10 +345,10 @@ public final class MetadataChannel {
       return !attemptAddress.isEmpty() && eventLoop.nanoTime() - nextPingNanos >= 0;
     }
 
-    /** Grows once every member has been silent, because they may only be distant or overloaded. */
+    /** Grows once every member has failed, because they may be distant, or busy after a restart. */
     Duration getPingTimeout() {
       return PING_TIMEOUT.multipliedBy(
-          Math.min(MAX_PING_TIMEOUT_FACTOR, 1L + failedPingCount / members.getAddresses().size()));
+          Math.min(MAX_PING_TIMEOUT_FACTOR, 1L + (attemptCount - 1) / members.getAddresses().size()));
     }
 
     void startAttempt() {
@@ -491,11 +486,13 @@ public final class MetadataChannel {
     /** Stays short for the duration of an election, and grows in an overload or a long outage. */
     private long chooseBackoffNanos(ErrorCode code, long elapsedNanos) {
       // Storage nodes are few, and must register before a restarted group's clients can write.
-      long outageBackoffNanos = pinnedNetwork == null ? 0 : elapsedNanos / 10;
+      // Clients return no faster than the members complete handshakes.
+      long outageBackoffNanos =
+          pinnedNetwork == null ? 0 : Math.min(MAX_OUTAGE_BACKOFF_NANOS, elapsedNanos / 2);
       long limitNanos =
           code == ErrorCode.OVERLOADED
               ? MAX_BACKOFF_NANOS
-              : Math.min(MAX_BACKOFF_NANOS, Math.max(ELECTION_BACKOFF_NANOS, outageBackoffNanos));
+              : Math.max(ELECTION_BACKOFF_NANOS, outageBackoffNanos);
       long backoffNanos = Math.min(limitNanos, MIN_BACKOFF_NANOS << Math.min(attemptCount, 10));
       return eventLoop.getRandom().nextLong(backoffNanos / 2, backoffNanos);
     }

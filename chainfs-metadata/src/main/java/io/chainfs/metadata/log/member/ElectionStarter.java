@@ -4,18 +4,22 @@ import io.chainfs.metadata.log.peer.GroupPeers;
 import io.chainfs.metadata.log.peer.PeerClient;
 import io.chainfs.metadata.log.ratis.RaftNode;
 import io.chainfs.metadata.message.PeerState;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.ratis.protocol.RaftPeer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts an election as soon as a majority has missed the leader for one election timeout. Ratis
- * looks only once per random timeout, and so takes up to 2.8 of them. The query of the peers serves
- * as the pre-vote, and selects one candidate. If it fails, the timer of Ratis still applies.
+ * Starts an election as soon as a majority has missed the leader for one election timeout, or for a
+ * quarter of it if the leader refuses connections. Ratis looks only once per random timeout, and so
+ * takes up to 2.8 of them. The query of the peers serves as the pre-vote, and selects one
+ * candidate. If it fails, the timer of Ratis still applies.
  */
 final class ElectionStarter {
   private static final Logger LOG = LoggerFactory.getLogger(ElectionStarter.class);
@@ -29,6 +33,8 @@ final class ElectionStarter {
   private final Supplier<PeerState> ownState;
   private List<CompletableFuture<PeerState>> queries = List.of();
 
+  private CompletableFuture<Boolean> leaderRefusal = CompletableFuture.completedFuture(false);
+
   ElectionStarter(PeerClient peerClient, RaftNode node, Supplier<PeerState> ownState) {
     this.peerClient = peerClient;
     this.node = node;
@@ -37,6 +43,7 @@ final class ElectionStarter {
 
   /** Evaluates the answers to the previous call's queries. Does not wait for peers. */
   void advanceRound() throws IOException {
+    probeLeader();
     if (!node.isLeaderSilent()) {
       queries = List.of();
       return;
@@ -57,6 +64,23 @@ final class ElectionStarter {
                         .queryPeer(voter.getAddress())
                         .exceptionally(error -> PeerState.getDefaultInstance()))
             .toList();
+  }
+
+  private void probeLeader() {
+    RaftPeer leader = node.getConfiguration().getPeer(node.getInfo().getLeaderId());
+    if (leader == null || !node.hasMissedHeartbeats()) {
+      node.setLeaderDown(false);
+      leaderRefusal = CompletableFuture.completedFuture(false);
+    } else if (leaderRefusal.isDone()) {
+      node.setLeaderDown(leaderRefusal.join());
+      leaderRefusal =
+          peerClient
+              .queryPeer(leader.getAddress())
+              .handle(
+                  (state, error) ->
+                      error != null
+                          && ChainFsException.from(error).getCode() == ErrorCode.UNAVAILABLE);
+    }
   }
 
   /** Returns whether a majority misses the leader, and {@code own} has the latest log among it. */

@@ -39,12 +39,12 @@ public final class GroupMember implements AutoCloseable {
   private final Network raftNetwork;
   private final Service service;
   private final Consumer<Throwable> fatalErrorHandler;
-  private final boolean restarted;
   private final RatisLog log;
   private final MemberContext context;
   private final MembershipChanges membershipChanges;
   private final MemberLifecycle lifecycle;
   private final RaftEndpoint endpoint;
+  private volatile boolean restarted;
   private CompletableFuture<?> lifecycleEnded = CompletableFuture.completedFuture(true);
 
   /**
@@ -75,7 +75,6 @@ public final class GroupMember implements AutoCloseable {
     this.fatalErrorHandler = fatalErrorHandler;
     serviceLoop = serviceNetwork.getEventLoop();
     MemberDirectory directory = MemberDirectory.open(settings);
-    restarted = !directory.getClusterUuid().isEmpty();
     log = new RatisLog(serviceNetwork, directory.getStore(), this::fail);
     context =
         new MemberContext(
@@ -106,6 +105,7 @@ public final class GroupMember implements AutoCloseable {
     String raftAddress =
         GroupPeers.toRaftAddress(context.settings().get(TransportSettings.LISTEN_ADDRESS));
     MemberIdentity identity = context.directory().readIdentity();
+    restarted = !context.directory().getClusterUuid().isEmpty();
     if (identity != null) {
       startService(identity);
     } else if (GroupSettings.getPeerAddresses(context.settings()).isEmpty()) {

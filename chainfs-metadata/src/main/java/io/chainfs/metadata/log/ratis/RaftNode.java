@@ -75,6 +75,7 @@ public final class RaftNode implements AutoCloseable {
 
   private final ClientId clientId = ClientId.randomId();
   private volatile Instance instance;
+  private volatile boolean leaderDown;
   private boolean closed;
 
   /** Loads the latest snapshot into the store and starts Ratis behind a closed {@link VoteGate}. */
@@ -256,10 +257,26 @@ public final class RaftNode implements AutoCloseable {
     return getInfo().isLeader() && getInfo().isLeaderReady() && getInfo().getCurrentTerm() == term;
   }
 
-  /** Returns whether this follower has not heard from its leader for an election timeout. */
+  /** Returns whether this follower has missed its leader for long enough to replace it. */
   public boolean isLeaderSilent() {
-    return requestHandler.getSilenceNanos()
-            >= context.settings().get(GroupSettings.ELECTION_TIMEOUT).toNanos()
+    return leaderDown ? hasMissedHeartbeats() : isSilentFor(getElectionTimeoutNanos());
+  }
+
+  public boolean hasMissedHeartbeats() {
+    return isSilentFor(getElectionTimeoutNanos() / 4);
+  }
+
+  /** Records whether the leader's machine refuses connections, which ends the wait for it. */
+  public void setLeaderDown(boolean leaderDown) {
+    this.leaderDown = leaderDown;
+  }
+
+  private long getElectionTimeoutNanos() {
+    return context.settings().get(GroupSettings.ELECTION_TIMEOUT).toNanos();
+  }
+
+  private boolean isSilentFor(long nanos) {
+    return requestHandler.getSilenceNanos() >= nanos
         && getInfo().isFollower()
         && getInfo().getLeaderId() != null
         && isVoting();
