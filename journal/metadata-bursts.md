@@ -57,11 +57,28 @@ finish compilation. The latency of a single commit was not measured; a call has 
 The first burst took 9 to 15 s on both commits, which looked like cold storage nodes. Wall-clock profiles showed idle servers.
 The driver's 2,000 threads had reached one unlinked lambda together and waited for the JVM's locks. The benchmark now rolls one log first.
 
+## The warm-up, and what a first burst waits for
+
+The member's warm-up ran 384 chain changes, which reaches only the first compiler. It now also closes, renames, creates, locates, recovers leases
+and connects, and continues to 6,400 of each while the member is idle and has four processors. That takes 5 to 6 s. Cluster management has
+[its own loop](management-loop.md).
+
+[AllocationBurst.java](programs/AllocationBurst.java) on 19 separate machines with TLS (members with 4 cores), one run each, in ms:
+
+| | Short warm-up, one loop | Long warm-up, two loops |
+|---|---|---|
+| One commit on an idle leader | 12.1–16.5 | 10.0–12.4 |
+| First 15 simultaneous allocations; their commits | 27; 25 | 16; 16 |
+| About 370 allocations; their commits | 78–85; 55–71 | 34–40; 34–38 |
+| 500 allocations; their commits | Not run | 40–52; 38–44 |
+
+**500 allocations still take about four commit times, not one.** A call that touches no log takes 4.6 to 6.2 ms there, so a single commit is two
+round trips and 2 to 3 ms. A burst needs at least two commits, because a follower has one batch in flight and the first call travels alone. The rest grows
+with the count, and was not split between the leader, the driver and the machines' tunnels. In a local profile before the change, no part of a call dominated the serving loop.
+
+Wrong guess: that the first burst of rolls waits for a cold leader. In one local run under a profiler, it took 586 ms on a new cluster, and 627 ms for a second, new driver
+on the same cluster. Most of the excess is therefore in the driver's JVM.
+
 ## Not built
 
-- **Cluster management on its own thread.** Its jobs read the state synchronously and rely on seeing their own proposals applied,
-  so they need a snapshot of the store and copies of the node and lease tables for each entry. Placement would add two handoffs to
-  each chain change. With 400 simulated nodes and a million files on the overloaded host, these jobs took 7% of a core when idle, 9%
-  under writes and 13% during a repair. In the bursts they were 15% of the loop's time, idle periods included.
-- **A warm-up of the state machine.** Applying is half of the loop's time, and Ratis, the storage nodes and the client would stay cold.
 - **Appending on the Raft loop.** The append is 12% of the loop's time, mostly for the small entries outside bursts, and moving it adds a handoff.
