@@ -33,11 +33,11 @@ import io.chainfs.metadata.service.Leader;
 import io.chainfs.metadata.service.LeaderContext;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
-import io.chainfs.protocol.message.EarlySuspicion;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -103,8 +103,9 @@ final class ClusterLeader implements Leader {
   }
 
   @Override
-  public CompletableFuture<List<Long>> listSilentMembers(EarlySuspicion suspicion) {
-    return suspicions.listSilentMembers(suspicion);
+  public CompletableFuture<Optional<AllocatePipelineRequest>> checkSuspicion(
+      AllocatePipelineRequest request) {
+    return suspicions.checkRequest(request);
   }
 
   @Override

@@ -6,11 +6,11 @@ import io.chainfs.metadata.state.StateListener;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
-import io.chainfs.protocol.message.EarlySuspicion;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +38,10 @@ public interface Leader extends StateListener {
       @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
       throws ChainFsException;
 
-  /** Returns the members to replace, or none if a probe refutes the suspicion. */
-  default CompletableFuture<List<Long>> listSilentMembers(EarlySuspicion suspicion) {
-    return CompletableFuture.completedFuture(suspicion.getStorageIdsList());
+  /** Returns the request with the suspects that a probe confirms, or nothing if it refutes them. */
+  default CompletableFuture<Optional<AllocatePipelineRequest>> checkSuspicion(
+      AllocatePipelineRequest request) {
+    return CompletableFuture.completedFuture(Optional.of(request));
   }
 
   /** Completes once the storage nodes that this leader can expect have reported to it. */

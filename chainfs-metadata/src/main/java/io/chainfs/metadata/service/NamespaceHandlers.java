@@ -27,7 +27,6 @@ import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.ConcatRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
-import io.chainfs.protocol.message.EarlySuspicion;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
@@ -334,21 +333,11 @@ final class NamespaceHandlers {
 
   private CompletableFuture<Pipeline> checkSuspicion(
       PeerIdentity peer, AllocatePipelineRequest request) {
-    if (request.getEarly().getStorageIdsCount() == 0) {
-      return allocatePipeline(peer, request);
-    }
     return leader
-        .listSilentMembers(request.getEarly())
+        .checkSuspicion(request)
         .thenCompose(
-            silentIds ->
-                silentIds.isEmpty()
-                    ? declineSuspicion()
-                    : allocatePipeline(
-                        peer,
-                        request.toBuilder()
-                            .addAllSuspectStorageIds(silentIds.subList(1, silentIds.size()))
-                            .setEarly(EarlySuspicion.newBuilder().addAllStorageIds(silentIds))
-                            .build()));
+            checked ->
+                checked.isEmpty() ? declineSuspicion() : allocatePipeline(peer, checked.get()));
   }
 
   private static CompletableFuture<Pipeline> declineSuspicion() {

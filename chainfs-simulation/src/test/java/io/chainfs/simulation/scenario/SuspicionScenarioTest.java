@@ -94,6 +94,19 @@ class SuspicionScenarioTest extends Scenario {
   }
 
   @Test
+  void slowLinkBeforeAFrozenMemberDoesNotHideIt() {
+    file.writeAndFlush(40_000);
+    List<StorageHost> chain = file.locateChain();
+    network.setDelay(chain.get(1).getName(), chain.get(0).getName(), Duration.ofMillis(40));
+    chain.get(2).pause();
+
+    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofMillis(150));
+
+    assertThat(file.locateChain()).contains(chain.get(0), chain.get(1));
+    file.closeAndVerify();
+  }
+
+  @Test
   void oldChainThatAcksBeforeTheNewOneIsKept() {
     file.writeAndFlush(40_000);
     List<StorageHost> chain = file.locateChain();

@@ -98,7 +98,10 @@ public final class StorageServer implements AutoCloseable {
     }
     // After a power loss, writers wait for the open replicas, and the node must register before
     // their handshakes queue at the leader.
-    if (await(callOnLoop(loop, () -> CompletableFuture.completedFuture(stores.get(0).listOpenReplicas().isEmpty())))) {
+    if (await(
+        callOnLoop(
+            loop,
+            () -> CompletableFuture.completedFuture(stores.get(0).listOpenReplicas().isEmpty())))) {
       warmUp.join();
     }
     try {

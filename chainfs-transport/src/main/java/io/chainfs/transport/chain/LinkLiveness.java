@@ -31,7 +31,7 @@ final class LinkLiveness {
   private static final int ROUND_TRIP_FACTOR = 3;
 
   /** Covers the TCP and TLS handshakes. */
-  private static final long FIRST_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long FIRST_TIMEOUT_NANOS = Duration.ofMillis(50).toNanos();
 
   /** After a partition, TCP's retransmission backoff would keep the link unusable for minutes. */
   private static final long CLOSE_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();

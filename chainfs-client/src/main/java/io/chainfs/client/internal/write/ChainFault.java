@@ -84,13 +84,25 @@ record ChainFault(
             .allMatch(member -> containsNode(replacement.getMembersList(), member));
   }
 
+  /** The leader may have found another member silent than the suspect. */
+  ChainFault blameReplacedMembers(Pipeline replacement) {
+    int replacedMask = 0;
+    for (int index = 0; index < pipeline.getMembersCount(); index++) {
+      replacedMask |=
+          containsNode(replacement.getMembersList(), pipeline.getMembers(index)) ? 0 : 1 << index;
+    }
+    return replacedMask == 0 || (replacedMask & memberMask) != 0
+        ? this
+        : new ChainFault(kind, pipeline, replacedMask, code, reason, earlyWaitNanos);
+  }
+
   String describeCause() {
     return memberMask == 0
         ? reason
         : "storage node " + listMembers().get(0).getAddress() + ": " + reason;
   }
 
-  static boolean containsNode(List<ReplicaLocation> locations, ReplicaLocation node) {
+  private static boolean containsNode(List<ReplicaLocation> locations, ReplicaLocation node) {
     return locations.stream().anyMatch(location -> location.getStorageId() == node.getStorageId());
   }
 

@@ -43,8 +43,7 @@ final class ChainReplacement {
    * @param fault what is wrong with {@code current} at this moment
    */
   @Nullable ChainFault advance(PipelineStream current, @Nullable ChainFault fault) {
-    ChainFault cause =
-        fault == null && next.getSuspicion().isPlanned() ? next.getSuspicion() : fault;
+    ChainFault cause = findCause(fault);
     if (cause == null || !cause.isAvoidedBy(next.getPipeline())) {
       discard(/* failed= */ false);
       return null;
@@ -88,6 +87,7 @@ final class ChainReplacement {
 
   /** The continuation must start at the acked length, so a later ack invalidates its bytes. */
   void onOldChainProgress() {
+    next.refuteSuspicion();
     if (started) {
       discard(/* failed= */ false);
     }
@@ -117,6 +117,18 @@ final class ChainReplacement {
     }
     stream = null;
     started = false;
+  }
+
+  /**
+   * The links before a silent member also turn silent at times. So the leader's finding holds until
+   * the old chain acks.
+   */
+  private @Nullable ChainFault findCause(@Nullable ChainFault fault) {
+    ChainFault suspicion = next.getSuspicion();
+    if (suspicion.isEarly() && !next.isSuspicionRefuted()) {
+      return suspicion.blameReplacedMembers(next.getPipeline());
+    }
+    return fault == null && suspicion.isPlanned() ? suspicion : fault;
   }
 
   private boolean isOpen() {

@@ -40,6 +40,9 @@ final class NextPipeline {
   /** Why the running chain is being replaced; null if none runs. */
   private @Nullable ChainFault suspicion;
 
+  /** Whether that chain has acked since. */
+  private boolean suspicionRefuted;
+
   /** Those of the last pipeline that was taken, whose members are connected to them. */
   private List<Long> spareStorageIds = List.of();
 
@@ -82,6 +85,14 @@ final class NextPipeline {
     return requireNonNull(suspicion);
   }
 
+  boolean isSuspicionRefuted() {
+    return suspicionRefuted;
+  }
+
+  void refuteSuspicion() {
+    suspicionRefuted = true;
+  }
+
   /** Starts an allocation for a block that has no chain. */
   void requestPipeline() {
     int backoffMillis = failures.getBackoffMillis();
@@ -102,6 +113,7 @@ final class NextPipeline {
             && (newSuspicion.isEarly() || context.loop().nanoTime() - retryNanos >= 0);
     if (due) {
       suspicion = newSuspicion;
+      suspicionRefuted = false;
       allocatePipeline();
     }
     return due;

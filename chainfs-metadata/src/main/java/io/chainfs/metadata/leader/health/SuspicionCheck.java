@@ -3,13 +3,14 @@ package io.chainfs.metadata.leader.health;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.EarlySuspicion;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -41,40 +42,61 @@ public final class SuspicionCheck {
     runtime.schedulePeriodic(LeaderRuntime.TICK_INTERVAL, this::refreshConnections);
   }
 
-  /**
-   * Returns the members that do not answer. The list is empty if the suspect answers, or if no
-   * member does. The members behind the suspect get longer, because nothing else indicts them.
-   */
-  public CompletableFuture<List<Long>> listSilentMembers(EarlySuspicion suspicion) {
+  /** Returns nothing if all probed members answer, or no member of the chain does. */
+  public CompletableFuture<Optional<AllocatePipelineRequest>> checkRequest(
+      AllocatePipelineRequest request) {
+    if (request.getEarly().getStorageIdsCount() == 0) {
+      return CompletableFuture.completedFuture(Optional.of(request));
+    }
+    return listSilentMembers(request.getEarly())
+        .thenApply(
+            silentIds -> {
+              if (silentIds.isEmpty() || silentIds.size() == Limits.REPLICA_COUNT) {
+                runtime.countEvent(LeaderEvent.SUSPICION_DECLINED);
+                return Optional.empty();
+              }
+              return Optional.of(replaceSuspects(request, silentIds));
+            });
+  }
+
+  /** The members behind the suspect get longer, because nothing else indicts them. */
+  private CompletableFuture<List<Long>> listSilentMembers(EarlySuspicion suspicion) {
     long waitNanos = 1000 * Math.max(0, Math.min(MAX_WAIT_MICROS, suspicion.getWaitMicros()));
     long timeoutNanos = waitNanos / WAIT_PER_PROBE_TIMEOUT;
-    List<Node> members =
-        suspicion.getStorageIdsList().stream()
-            .limit(Limits.REPLICA_COUNT)
-            .map(registry::findNode)
-            .filter(Objects::nonNull)
-            .toList();
-    List<Long> silentIds = new ArrayList<>();
-    List<CompletableFuture<Boolean>> answers = new ArrayList<>();
-    for (Node member : members) {
-      answers.add(awaitAnswer(member, timeoutNanos, answers.isEmpty() ? timeoutNanos : waitNanos));
+    Map<Long, CompletableFuture<Boolean>> answers = new LinkedHashMap<>();
+    for (long storageId : suspicion.getStorageIdsList()) {
+      Node node = registry.findNode(storageId);
+      if (node != null && answers.size() < Limits.REPLICA_COUNT) {
+        answers.put(
+            storageId,
+            awaitAnswer(node, timeoutNanos, answers.isEmpty() ? timeoutNanos : waitNanos));
+      }
     }
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+    return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
         .thenApply(
-            done -> {
-              for (int index = 0; index < members.size(); index++) {
-                if (!answers.get(index).join()) {
-                  silentIds.add(members.get(index).getStorageId());
-                }
-              }
-              if (silentIds.isEmpty()
-                  || answers.get(0).join()
-                  || silentIds.size() == Limits.REPLICA_COUNT) {
-                runtime.countEvent(LeaderEvent.SUSPICION_DECLINED);
-                return List.of();
-              }
-              return silentIds;
-            });
+            done ->
+                answers.entrySet().stream()
+                    .filter(answer -> !answer.getValue().join())
+                    .map(Map.Entry::getKey)
+                    .toList());
+  }
+
+  /** Replaces the writer's guesses about the probed members and their links with the results. */
+  private static AllocatePipelineRequest replaceSuspects(
+      AllocatePipelineRequest request, List<Long> silentIds) {
+    List<Long> probedIds = request.getEarly().getStorageIdsList();
+    AllocatePipelineRequest.Builder checked =
+        request.toBuilder().clearSuspectStorageIds().clearSuspectLinks();
+    request.getSuspectStorageIdsList().stream()
+        .filter(storageId -> !probedIds.contains(storageId))
+        .forEach(checked::addSuspectStorageIds);
+    request.getSuspectLinksList().stream()
+        .filter(link -> !probedIds.contains(link.getDownstreamStorageId()))
+        .forEach(checked::addSuspectLinks);
+    return checked
+        .addAllSuspectStorageIds(silentIds)
+        .setEarly(EarlySuspicion.newBuilder().addAllStorageIds(silentIds))
+        .build();
   }
 
   private CompletableFuture<Boolean> awaitAnswer(Node node, long maxAgeNanos, long timeoutNanos) {
