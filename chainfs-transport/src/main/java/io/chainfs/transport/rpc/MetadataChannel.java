@@ -348,7 +348,8 @@ public final class MetadataChannel {
     /** Grows once every member has failed, because they may be distant, or busy after a restart. */
     Duration getPingTimeout() {
       return PING_TIMEOUT.multipliedBy(
-          Math.min(MAX_PING_TIMEOUT_FACTOR, 1L + (attemptCount - 1) / members.getAddresses().size()));
+          Math.min(
+              MAX_PING_TIMEOUT_FACTOR, 1L + (attemptCount - 1) / members.getAddresses().size()));
     }
 
     void startAttempt() {
