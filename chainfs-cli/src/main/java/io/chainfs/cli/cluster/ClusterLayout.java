@@ -11,7 +11,7 @@ import io.chainfs.config.Setting;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.storage.control.NodeSettings;
-import io.chainfs.storage.replica.StoreSettings;
+import io.chainfs.storage.store.StoreSettings;
 import io.chainfs.transport.TransportSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.chainfs.config.Settings;
-import io.chainfs.storage.replica.StoreSettings;
+import io.chainfs.storage.store.StoreSettings;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

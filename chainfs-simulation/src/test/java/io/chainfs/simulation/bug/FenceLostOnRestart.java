@@ -3,7 +3,7 @@ package io.chainfs.simulation.bug;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.storage.replica.Replica;
-import io.chainfs.storage.replica.ReplicaStore;
+import io.chainfs.storage.store.ReplicaStore;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -3,7 +3,7 @@ package io.chainfs.simulation.cluster;
 import io.chainfs.config.Settings;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.SimulatedDisk;
-import io.chainfs.storage.replica.ReplicaStore;
+import io.chainfs.storage.store.ReplicaStore;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 

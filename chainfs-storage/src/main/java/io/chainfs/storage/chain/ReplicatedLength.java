@@ -3,6 +3,7 @@ package io.chainfs.storage.chain;
 import io.chainfs.protocol.AckFrames;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.message.OpenStream;
+import io.chainfs.storage.active.ActiveReplica;
 import io.chainfs.transport.chain.ChainLink;
 import org.jspecify.annotations.Nullable;
 

@@ -17,7 +17,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Removes the files of one partition's deleted replicas, in bounded batches. */
-final class FileDeletionQueue {
+public final class FileDeletionQueue {
   /** Lets the deletions of one command share a directory sync. */
   private static final Duration BATCH_DELAY = Duration.ofMillis(10);
 
@@ -36,7 +36,7 @@ final class FileDeletionQueue {
   /** Whether the files of the previous batch still occupy space. */
   private boolean freeingSpace;
 
-  FileDeletionQueue(EventLoop loop, Volume volume) {
+  public FileDeletionQueue(EventLoop loop, Volume volume) {
     this.loop = loop;
     this.volume = volume;
   }
@@ -51,7 +51,7 @@ final class FileDeletionQueue {
     return replicas;
   }
 
-  void setEnabled(boolean newEnabled) {
+  public void setEnabled(boolean newEnabled) {
     enabled = newEnabled;
     scheduleBatch(BATCH_DELAY);
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The replicas of one partition that await a file write. Each work class has one request in the
  * volume's fair queue, and serves its replicas in turn.
  */
-final class FileWriteQueue {
+public final class FileWriteQueue {
   /** Small files share a directory sync. */
   private static final int MAX_REWRITE_FILE_COUNT = 16;
 
@@ -46,7 +46,7 @@ final class FileWriteQueue {
   private int bulkWriteCount;
   private long bulkWriteNanos;
 
-  FileWriteQueue(
+  public FileWriteQueue(
       EventLoop loop,
       Volume volume,
       long storageId,
@@ -70,12 +70,12 @@ final class FileWriteQueue {
     writersByClass.values().forEach(writers -> writers.remove(writer));
   }
 
-  boolean hasRewrites() {
+  public boolean hasRewrites() {
     return runningRewriteCount > 0 || !getWriters(WorkClass.REWRITE).isEmpty();
   }
 
   /** Returns the mean duration of the bulk writes since the previous call, or 0. */
-  long collectBulkWriteNanos() {
+  public long collectBulkWriteNanos() {
     long meanNanos = bulkWriteNanos / Math.max(1, bulkWriteCount);
     bulkWriteCount = 0;
     bulkWriteNanos = 0;
@@ -146,7 +146,7 @@ final class FileWriteQueue {
     }
   }
 
-  void resumeWrites() {
+  public void resumeWrites() {
     paused = false;
     List.copyOf(writersByClass.keySet()).forEach(this::requestTask);
   }

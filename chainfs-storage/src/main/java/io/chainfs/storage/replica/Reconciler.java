@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * Compares one shard's replayed state with the files at start, determines each replica's health,
  * and passes the result to the store.
  */
-final class Reconciler {
-  enum JournalState {
+public final class Reconciler {
+  public enum JournalState {
     CURRENT,
     /**
      * Complete, but another journal has used the data directories since. Only the metadata knows
@@ -41,13 +41,13 @@ final class Reconciler {
   private final Map<Long, Long> fileSizes = new HashMap<>();
   private final Set<Long> unavailableInstanceIds = new HashSet<>();
 
-  Reconciler(ReplayedState state, List<VolumeScan> scans, int shardIndex, int shardCount) {
+  public Reconciler(ReplayedState state, List<VolumeScan> scans, int shardIndex, int shardCount) {
     this.state = state;
     this.scans = scans;
     inShard = name -> Shards.getShardIndex(name.blockId(), shardCount) == shardIndex;
   }
 
-  void reconcileState(
+  public void reconcileState(
       JournalState journalState, Set<Integer> segmentNumbers, List<VolumeScan> rolledBackScans) {
     for (VolumeScan scan : scans) {
       scan.getSealedFiles().stream()
@@ -66,7 +66,7 @@ final class Reconciler {
   }
 
   /** {@code volumes} correspond to the scans. The store takes over the state's buffers. */
-  void restoreReplicas(ReplicaLifecycle replicas, List<Volume> volumes) {
+  public void restoreReplicas(ReplicaLifecycle replicas, List<Volume> volumes) {
     // The log's replicas come first, because they supersede files with the same replica ID.
     for (ReplayedReplica replica : state.replicasByInstanceId.values()) {
       Volume volume = replica.volume == null ? null : volumes.get(scans.indexOf(replica.volume));

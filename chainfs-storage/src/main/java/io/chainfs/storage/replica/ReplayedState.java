@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state that one shard's checkpoint and log describe. One thread uses it at a time. */
-final class ReplayedState implements ReplayHandler {
+public final class ReplayedState implements ReplayHandler {
   /** A replica that is not finalized. Its buffer has the bytes that must be logged again. */
   static final class ReplayedReplica {
     final ReplicaContent content;
@@ -37,16 +37,34 @@ final class ReplayedState implements ReplayHandler {
   }
 
   final Map<Long, ReplayedReplica> replicasByInstanceId = new LinkedHashMap<>();
-  final Map<Long, Long> volumeSequences = new LinkedHashMap<>();
-  final Map<Integer, Long> shardSequences = new HashMap<>();
+  private final Map<Long, Long> volumeSequences = new LinkedHashMap<>();
+  private final Map<Integer, Long> shardSequences = new HashMap<>();
   final Set<Long> damagedInstanceIds = new HashSet<>();
   final Set<Long> deletedInstanceIds = new HashSet<>();
-  NodeState nodeState = new NodeState("", 0, 0, false);
+  private NodeState nodeState = new NodeState("", 0, 0, false);
 
   private final ByteBufAllocator allocator;
 
-  ReplayedState(ByteBufAllocator allocator) {
+  public ReplayedState(ByteBufAllocator allocator) {
     this.allocator = allocator;
+  }
+
+  public NodeState getNodeState() {
+    return nodeState;
+  }
+
+  public Set<Long> getVolumeIds() {
+    return volumeSequences.keySet();
+  }
+
+  /** Returns 0 for a volume without a record. */
+  public long getVolumeSequence(long volumeId) {
+    return volumeSequences.getOrDefault(volumeId, 0L);
+  }
+
+  /** Returns 0 for a shard without a record. */
+  public long getShardSequence(int shardIndex) {
+    return shardSequences.getOrDefault(shardIndex, 0L);
   }
 
   @Override
@@ -170,7 +188,7 @@ final class ReplayedState implements ReplayHandler {
   }
 
   /** Takes this shard's part of the single journal of format version 1. */
-  void takeReplicas(ReplayedState source, int shardIndex, int shardCount) {
+  public void takeReplicas(ReplayedState source, int shardIndex, int shardCount) {
     source.replicasByInstanceId.forEach(
         (instanceId, replica) -> {
           if (Shards.getShardIndex(replica.name.blockId(), shardCount) == shardIndex) {
@@ -182,7 +200,7 @@ final class ReplayedState implements ReplayHandler {
     deletedInstanceIds.addAll(source.deletedInstanceIds);
   }
 
-  void releaseBuffers() {
+  public void releaseBuffers() {
     replicasByInstanceId.values().forEach(replica -> replica.content.truncateToFile());
   }
 

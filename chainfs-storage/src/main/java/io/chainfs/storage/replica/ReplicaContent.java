@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * Where the bytes of a replica are until it is finalized: a prefix in its file, the rest in the
  * log, and a suffix in memory. Bytes in neither the file nor the log are always in memory.
  */
-final class ReplicaContent {
+public final class ReplicaContent {
   final ExtentIndex extents = new ExtentIndex();
   final ReplicaBuffer buffer;
 
@@ -55,5 +55,22 @@ final class ReplicaContent {
         records.sealReplica(instanceId, name.length(), name.storedLength());
       }
     };
+  }
+
+  public ExtentIndex getExtents() {
+    return extents;
+  }
+
+  public ReplicaBuffer getBuffer() {
+    return buffer;
+  }
+
+  /** Returns whether some bytes are only in the log. */
+  public boolean hasEvictedBytes() {
+    return buffer.getStart() > fileLength;
+  }
+
+  public boolean hasLoggedBytes() {
+    return recordedLength > fileLength;
   }
 }

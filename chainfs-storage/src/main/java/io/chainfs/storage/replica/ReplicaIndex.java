@@ -16,7 +16,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and places the replicas of one shard, which the partitions of its volumes hold. */
-final class ReplicaIndex {
+public final class ReplicaIndex {
   private final VolumeSet volumes;
   private final Function<Volume, VolumePartition> partitionFactory;
   private final EventLoop loop;
@@ -24,18 +24,18 @@ final class ReplicaIndex {
   /** Includes replaced volumes, whose damaged replicas remain until they are deleted. */
   private final Map<Volume, VolumePartition> partitions = new LinkedHashMap<>();
 
-  ReplicaIndex(
+  public ReplicaIndex(
       EventLoop loop, VolumeSet volumes, Function<Volume, VolumePartition> partitionFactory) {
     this.loop = loop;
     this.volumes = volumes;
     this.partitionFactory = partitionFactory;
   }
 
-  VolumePartition getPartition(Volume volume) {
+  public VolumePartition getPartition(Volume volume) {
     return partitions.computeIfAbsent(volume, partitionFactory);
   }
 
-  Collection<VolumePartition> getPartitions() {
+  public Collection<VolumePartition> getPartitions() {
     return partitions.values();
   }
 
@@ -52,7 +52,7 @@ final class ReplicaIndex {
   }
 
   /** Assigns a replica without a file to a volume that accepts it and {@code addedBytes} more. */
-  boolean tryMoveReplica(ReplicaWriter writer, int addedBytes) {
+  public boolean tryMoveReplica(ReplicaWriter writer, int addedBytes) {
     Optional<VolumePartition> target =
         writer.canMove()
             ? choosePartition((long) writer.getLength() + addedBytes)
@@ -61,7 +61,7 @@ final class ReplicaIndex {
     return target.isPresent();
   }
 
-  @Nullable StoredReplica get(long replicaId) {
+  public @Nullable StoredReplica get(long replicaId) {
     for (VolumePartition partition : partitions.values()) {
       StoredReplica replica = partition.getReplicas().get(replicaId);
       if (replica != null) {
@@ -71,12 +71,12 @@ final class ReplicaIndex {
     return null;
   }
 
-  int countReplicas() {
+  public int countReplicas() {
     return partitions.values().stream().mapToInt(partition -> partition.getReplicas().size()).sum();
   }
 
   /** Merges the partitions. */
-  List<Replica> listReplicas(long startAfterReplicaId, int limit) {
+  public List<Replica> listReplicas(long startAfterReplicaId, int limit) {
     PriorityQueue<StoredReplica> heads =
         new PriorityQueue<>(Comparator.comparingLong(StoredReplica::getReplicaId));
     partitions.values().forEach(partition -> addSuccessor(heads, partition, startAfterReplicaId));

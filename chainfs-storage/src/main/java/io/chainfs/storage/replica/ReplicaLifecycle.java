@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, restores and deletes the replicas of one shard, and describes them in checkpoints. */
-final class ReplicaLifecycle {
+public final class ReplicaLifecycle {
   private final EventLoop loop;
   private final ByteBufAllocator allocator;
   private final long storageId;
@@ -28,11 +28,11 @@ final class ReplicaLifecycle {
   private final SegmentedLog log;
   private final VolumeSet volumes;
   private final ReplicaIndex index;
-  private final LogResidents residents;
+  private final UnfinalizedReplicas unfinalized;
   private final PagePool pages;
   private final UnavailableReplicas unavailableReplicas;
 
-  ReplicaLifecycle(
+  public ReplicaLifecycle(
       EventLoop loop,
       ByteBufAllocator allocator,
       CheckpointHeader origin,
@@ -40,7 +40,7 @@ final class ReplicaLifecycle {
       SegmentedLog log,
       VolumeSet volumes,
       ReplicaIndex index,
-      LogResidents residents,
+      UnfinalizedReplicas unfinalized,
       PagePool pages,
       UnavailableReplicas unavailableReplicas) {
     this.loop = loop;
@@ -49,14 +49,14 @@ final class ReplicaLifecycle {
     this.log = log;
     this.volumes = volumes;
     this.index = index;
-    this.residents = residents;
+    this.unfinalized = unfinalized;
     this.pages = pages;
     this.unavailableReplicas = unavailableReplicas;
     storageId = origin.storageId();
     shardCount = origin.shardCount();
   }
 
-  Replica createReplica(long replicaId, long blockId, long stamp) throws ChainFsException {
+  public Replica createReplica(long replicaId, long blockId, long stamp) throws ChainFsException {
     VolumePartition partition =
         index
             .choosePartition(0)
@@ -83,9 +83,9 @@ final class ReplicaLifecycle {
   private ReplicaWriter createWriter(
       StoredReplica replica, ReplicaContent content, boolean hasFile) {
     content.buffer.attachPool(pages);
-    ReplicaWriter writer = new ReplicaWriter(loop, log, residents, replica, content, hasFile);
+    ReplicaWriter writer = new ReplicaWriter(loop, log, unfinalized, replica, content, hasFile);
     replica.setWriter(writer);
-    residents.add(writer);
+    unfinalized.add(writer);
     return writer;
   }
 
@@ -143,7 +143,7 @@ final class ReplicaLifecycle {
     return true;
   }
 
-  void deleteReplica(long replicaId) {
+  public void deleteReplica(long replicaId) {
     StoredReplica replica = index.get(replicaId);
     if (replica != null) {
       replica.removeFromPartition();
@@ -161,13 +161,13 @@ final class ReplicaLifecycle {
       partition.getDeletionQueue().add(replica);
     }
     if (writer != null) {
-      residents.remove(writer);
+      unfinalized.remove(writer);
     }
     replica.markDeleted();
   }
 
   /** Deletions and damage come first, so that no prefix of a corrupt checkpoint lacks them. */
-  List<Consumer<RecordHandler>> writeRecords(RecordHandler records) {
+  public List<Consumer<RecordHandler>> writeRecords(RecordHandler records) {
     for (Volume volume : volumes.listVolumes()) {
       index
           .getPartition(volume)
@@ -176,7 +176,7 @@ final class ReplicaLifecycle {
           .forEach(replica -> records.deleteReplica(replica.getName().instanceId()));
     }
     unavailableReplicas.writeRecords(records);
-    return residents.getWriters().stream()
+    return unfinalized.getWriters().stream()
         .map(writer -> writer.getContent().captureRecords(writer.getReplica().getName()))
         .toList();
   }

@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  * One verified read from a replica's file, the log and memory. It captures the replica's state at
  * the start, so later appends and compaction do not affect it.
  */
-final class ReplicaRead implements Disk.Task {
-  record Request(int offset, int length, WorkClass workClass, CompletableFuture<Chunks> result) {}
+public final class ReplicaRead implements Disk.Task {
+  public record Request(
+      int offset, int length, WorkClass workClass, CompletableFuture<Chunks> result) {}
 
   private final long storageId;
   private final StoredReplica replica;

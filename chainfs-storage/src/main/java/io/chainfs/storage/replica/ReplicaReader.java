@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each read where its bytes are: on the event loop, the log's volume or a data volume. */
-final class ReplicaReader {
+public final class ReplicaReader {
   /** Followers read a few cached bytes at a time, which costs less than a thread handoff. */
   private static final int MAX_INLINE_BYTES = 64 << 10;
 
@@ -30,7 +30,7 @@ final class ReplicaReader {
   private int pendingReadCount;
   private @Nullable CompletableFuture<Void> idle;
 
-  ReplicaReader(
+  public ReplicaReader(
       EventLoop loop,
       ByteBufAllocator allocator,
       Volume logVolume,
@@ -43,7 +43,7 @@ final class ReplicaReader {
     this.storageId = storageId;
   }
 
-  void startRead(StoredReplica replica, ReplicaRead.Request request) {
+  public void startRead(StoredReplica replica, ReplicaRead.Request request) {
     ReplicaRead read = new ReplicaRead(replica, request, allocator, storageId);
     pendingReadCount++;
     request.result().whenComplete((chunks, error) -> finishRead());
@@ -89,7 +89,7 @@ final class ReplicaReader {
   }
 
   /** A read that waits in a volume's queue would never complete on a closed disk. */
-  CompletableFuture<Void> awaitPendingReads() {
+  public CompletableFuture<Void> awaitPendingReads() {
     idle =
         pendingReadCount == 0 ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
     return idle;

@@ -81,7 +81,7 @@ final class ReplicaVerifier {
   }
 
   private void verifyRange(StoredReplica replica, long offset, Runnable continuation) {
-    int length = (int) Math.min(Scrubber.READ_BYTES, replica.getDurableLength() - offset);
+    int length = (int) Math.min(StoredReplica.SCAN_READ_BYTES, replica.getDurableLength() - offset);
     replica
         .read(offset, length, WorkClass.SCRUB)
         .whenComplete(

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The recorded length falls behind the buffer's end only after a direct append. The log never
  * receives bytes beyond such a gap, so the durable bytes are always a prefix.
  */
-final class ReplicaWriter implements SegmentedLog.Observer {
+public final class ReplicaWriter implements SegmentedLog.Observer {
   /** With more bytes that only the log holds, a direct append would wait long for their rewrite. */
   private static final int MAX_LOGGED_BYTES_BEFORE_DIRECT_APPEND = 4 << 20;
 
@@ -37,7 +37,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
 
   private final EventLoop loop;
   private final SegmentedLog log;
-  private final LogResidents residents;
+  private final UnfinalizedReplicas unfinalized;
   private final StoredReplica replica;
   private final long instanceId;
   private final long creationNanos;
@@ -83,13 +83,13 @@ final class ReplicaWriter implements SegmentedLog.Observer {
   ReplicaWriter(
       EventLoop loop,
       SegmentedLog log,
-      LogResidents residents,
+      UnfinalizedReplicas unfinalized,
       StoredReplica replica,
       ReplicaContent content,
       boolean hasFile) {
     this.loop = loop;
     this.log = log;
-    this.residents = residents;
+    this.unfinalized = unfinalized;
     this.replica = replica;
     this.content = content;
     this.hasFile = hasFile;
@@ -100,16 +100,16 @@ final class ReplicaWriter implements SegmentedLog.Observer {
     durableLength = content.recordedLength;
   }
 
-  StoredReplica getReplica() {
+  public StoredReplica getReplica() {
     return replica;
   }
 
-  ReplicaContent getContent() {
+  public ReplicaContent getContent() {
     return content;
   }
 
   /** Never falls below the durable length, even after {@link #abandon}. */
-  int getLength() {
+  public int getLength() {
     return Math.max(durableLength, buffer.getEnd());
   }
 
@@ -137,7 +137,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
     ReplicaFileName name = replica.getName();
     log.getEncoder().sealReplica(instanceId, name.length(), name.storedLength());
     requestNotification();
-    residents.addSealed(this);
+    unfinalized.addSealed(this);
     if (directEnd > 0 && buffer.getEnd() - directEnd < directEnd) {
       // Waiting for a deletion would save little.
       requestRewrite(Integer.MAX_VALUE);
@@ -252,7 +252,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
    * Fails the waiters and drops the bytes that the file lacks. The replica's deletion or damage
    * must have been logged, or the log must have stopped.
    */
-  void abandon(ChainFsException cause) {
+  public void abandon(ChainFsException cause) {
     failWaiters(cause);
     retire();
   }
@@ -261,7 +261,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
     retired = true;
     log.releaseExtents(content.extents, Integer.MAX_VALUE);
     content.truncateToFile();
-    residents.removeSealed(this);
+    unfinalized.removeSealed(this);
     updateState();
   }
 
@@ -276,7 +276,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
     mayUseReserve = true;
   }
 
-  boolean mayUseReserve() {
+  public boolean mayUseReserve() {
     return mayUseReserve && !replica.getPartition().getVolume().isFailed();
   }
 
@@ -287,7 +287,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
   /**
    * Moves the whole chunks before {@code end} to the file. Beyond the length, it also finalizes.
    */
-  void requestRewrite(int end) {
+  public void requestRewrite(int end) {
     if (end > rewriteEnd) {
       rewriteEnd = end;
       updateState();
@@ -295,21 +295,21 @@ final class ReplicaWriter implements SegmentedLog.Observer {
   }
 
   /** Returns the number of bytes that the file lacks. */
-  int getUnwrittenBytes() {
+  public int getUnwrittenBytes() {
     return buffer.getEnd() - content.fileLength;
   }
 
   /** Returns the number of bytes that only a file write can make durable. */
-  int getDirectBytes() {
+  public int getDirectBytes() {
     return retired ? 0 : Math.max(0, roundDownToChunk(directEnd) - content.recordedLength);
   }
 
-  int getCachedBytes() {
+  public int getCachedBytes() {
     return chargedCachedBytes;
   }
 
   /** Drops the cached bytes that the file holds, and optionally those that the log holds. */
-  void evictBytes(boolean includeLogged) {
+  public void evictBytes(boolean includeLogged) {
     boolean all = includeLogged && content.recordedLength == buffer.getEnd();
     buffer.discardBefore(
         Math.max(content.fileLength, all ? roundDownToChunk(closeDurableExtents()) : 0));
@@ -324,7 +324,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
   }
 
   /** Logs again the recorded bytes that the file lacks, which must be in memory. */
-  void relocateBytes() {
+  public void relocateBytes() {
     RetainedRange range = buffer.retainRange(content.fileLength, content.recordedLength);
     log.relocateData(instanceId, content.extents, content.fileLength, range.getViews());
     range.release();
@@ -348,7 +348,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
     return due ? WorkClass.REWRITE : null;
   }
 
-  boolean isSuspended() {
+  public boolean isSuspended() {
     return suspended;
   }
 
@@ -368,7 +368,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
   }
 
   /** A replica can change its volume until its file is created. */
-  boolean canMove() {
+  public boolean canMove() {
     return !hasFile && !retired;
   }
 
@@ -383,7 +383,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
    * Reports the replica's bytes to the budgets, and queues its next file write. The partial last
    * chunk is not charged, because no rewrite can free it.
    */
-  void updateState() {
+  public void updateState() {
     int chunkEnd = roundDownToChunk(buffer.getEnd());
     int directBytes = chunkEnd > content.recordedLength ? chunkEnd - content.recordedLength : 0;
     chargeBytes(
@@ -400,7 +400,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
 
   private void chargeBytes(int loggedBytes, int directBytes, int cachedBytes) {
     int loggedDelta = loggedBytes - chargedLoggedBytes;
-    residents.addBytes(loggedDelta, cachedBytes - chargedCachedBytes);
+    unfinalized.addBytes(loggedDelta, cachedBytes - chargedCachedBytes);
     replica.getPartition().addUnwrittenBytes(loggedDelta, directBytes - chargedDirectBytes);
     chargedLoggedBytes = loggedBytes;
     chargedDirectBytes = directBytes;
@@ -408,7 +408,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
   }
 
   /** Retains the part of a range that is neither in the file nor in memory, if there is one. */
-  @Nullable LogRange retainLoggedRange(int start, int end) {
+  public @Nullable LogRange retainLoggedRange(int start, int end) {
     return retainLoggedRange(start, end, buffer.getStart());
   }
 
@@ -454,7 +454,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
     if (last) {
       log.getEncoder().finalizeReplica(instanceId);
       retire();
-      residents.remove(this);
+      unfinalized.remove(this);
       replica.markFinalized();
       return;
     }
@@ -466,7 +466,7 @@ final class ReplicaWriter implements SegmentedLog.Observer {
             fileLength,
             Arrays.copyOfRange(pendingChecksums, Math.max(0, count - addedCount), count));
     log.releaseExtents(content.extents, fileLength);
-    if (directEnd > buffer.getStart() || residents.isCacheNearlyFull()) {
+    if (directEnd > buffer.getStart() || unfinalized.isCacheNearlyFull()) {
       // Otherwise the bytes stay, for followers and recovery copies.
       buffer.discardBefore(fileLength);
     }

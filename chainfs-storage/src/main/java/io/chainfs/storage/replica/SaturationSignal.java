@@ -5,16 +5,16 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** Tells the node when a budget that it was told is used up has room again. */
-final class SaturationSignal {
+public final class SaturationSignal {
   private final Set<BooleanSupplier> reportedBudgets = new LinkedHashSet<>();
   private final Runnable listener;
 
-  SaturationSignal(Runnable listener) {
+  public SaturationSignal(Runnable listener) {
     this.listener = listener;
   }
 
   /** Each budget must always be the same instance. */
-  boolean isSaturated(BooleanSupplier budget) {
+  public boolean isSaturated(BooleanSupplier budget) {
     boolean saturated = budget.getAsBoolean();
     if (saturated) {
       reportedBudgets.add(budget);
@@ -22,7 +22,7 @@ final class SaturationSignal {
     return saturated;
   }
 
-  void checkBudgets() {
+  public void checkBudgets() {
     if (!reportedBudgets.isEmpty() && reportedBudgets.removeIf(budget -> !budget.getAsBoolean())) {
       listener.run();
     }

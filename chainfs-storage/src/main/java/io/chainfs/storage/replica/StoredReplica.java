@@ -19,7 +19,10 @@ import org.slf4j.LoggerFactory;
  * The index entry of a replica. It validates calls and passes them to its {@link ReplicaWriter},
  * which exists until the replica is <i>finalized</i>: sealed, with a complete and durable file.
  */
-final class StoredReplica implements Replica {
+public final class StoredReplica implements Replica {
+  /** Large enough that a hard disk spends less time on seeks than on transfers. */
+  public static final int SCAN_READ_BYTES = 1 << 20;
+
   enum Health {
     INTACT,
     /** An error has shown nothing about the bytes. */
@@ -28,7 +31,7 @@ final class StoredReplica implements Replica {
   }
 
   /** What a replica asks of its store. */
-  interface Owner {
+  public interface Owner {
     void requireRunning() throws ChainFsException;
 
     /**
@@ -69,7 +72,7 @@ final class StoredReplica implements Replica {
     this.health = health;
   }
 
-  VolumePartition getPartition() {
+  public VolumePartition getPartition() {
     return partition;
   }
 
@@ -110,7 +113,7 @@ final class StoredReplica implements Replica {
   /**
    * Returns the number of bytes in the file, the log and the buffer, including those beyond a seal.
    */
-  int getStoredLength() {
+  public int getStoredLength() {
     return writer == null ? Math.max(0, name.storedLength()) : writer.getContent().buffer.getEnd();
   }
 
@@ -166,7 +169,7 @@ final class StoredReplica implements Replica {
     lowerHealth(Health.DAMAGED, reason);
   }
 
-  void markUnavailable(String reason) {
+  public void markUnavailable(String reason) {
     if (writer != null) {
       writer.setSuspended(true);
     }
@@ -207,7 +210,7 @@ final class StoredReplica implements Replica {
    * Handles a failure to move the logged bytes. Those that are provably wrong are given up, so that
    * they do not pin their segments.
    */
-  void onCompactionError(IOException error) {
+  public void onCompactionError(IOException error) {
     if (provesDamage(error)) {
       markDamaged(error.toString());
       if (writer != null) {
@@ -318,7 +321,7 @@ final class StoredReplica implements Replica {
     return read(offset, length, WorkClass.READ);
   }
 
-  CompletableFuture<Chunks> read(long offset, int length, WorkClass workClass) {
+  public CompletableFuture<Chunks> read(long offset, int length, WorkClass workClass) {
     CompletableFuture<Chunks> result = new CompletableFuture<>();
     startRead(offset, length, workClass, result);
     return result;

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** The damaged and unavailable replicas of a shard, and their way back into service. */
-final class UnavailableReplicas {
+public final class UnavailableReplicas {
   private final RecordHandler log;
   private final Runnable checkpointRequester;
   private final Consumer<StoredReplica> restoreListener;
@@ -16,7 +16,7 @@ final class UnavailableReplicas {
   private final Set<StoredReplica> replicas = new LinkedHashSet<>();
   private long restorationCount;
 
-  UnavailableReplicas(
+  public UnavailableReplicas(
       EventLoop loop,
       RecordHandler log,
       Runnable checkpointRequester,
@@ -44,7 +44,7 @@ final class UnavailableReplicas {
     return writer == null || replica.isSealed() || writer.getUnwrittenBytes() > 0;
   }
 
-  void add(StoredReplica replica) {
+  public void add(StoredReplica replica) {
     replicas.add(replica);
     if (replica.isDamaged()) {
       verifier.remove(replica);
@@ -54,7 +54,7 @@ final class UnavailableReplicas {
     }
   }
 
-  void confirmDamage(StoredReplica replica) {
+  public void confirmDamage(StoredReplica replica) {
     verifier.remove(replica);
   }
 
@@ -63,7 +63,7 @@ final class UnavailableReplicas {
     verifier.remove(replica);
   }
 
-  void setVerificationEnabled(boolean enabled) {
+  public void setVerificationEnabled(boolean enabled) {
     verifier.setEnabled(enabled);
   }
 
@@ -77,20 +77,20 @@ final class UnavailableReplicas {
     restoreListener.accept(replica);
   }
 
-  void recordRestoration() {
+  public void recordRestoration() {
     restorationCount++;
   }
 
   /** See {@code NodeLoad.restoration_count}. */
-  long getRestorationCount() {
+  public long getRestorationCount() {
     return restorationCount;
   }
 
-  int countReplicas() {
+  public int countReplicas() {
     return replicas.size();
   }
 
-  List<Replica> listReplicas() {
+  public List<Replica> listReplicas() {
     return List.copyOf(replicas);
   }
 

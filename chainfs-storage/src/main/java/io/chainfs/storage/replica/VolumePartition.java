@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** One shard's part of a volume: its replicas, its budget for direct appends, and its work. */
-final class VolumePartition {
+public final class VolumePartition {
   private final Volume volume;
   private final FileWriteQueue writeQueue;
   private final FileDeletionQueue deletionQueue;
@@ -19,11 +19,11 @@ final class VolumePartition {
   private long directBytes;
   private long finalizedBytes;
 
-  VolumePartition(
+  public VolumePartition(
       Volume volume,
       FileWriteQueue writeQueue,
       FileDeletionQueue deletionQueue,
-      Compactor compactor,
+      BooleanSupplier logOverLimit,
       SaturationSignal signal,
       long maxDirectBytes) {
     this.volume = volume;
@@ -32,30 +32,30 @@ final class VolumePartition {
     this.signal = signal;
     // A volume that refuses appends must not make their streams wait instead.
     directBudget = () -> directBytes >= maxDirectBytes && acceptsBytes(1);
-    logBudget = () -> compactor.isOverLimit() && writeQueue.hasRewrites() && acceptsBytes(1);
+    logBudget = () -> logOverLimit.getAsBoolean() && writeQueue.hasRewrites() && acceptsBytes(1);
   }
 
-  Volume getVolume() {
+  public Volume getVolume() {
     return volume;
   }
 
-  FileWriteQueue getWriteQueue() {
+  public FileWriteQueue getWriteQueue() {
     return writeQueue;
   }
 
-  FileDeletionQueue getDeletionQueue() {
+  public FileDeletionQueue getDeletionQueue() {
     return deletionQueue;
   }
 
-  NavigableMap<Long, StoredReplica> getReplicas() {
+  public NavigableMap<Long, StoredReplica> getReplicas() {
     return replicas;
   }
 
-  boolean acceptsBytes(long byteCount) {
+  public boolean acceptsBytes(long byteCount) {
     return byteCount <= volume.getAvailableBytes() && !volume.isBlocked();
   }
 
-  ChainFsException createRefusal() {
+  public ChainFsException createRefusal() {
     return volume.isBlocked() || volume.isFailed()
         ? new ChainFsException(
             ErrorCode.DISK_FAILED,
@@ -75,7 +75,7 @@ final class VolumePartition {
     }
   }
 
-  long getDirectBytes() {
+  public long getDirectBytes() {
     return directBytes;
   }
 
@@ -83,7 +83,7 @@ final class VolumePartition {
     finalizedBytes += delta;
   }
 
-  long getFinalizedBytes() {
+  public long getFinalizedBytes() {
     return finalizedBytes;
   }
 }

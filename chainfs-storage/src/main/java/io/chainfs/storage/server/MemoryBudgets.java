@@ -2,13 +2,13 @@ package io.chainfs.storage.server;
 
 import static io.chainfs.storage.control.NodeSettings.READ_BUFFER_SIZE;
 import static io.chainfs.storage.control.NodeSettings.TRANSFER_BUFFER_SIZE;
-import static io.chainfs.storage.replica.StoreSettings.BUFFER_SIZE;
-import static io.chainfs.storage.replica.StoreSettings.CACHE_SIZE;
+import static io.chainfs.storage.store.StoreSettings.BUFFER_SIZE;
+import static io.chainfs.storage.store.StoreSettings.CACHE_SIZE;
 
 import io.chainfs.config.ConfigurationException;
 import io.chainfs.config.Setting;
 import io.chainfs.config.Settings;
-import io.chainfs.storage.replica.StoreSettings;
+import io.chainfs.storage.store.StoreSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

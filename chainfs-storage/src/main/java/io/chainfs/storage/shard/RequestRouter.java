@@ -14,7 +14,7 @@ import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
-import io.chainfs.storage.chain.AccessControl;
+import io.chainfs.storage.access.AccessControl;
 import io.chainfs.transport.rpc.RpcServer;
 import java.util.Comparator;
 import java.util.List;

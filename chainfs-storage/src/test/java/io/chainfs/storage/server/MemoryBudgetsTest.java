@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainfs.config.ConfigurationException;
 import io.chainfs.config.Settings;
 import io.chainfs.storage.control.NodeSettings;
-import io.chainfs.storage.replica.StoreSettings;
+import io.chainfs.storage.store.StoreSettings;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

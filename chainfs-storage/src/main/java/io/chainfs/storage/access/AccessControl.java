@@ -1,0 +1,174 @@
+package io.chainfs.storage.access;
+
+import com.google.protobuf.ByteString;
+import io.chainfs.protocol.BlockTokens;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.Role;
+import io.chainfs.protocol.VersionRange;
+import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.PeerIdentity;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the node may serve a request. It serves none before it has registered. All shards
+ * share one instance, and only the control loop changes what it serves.
+ */
+public final class AccessControl {
+  private final EventLoop loop;
+  private final long storageId;
+  private long witnessedLogIndex;
+  private long witnessedLogTerm;
+  private volatile ClusterReference cluster;
+
+  /** Null while the node does not serve. */
+  private volatile @Nullable ThreadLocal<BlockTokens> tokens;
+
+  public AccessControl(EventLoop loop, ReplicaStore store) {
+    this.loop = loop;
+    storageId = store.getStorageId();
+    cluster = ClusterReference.parse(store.getClusterId());
+    witnessedLogIndex = store.getWitnessedLogIndex();
+    witnessedLogTerm = store.getWitnessedLogTerm();
+  }
+
+  /** Also replaces the keys of a node that serves. */
+  public void startServing(List<ByteString> tokenKeys) {
+    if (tokens == null || !tokens.get().getKeys().equals(tokenKeys)) {
+      tokens = ThreadLocal.withInitial(() -> new BlockTokens(tokenKeys));
+    }
+  }
+
+  public void stopServing() {
+    tokens = null;
+  }
+
+  public void joinCluster(Authority authority) {
+    cluster = ClusterReference.parse(ClusterReference.format(authority));
+  }
+
+  public synchronized long getWitnessedLogIndex() {
+    return witnessedLogIndex;
+  }
+
+  /** Answered even before registration, because metadata members ask before they vote. */
+  public synchronized Authority getWitnessedHistory() {
+    return Authority.newBuilder()
+        .setClusterId(cluster.name())
+        .setClusterUuid(cluster.uuid())
+        .setStorageId(storageId)
+        .setLogIndex(witnessedLogIndex)
+        .setLogTerm(witnessedLogTerm)
+        .setFeatureLevel(VersionRange.FEATURE_LEVELS.max())
+        .build();
+  }
+
+  public synchronized void witnessHistory(Authority authority) {
+    if (authority.getLogIndex() > witnessedLogIndex) {
+      witnessedLogIndex = authority.getLogIndex();
+      witnessedLogTerm = authority.getLogTerm();
+    }
+  }
+
+  public static void checkFeatureLevel(Authority authority) throws ChainFsException {
+    if (authority.getFeatureLevel() > VersionRange.FEATURE_LEVELS.max()) {
+      throw new ChainFsException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "the cluster has featureLevel=%d, but this release supports featureLevel=%s"
+              .formatted(authority.getFeatureLevel(), VersionRange.FEATURE_LEVELS));
+    }
+  }
+
+  public void checkRead(PeerIdentity peer, long blockId, ByteString token) throws ChainFsException {
+    BlockTokens verifier = checkServing();
+    if (peer.role() != Role.NODE) {
+      verifier.verifyReadToken(token, blockId, loop.currentTimeMillis());
+    }
+  }
+
+  public void checkLengthQuery(PeerIdentity peer, long blockId, ByteString token)
+      throws ChainFsException {
+    BlockTokens verifier = checkServing();
+    if (peer.role() != Role.NODE) {
+      verifier.verifyLengthQueryToken(token, blockId, loop.currentTimeMillis());
+    }
+  }
+
+  /** Checks that the peer may fill this node's replica of the pipeline up to {@code length}. */
+  public void checkWrite(PeerIdentity peer, Pipeline pipeline, int memberIndex, long length)
+      throws ChainFsException {
+    BlockTokens verifier = checkServing();
+    if (peer.role() != Role.NODE) {
+      verifier.verifyPipeline(pipeline, loop.currentTimeMillis());
+    }
+    if (pipeline.getMembersCount() != Limits.REPLICA_COUNT
+        || memberIndex < 0
+        || memberIndex >= Limits.REPLICA_COUNT
+        || length < 0
+        || length > pipeline.getCapacity()
+        || pipeline.getCapacity() > Limits.MAX_BLOCK_BYTES
+        || pipeline.getMembers(memberIndex).getReplicaId() <= 0) {
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT,
+          "invalid pipeline: memberCount=%d memberIndex=%d length=%d capacity=%d"
+              .formatted(pipeline.getMembersCount(), memberIndex, length, pipeline.getCapacity()));
+    }
+    checkAddressee(pipeline.getMembers(memberIndex).getStorageId());
+  }
+
+  public void checkCommand(Authority authority) throws ChainFsException {
+    checkServing();
+    checkCluster(authority);
+    checkAddressee(authority.getStorageId());
+  }
+
+  public ClusterReference getCluster() {
+    return cluster;
+  }
+
+  public void checkCluster(Authority authority) throws ChainFsException {
+    if (!getCluster().matches(authority)) {
+      throw new ChainFsException(
+          ErrorCode.WRONG_CLUSTER,
+          "the node belongs to cluster %s, the metadata service to cluster %s"
+              .formatted(
+                  ClusterReference.format(getWitnessedHistory()),
+                  ClusterReference.format(authority)));
+    }
+    checkFeatureLevel(authority);
+  }
+
+  /** Must pass before the node deletes or truncates anything. */
+  public synchronized void checkHistory(Authority authority) throws ChainFsException {
+
+    if (authority.getLogIndex() < witnessedLogIndex) {
+      throw new ChainFsException(
+          ErrorCode.STALE_HISTORY,
+          "logIndex=%d is below witnessedLogIndex=%d"
+              .formatted(authority.getLogIndex(), witnessedLogIndex));
+    }
+    witnessHistory(authority);
+  }
+
+  public BlockTokens checkServing() throws ChainFsException {
+    ThreadLocal<BlockTokens> currentTokens = tokens;
+    if (currentTokens == null) {
+      throw new ChainFsException(
+          ErrorCode.UNAVAILABLE, "storageId=" + storageId + " is not registered");
+    }
+    return currentTokens.get();
+  }
+
+  private void checkAddressee(long addresseeId) throws ChainFsException {
+    if (addresseeId != storageId) {
+      throw new ChainFsException(
+          ErrorCode.UNAVAILABLE,
+          "a request for storageId=%d reached storageId=%d".formatted(addresseeId, storageId));
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.chainfs.storage.active;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The volatile state of an open replica: its single appender, visible length and followers. */
+public final class ActiveReplica {
+  /** A stream or a copy. */
+  public interface Appender {
+    /** Stops appending. Has no effect on an appender that has ended. */
+    void cancel(ChainFsException cause);
+
+    /** Keeps the replicated length current from now on. */
+    default void requestReplicatedLength() {}
+  }
+
+  private final Replica replica;
+  private List<CompletableFuture<Boolean>> followers = new ArrayList<>();
+  private @Nullable Appender appender;
+  private long visibleLength;
+  private long replicatedStamp;
+  private long replicatedLength;
+  private boolean restarted = true;
+
+  ActiveReplica(Replica replica) {
+    this.replica = replica;
+    visibleLength = replica.getDurableLength();
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public long getVisibleLength() {
+    return visibleLength;
+  }
+
+  /** Returns true until a writer has confirmed, in this process, that no flushed byte is absent. */
+  public boolean isRestarted() {
+    return restarted;
+  }
+
+  public void confirmComplete() {
+    restarted = false;
+  }
+
+  /** Records an ack of the head, which shows that every member has this visible length. */
+  public void confirmReplicated(long stamp, long length) {
+    replicatedStamp = stamp;
+    replicatedLength = length;
+    notifyFollowers();
+  }
+
+  /** Returns whether this member learns which length the head has acked under {@code stamp}. */
+  public boolean hasReplicatedLength(long stamp) {
+    return stamp == replicatedStamp;
+  }
+
+  public long getReplicatedLength() {
+    return replicatedLength;
+  }
+
+  public void raiseVisibleLength(long length) {
+    if (length > visibleLength) {
+      visibleLength = length;
+      if (!hasReplicatedLength(replica.getStamp())) {
+        notifyFollowers();
+      }
+    }
+  }
+
+  /** The previous appender must have been canceled. */
+  public void setAppender(Appender newAppender) {
+    appender = newAppender;
+  }
+
+  void cancelAppender(ErrorCode code, String reason) {
+    Appender previous = appender;
+    appender = null;
+    if (previous != null) {
+      previous.cancel(
+          new ChainFsException(code, "replicaId=" + replica.getReplicaId() + " " + reason));
+    }
+  }
+
+  /**
+   * Completes with true when the length for followers grows or the stream ends, and with false when
+   * the timeout elapses.
+   */
+  public CompletableFuture<Boolean> awaitChange(EventLoop loop, Duration timeout) {
+    if (appender != null) {
+      appender.requestReplicatedLength();
+    }
+    CompletableFuture<Boolean> follower = new CompletableFuture<>();
+    followers.add(follower);
+    EventLoop.Timer timer =
+        loop.schedule(
+            timeout,
+            () -> {
+              follower.complete(false);
+              followers.removeIf(CompletableFuture::isDone);
+            });
+    return follower.whenComplete((changed, error) -> timer.cancel());
+  }
+
+  public void notifyFollowers() {
+    if (!followers.isEmpty()) {
+      List<CompletableFuture<Boolean>> notified = followers;
+      followers = new ArrayList<>();
+      notified.forEach(follower -> follower.complete(true));
+    }
+  }
+}

@@ -1,0 +1,292 @@
+package io.chainfs.storage.copy;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ReadReplicaRequest;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.storage.active.ActiveReplica;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.TrafficClass;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Extends a replica with verified ranges from other nodes. Ranges alternate between the two
+ * preferred sources, each fails over by itself, and they are appended in order.
+ */
+public final class ReplicaCopy implements ActiveReplica.Appender {
+  /**
+   * What to copy.
+   *
+   * @param minimumStamp the least stamp of an open source
+   */
+  public record Task(
+      Replica replica, List<ReplicaLocation> sources, long minimumStamp, long length) {}
+
+  /**
+   * How fast to copy.
+   *
+   * @param reserveBandwidth returns the nanoseconds to wait before reading a number of bytes
+   * @param urgent whether the copy takes precedence over the flushes of other writers
+   */
+  record Policy(Duration readTimeout, IntToLongFunction reserveBandwidth, boolean urgent) {}
+
+  private static final int RANGE_BYTES = 512 << 10;
+  private static final int URGENT_RANGE_BYTES = 1 << 20;
+  private static final int RANGES_PER_WINDOW = 8;
+
+  /** A shorter copy uses the journal and a low-latency connection. */
+  private static final int MIN_BULK_BYTES = 128 << 10;
+
+  /** Each source gets a second, longer attempt, so overload alone does not fail a copy. */
+  private static final int ROUND_COUNT = 2;
+
+  /** After this long without an answer to any read, a source may be unreachable. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
+
+  private static final int RETRY_TIMEOUT_FACTOR = 5;
+  private static final Duration SATURATION_POLL_INTERVAL = Duration.ofMillis(1);
+  private static final Duration SATURATION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final CopySources reader;
+
+  private final Task task;
+  private final Policy policy;
+  private final boolean bulk;
+  private final int rangeBytes;
+  private final List<ReplicaLocation> sources;
+  private final Set<Long> failedReplicaIds = new HashSet<>();
+  private final Map<Long, ByteBuf> receivedRanges = new HashMap<>();
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private long requestedLength;
+  private int rangeCount;
+  private long lastAppendNanos;
+  private boolean pollScheduled;
+
+  ReplicaCopy(EventLoop loop, CopySources reader, Task task, Policy policy) {
+    this.loop = loop;
+    this.reader = reader;
+
+    this.task = task;
+    this.policy = policy;
+    rangeBytes = policy.urgent() ? URGENT_RANGE_BYTES : RANGE_BYTES;
+    requestedLength = task.replica().getLength();
+    bulk = task.length() - requestedLength >= MIN_BULK_BYTES;
+    sources =
+        task.sources().stream()
+            .filter(source -> source.getReplicaId() != task.replica().getReplicaId())
+            .toList();
+  }
+
+  /** Completes when all bytes are appended, which does not imply that they are durable. */
+  public CompletableFuture<Void> getResult() {
+    return result;
+  }
+
+  /** Completes once the copied bytes need no more memory outside the store's budget. */
+  CompletableFuture<Void> awaitBufferRelease() {
+    return isExpedited()
+        ? result.handle((copied, error) -> task.replica()).thenCompose(Replica::sync)
+        : result;
+  }
+
+  /** Returns how long the copy has waited for the local disk without progress, or 0. */
+  public long getDiskWaitNanos() {
+    return pollScheduled && requestedLength == task.replica().getLength()
+        ? loop.nanoTime() - lastAppendNanos
+        : 0;
+  }
+
+  long getRemainingBytes() {
+    return Math.max(0, task.length() - task.replica().getLength());
+  }
+
+  int getWindowBytes() {
+    return RANGES_PER_WINDOW * rangeBytes;
+  }
+
+  void start() {
+    lastAppendNanos = loop.nanoTime();
+    requestRanges();
+  }
+
+  @Override
+  public void cancel(ChainFsException cause) {
+    receivedRanges.values().forEach(ByteBuf::release);
+    receivedRanges.clear();
+    result.completeExceptionally(cause);
+  }
+
+  private void requestRanges() {
+    if (getRemainingBytes() == 0) {
+      result.complete(null);
+    }
+    while (!result.isDone()
+        && requestedLength
+            < Math.min(task.length(), task.replica().getLength() + getWindowBytes())) {
+      if (mustWaitForStore()) {
+        awaitStore();
+        return;
+      }
+      long offset = requestedLength;
+      int length = (int) Math.min(rangeBytes - offset % rangeBytes, task.length() - offset);
+      requestedLength += length;
+      Runnable read =
+          () -> readRange(offset, length, orderSources(), 0, "the block has no other replica");
+      long delayNanos = policy.reserveBandwidth().applyAsLong(length);
+      if (delayNanos > 0) {
+        loop.schedule(Duration.ofNanos(delayNanos), read);
+      } else {
+        read.run();
+      }
+    }
+  }
+
+  private boolean isExpedited() {
+    return policy.urgent() && bulk;
+  }
+
+  /** Bulk streams can keep the store saturated, so an urgent copy has a limit of its own. */
+  private boolean mustWaitForStore() {
+    return isExpedited()
+        ? requestedLength - task.replica().getDurableLength() >= getWindowBytes()
+        : task.replica().isSaturated(bulk);
+  }
+
+  private void awaitStore() {
+    if (loop.nanoTime() - lastAppendNanos > SATURATION_TIMEOUT.toNanos()) {
+      cancel(
+          new ChainFsException(
+              ErrorCode.OVERLOADED,
+              "the disk accepted no copied bytes for " + SATURATION_TIMEOUT.toSeconds() + " s"));
+    } else if (!pollScheduled) {
+      pollScheduled = true;
+      loop.schedule(
+          SATURATION_POLL_INTERVAL,
+          () -> {
+            pollScheduled = false;
+            requestRanges();
+          });
+    }
+  }
+
+  private List<ReplicaLocation> orderSources() {
+    List<ReplicaLocation> order = new ArrayList<>(sources);
+    if (order.size() > 1 && rangeCount++ % 2 == 1) {
+      Collections.swap(order, 0, 1);
+    }
+    order.sort(Comparator.comparing(source -> failedReplicaIds.contains(source.getReplicaId())));
+    return order;
+  }
+
+  private void readRange(
+      long offset, int length, List<ReplicaLocation> order, int attempt, String lastError) {
+    if (!isMissing(offset)) {
+      return;
+    }
+    long blockId = task.replica().getBlockId();
+    if (attempt == ROUND_COUNT * order.size()) {
+      cancel(
+          new ChainFsException(
+              ErrorCode.BLOCK_UNAVAILABLE,
+              "no source supplied offset=%d of blockId=%d: %s"
+                  .formatted(offset, blockId, lastError)));
+      return;
+    }
+    ReplicaLocation source = order.get(attempt % order.size());
+    ReadReplicaRequest request =
+        ReadReplicaRequest.newBuilder()
+            .setBlockId(blockId)
+            .setReplicaId(source.getReplicaId())
+            .setStamp(task.minimumStamp())
+            .setOffset(offset)
+            .setLength(length)
+            .setCopy(true)
+            .build();
+    boolean firstRound = attempt < order.size();
+    CompletableFuture<String> failure = new CompletableFuture<>();
+    failure.whenComplete(
+        loop.guardCallback(
+            (reason, unused) -> {
+              failedReplicaIds.add(source.getReplicaId());
+              readRange(offset, length, order, attempt + 1, source.getAddress() + ": " + reason);
+            }));
+    reader
+        .readRange(
+            source,
+            bulk ? TrafficClass.BULK : TrafficClass.LOW_LATENCY,
+            request,
+            policy.readTimeout().multipliedBy(firstRound ? 1 : RETRY_TIMEOUT_FACTOR))
+        .whenComplete(
+            loop.guardCallback(
+                (range, error) -> {
+                  if (error == null) {
+                    failedReplicaIds.remove(source.getReplicaId());
+                    appendRanges(offset, range);
+                  } else {
+                    failure.complete(ChainFsException.from(error).getMessage());
+                  }
+                }));
+    if (policy.urgent() && attempt + 1 < order.size()) {
+      scheduleHedge(offset, source, failure);
+    }
+  }
+
+  /** Tries the next source early. The read from the silent source keeps running. */
+  private void scheduleHedge(
+      long offset, ReplicaLocation source, CompletableFuture<String> failure) {
+    loop.schedule(
+        HEDGE_DELAY,
+        () -> {
+          if (failure.isDone() || !isMissing(offset)) {
+            return;
+          }
+          if (reader.hasAnsweredWithin(source, HEDGE_DELAY)) {
+            scheduleHedge(offset, source, failure);
+          } else {
+            failure.complete("no answer for " + HEDGE_DELAY.toMillis() + " ms");
+          }
+        });
+  }
+
+  private boolean isMissing(long offset) {
+    return !result.isDone()
+        && offset >= task.replica().getLength()
+        && !receivedRanges.containsKey(offset);
+  }
+
+  private void appendRanges(long offset, ByteBuf receivedRange) {
+    if (!isMissing(offset)) {
+      receivedRange.release();
+      return;
+    }
+    receivedRanges.put(offset, receivedRange);
+    ByteBuf range;
+    while ((range = receivedRanges.remove(task.replica().getLength())) != null) {
+      try {
+        task.replica().append(range, range.readerIndex(), range.readableBytes(), bulk);
+        lastAppendNanos = loop.nanoTime();
+        if (isExpedited()) {
+          task.replica().expediteWrites();
+        }
+      } catch (ChainFsException e) {
+        cancel(e);
+      } finally {
+        range.release();
+      }
+    }
+    requestRanges();
+  }
+}

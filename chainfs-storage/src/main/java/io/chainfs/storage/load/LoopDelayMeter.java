@@ -1,0 +1,63 @@
+package io.chainfs.storage.load;
+
+import io.chainfs.protocol.message.Stall;
+import io.chainfs.storage.stall.StallHistory;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Measures how long events wait for the event loop, from the lateness of a periodic timer. */
+final class LoopDelayMeter {
+  /** The timer misses up to this much of each delay. */
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(4);
+
+  private final EventLoop loop;
+  private final StallHistory stalls;
+  private EventLoop.@Nullable Timer timer;
+  private Duration interval = MIN_INTERVAL;
+  private long dueNanos;
+  private double squaredDelayNanos;
+
+  LoopDelayMeter(EventLoop loop, StallHistory stalls) {
+    this.stalls = stalls;
+    this.loop = loop;
+  }
+
+  /** Starts the timer or changes its interval. */
+  void start(long intervalNanos) {
+    interval = Duration.ofNanos(Math.max(MIN_INTERVAL.toNanos(), intervalNanos));
+    if (timer == null) {
+      scheduleTimer();
+    }
+  }
+
+  void stop() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  /** Returns the mean wait of an event that arrived at a random time since the previous call. */
+  long collectQueueNanos(long intervalNanos) {
+    recordDelay();
+    long meanNanos = (long) (squaredDelayNanos / 2 / Math.max(1, intervalNanos));
+    squaredDelayNanos = 0;
+    return meanNanos;
+  }
+
+  private void scheduleTimer() {
+    recordDelay();
+    dueNanos = loop.nanoTime() + interval.toNanos();
+    timer = loop.schedule(interval, this::scheduleTimer);
+  }
+
+  private void recordDelay() {
+    long nowNanos = loop.nanoTime();
+    if (timer != null && nowNanos - dueNanos > 0) {
+      squaredDelayNanos += Math.pow((double) (nowNanos - dueNanos), 2);
+      stalls.recordStall(Stall.Cause.PAUSE, 0, dueNanos, nowNanos);
+      dueNanos = nowNanos;
+    }
+  }
+}

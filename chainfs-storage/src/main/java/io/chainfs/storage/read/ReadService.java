@@ -1,0 +1,156 @@
+package io.chainfs.storage.read;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ChecksumReplicaResponse;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.GetReplicaLengthRequest;
+import io.chainfs.protocol.message.ReadReplicaRequest;
+import io.chainfs.protocol.message.ReadReplicaResponse;
+import io.chainfs.protocol.message.ReplicaLength;
+import io.chainfs.storage.access.AccessControl;
+import io.chainfs.storage.active.ActiveReplica;
+import io.chainfs.storage.active.ReplicaTable;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.rpc.RpcReply;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Serves replica data and visible lengths to readers and copying nodes. */
+public final class ReadService {
+  private final EventLoop loop;
+  private final AccessControl access;
+  private final ReplicaTable replicas;
+  private final Counter readBytes;
+
+  public ReadService(
+      EventLoop loop, AccessControl access, ReplicaTable replicas, MeterRegistry meters) {
+    this.loop = loop;
+    this.access = access;
+    this.replicas = replicas;
+    readBytes = meters.counter("chainfs.storage.served.bytes");
+  }
+
+  public CompletableFuture<RpcReply<ChecksumReplicaResponse>> computeChecksum(
+      PeerIdentity peer, ReadReplicaRequest request) throws ChainFsException {
+    return readReplica(peer, request)
+        .thenApply(chunks -> RangeChecksum.createReply(request, chunks));
+  }
+
+  /** Also serves the open replicas that are withheld from readers. */
+  public CompletableFuture<RpcReply<ReadReplicaResponse>> exportReplica(ReadReplicaRequest request)
+      throws ChainFsException {
+    access.checkServing();
+    checkRange(request);
+    Replica replica = replicas.getStored(request.getReplicaId());
+    long length = Math.min(request.getLength(), replica.getDurableLength() - request.getOffset());
+    return length > 0
+        ? replica.read(request.getOffset(), (int) length).thenApply(ReadService::createReply)
+        : CompletableFuture.completedFuture(
+            new RpcReply<>(ReadReplicaResponse.getDefaultInstance(), Unpooled.EMPTY_BUFFER));
+  }
+
+  private static void checkRange(ReadReplicaRequest request) throws ChainFsException {
+    long offset = request.getOffset();
+    int length = request.getLength();
+    if (offset < 0 || length <= 0 || length > Limits.MAX_READ_BYTES) {
+      throw new ChainFsException(
+          ErrorCode.INVALID_ARGUMENT,
+          "offset=%d must not be negative, and length=%d must be in [1, %d]"
+              .formatted(offset, length, Limits.MAX_READ_BYTES));
+    }
+  }
+
+  public CompletableFuture<RpcReply<ReadReplicaResponse>> readReplica(
+      PeerIdentity peer, ReadReplicaRequest request) throws ChainFsException {
+    access.checkRead(peer, request.getBlockId(), request.getToken());
+    checkRange(request);
+    long offset = request.getOffset();
+    int length = request.getLength();
+    Replica replica = getReplicaOfBlock(request.getReplicaId(), request.getBlockId());
+    if (!replica.isSealed()) {
+      // The intact chunks of a damaged sealed replica may be the last copy, so they stay readable.
+      replicas.getTrusted(request.getReplicaId(), request.getStamp());
+    }
+    if (offset > replica.getDurableLength() - length) {
+      throw new ChainFsException(
+          ErrorCode.STALE_REPLICA,
+          "offset=%d length=%d exceeds durableLength=%d of replicaId=%d"
+              .formatted(offset, length, replica.getDurableLength(), request.getReplicaId()));
+    }
+    readBytes.increment(length);
+    return replica.read(offset, length).thenApply(ReadService::createReply);
+  }
+
+  private static RpcReply<ReadReplicaResponse> createReply(Replica.Chunks chunks) {
+    ReadReplicaResponse.Builder response =
+        ReadReplicaResponse.newBuilder().setOffset(chunks.offset());
+    for (int checksum : chunks.checksums()) {
+      response.addChecksums(checksum);
+    }
+    return new RpcReply<>(response.build(), chunks.data());
+  }
+
+  public CompletableFuture<ReplicaLength> awaitLength(
+      PeerIdentity peer, GetReplicaLengthRequest request) throws ChainFsException {
+    access.checkLengthQuery(peer, request.getBlockId(), request.getToken());
+    boolean following = request.getWaitMillis() > 0;
+    ReplicaLength current = getLength(request, following);
+    if (current.getSealed() || current.getLength() > request.getKnownLength() || !following) {
+      return CompletableFuture.completedFuture(current);
+    }
+    return replicas
+        .activate(replicas.getExisting(request.getReplicaId()))
+        .awaitChange(
+            loop, Duration.ofMillis(Math.min(request.getWaitMillis(), Limits.MAX_WAIT_MILLIS)))
+        .thenApply(
+            changed -> {
+              try {
+                // A lost head confirms nothing, although it may have acked a flush.
+                return getLength(request, changed);
+              } catch (ChainFsException e) {
+                throw new CompletionException(e);
+              }
+            });
+  }
+
+  /**
+   * {@code preferReplicated} omits the bytes that some members may lack. The result may then miss
+   * flushed bytes, so it serves only followers.
+   */
+  private ReplicaLength getLength(GetReplicaLengthRequest request, boolean preferReplicated)
+      throws ChainFsException {
+    getReplicaOfBlock(request.getReplicaId(), request.getBlockId());
+    Replica replica = replicas.getTrusted(request.getReplicaId(), request.getStamp());
+    ReplicaLength.Builder response = ReplicaLength.newBuilder().setStamp(replica.getStamp());
+    if (replica.isSealed()) {
+      return response.setSealed(true).setReplicated(true).setLength(replica.getLength()).build();
+    }
+    ActiveReplica active = replicas.activate(replica);
+    response.setRestarted(active.isRestarted());
+    if (active.hasReplicatedLength(request.getStamp())
+        && (preferReplicated || active.getReplicatedLength() == active.getVisibleLength())) {
+      return response.setLength(active.getReplicatedLength()).setReplicated(true).build();
+    }
+    return access
+        .checkServing()
+        .signLength(request.getBlockId(), response.setLength(active.getVisibleLength()).build());
+  }
+
+  /** A token names a block, so it must not open a replica of another block. */
+  private Replica getReplicaOfBlock(long replicaId, long blockId) throws ChainFsException {
+    Replica replica = replicas.getExisting(replicaId);
+    if (replica.getBlockId() != blockId) {
+      throw new ChainFsException(
+          ErrorCode.REPLICA_UNKNOWN,
+          "replicaId=%d is not a replica of blockId=%d".formatted(replicaId, blockId));
+    }
+    return replica;
+  }
+}

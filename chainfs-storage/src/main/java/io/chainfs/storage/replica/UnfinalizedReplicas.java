@@ -1,0 +1,88 @@
+package io.chainfs.storage.replica;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * The replicas of a shard that are not finalized, and what they occupy in the log and the cache.
+ */
+public final class UnfinalizedReplicas {
+  private final LongSupplier clock;
+  private final long cacheBytes;
+
+  /** In the order of creation. */
+  private final Set<ReplicaWriter> writers = new LinkedHashSet<>();
+
+  /** In the order of sealing. */
+  private final Map<ReplicaWriter, Long> sealNanosByWriter = new LinkedHashMap<>();
+
+  private long loggedBytes;
+  private long cachedBytes;
+
+  public UnfinalizedReplicas(LongSupplier clock, long cacheBytes) {
+    this.clock = clock;
+    this.cacheBytes = cacheBytes;
+  }
+
+  void add(ReplicaWriter writer) {
+    writers.add(writer);
+    if (writer.getReplica().isSealed()) {
+      addSealed(writer);
+    }
+  }
+
+  void remove(ReplicaWriter writer) {
+    writers.remove(writer);
+  }
+
+  void addSealed(ReplicaWriter writer) {
+    sealNanosByWriter.put(writer, clock.getAsLong());
+  }
+
+  void removeSealed(ReplicaWriter writer) {
+    sealNanosByWriter.remove(writer);
+  }
+
+  void addBytes(int loggedDelta, int cachedDelta) {
+    loggedBytes += loggedDelta;
+    cachedBytes += cachedDelta;
+  }
+
+  public Collection<ReplicaWriter> getWriters() {
+    return writers;
+  }
+
+  public Map<ReplicaWriter, Long> getSealNanosByWriter() {
+    return sealNanosByWriter;
+  }
+
+  public int countOpenReplicas() {
+    return writers.size() - sealNanosByWriter.size();
+  }
+
+  /** Returns the bytes in whole chunks that the log holds and no file does. */
+  public long getLoggedBytes() {
+    return loggedBytes;
+  }
+
+  public long getCachedBytes() {
+    return cachedBytes;
+  }
+
+  public long getCacheCapacityBytes() {
+    return cacheBytes;
+  }
+
+  /** Returns the cached bytes to rewrite now, while they can still be written from memory. */
+  public long getCacheExcessBytes() {
+    return cachedBytes - cacheBytes / 8 * 7;
+  }
+
+  public boolean isCacheNearlyFull() {
+    return getCacheExcessBytes() > 0;
+  }
+}

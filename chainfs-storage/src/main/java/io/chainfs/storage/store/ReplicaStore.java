@@ -1,0 +1,115 @@
+package io.chainfs.storage.store;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.storage.stall.StallHistory;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of one shard of a storage node. Every method, callback and future completion
+ * runs on the shard's event loop, and no method blocks or invokes a listener inside the call. A
+ * mutation takes effect in memory at once and becomes durable later. Futures fail with {@link
+ * ChainFsException}.
+ */
+public interface ReplicaStore {
+  /** Receives events that concern the whole node. */
+  interface Listener {
+    /**
+     * {@link Replica#isAvailable} has become false. For the finalized replicas of a failed data
+     * disk, only the load's count of failed disks changes.
+     */
+    void onReplicaUnavailable(Replica replica);
+
+    /** An unavailable replica has been verified, and is available again. */
+    void onReplicaRestored(Replica replica);
+
+    /** {@link Replica#isSaturated} has returned true for a budget, and would now return false. */
+    void onSaturationEnded();
+
+    /** The journal has failed. Nothing becomes durable anymore. */
+    void onStoreFailed(ChainFsException cause);
+  }
+
+  void setListener(Listener listener);
+
+  /** Returns the positive random ID that formatting assigned. */
+  long getStorageId();
+
+  /** Returns an empty string until the first {@link #completeRegistration}. */
+  String getClusterId();
+
+  /**
+   * Returns a number that is lower after a restart only if synced writes were lost. It keeps its
+   * recovered value until {@link #completeRegistration}, and then grows with every journal sync.
+   */
+  long getDurableSequence();
+
+  /**
+   * Returns whether the journal was missing, older than the data directories, or corrupt before its
+   * tail. This persists across restarts until {@link #completeRegistration}.
+   */
+  boolean isJournalLost();
+
+  /**
+   * Returns whether the node had not joined a cluster at its start, and an operator has declared
+   * its journal directory replaced. {@link #completeRegistration} removes that declaration.
+   */
+  boolean isDeclaredReplacement();
+
+  /** Returns false while the journal's directory is unmounted or inaccessible. Thread-safe. */
+  boolean isJournalAvailable();
+
+  /**
+   * If the journal is complete, but another one has used the data directories since, returns the
+   * sequence number that they have recorded for it. Otherwise returns 0.
+   */
+  long getSupersedingSequence();
+
+  /** Durably records the cluster and raises the sequence, after all earlier mutations. */
+  CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence);
+
+  /** Returns the highest metadata log index that is durably recorded. */
+  long getWitnessedLogIndex();
+
+  /** Returns the term of that entry, or 0 if it is unknown. */
+  long getWitnessedLogTerm();
+
+  /** Raises the witnessed index. Always performs a journal sync, so it also probes the device. */
+  CompletableFuture<Void> recordWitnessedLogIndex(long logIndex, long logTerm);
+
+  @Nullable Replica getReplica(long replicaId);
+
+  /**
+   * Creates an empty open replica, whose ID must be absent.
+   *
+   * @throws ChainFsException with {@code NO_SPACE} or {@code DISK_FAILED}
+   */
+  Replica createReplica(long replicaId, long blockId, long stamp) throws ChainFsException;
+
+  /** Removes the replica, if present, and completes when a restart would not restore it as open. */
+  CompletableFuture<Void> deleteReplica(long replicaId);
+
+  /** Returns up to {@code limit} replicas in ascending order of ID. */
+  List<Replica> listReplicas(long startAfterReplicaId, int limit);
+
+  /** Returns the replicas that are not sealed, unavailable ones included. */
+  List<Replica> listOpenReplicas();
+
+  /** Returns the replicas of {@link Listener#onReplicaUnavailable}, and those found at start. */
+  List<Replica> listUnavailableReplicas();
+
+  /** Moves the replica to the front of the scrubber's queue. */
+  void scrubReplica(long replicaId);
+
+  /** Sets the space, replica, disk and sync fields, and starts a new measurement interval. */
+  void collectLoad(NodeLoad.Builder load);
+
+  /** Contains the slow journal writes. The shard adds its other stalls. */
+  StallHistory getStallHistory();
+
+  /** Finishes running I/O and releases files and buffers. */
+  CompletableFuture<Void> close();
+}

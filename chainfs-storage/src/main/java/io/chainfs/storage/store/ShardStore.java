@@ -1,0 +1,478 @@
+package io.chainfs.storage.store;
+
+import io.chainfs.config.Settings;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.NodeLoad;
+import io.chainfs.storage.cache.PagePool;
+import io.chainfs.storage.compaction.Compactor;
+import io.chainfs.storage.compaction.JournalBudget;
+import io.chainfs.storage.compaction.Relocator;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.disk.RetryableIoException;
+import io.chainfs.storage.log.CheckpointHeader;
+import io.chainfs.storage.log.Checkpointer;
+import io.chainfs.storage.log.LogReplay;
+import io.chainfs.storage.log.RecordHandler;
+import io.chainfs.storage.log.SegmentedLog;
+import io.chainfs.storage.replica.NodeState;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.storage.replica.ReplicaIndex;
+import io.chainfs.storage.replica.ReplicaLifecycle;
+import io.chainfs.storage.replica.ReplicaRead;
+import io.chainfs.storage.replica.ReplicaReader;
+import io.chainfs.storage.replica.ReplicaWriter;
+import io.chainfs.storage.replica.SaturationSignal;
+import io.chainfs.storage.replica.StoredReplica;
+import io.chainfs.storage.replica.UnavailableReplicas;
+import io.chainfs.storage.replica.UnfinalizedReplicas;
+import io.chainfs.storage.replica.VolumePartition;
+import io.chainfs.storage.stall.StallHistory;
+import io.chainfs.storage.volume.JournalMonitor;
+import io.chainfs.storage.volume.KnownDirectories;
+import io.chainfs.storage.volume.Volume;
+import io.chainfs.storage.volume.VolumeSet;
+import io.chainfs.transport.EventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link ReplicaStore} of one shard. It connects the log, the compactor and the volumes. */
+final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredReplica.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardStore.class);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+
+  private final EventLoop loop;
+  private final Volume logVolume;
+  private final Supplier<CompletableFuture<Void>> diskCloser;
+  private final long storageId;
+  private final SegmentedLog log;
+  private final Checkpointer checkpointer;
+  private final NodeStateRecorder nodeState;
+  private final UnfinalizedReplicas unfinalized;
+  private final JournalBudget journalBudget;
+  private final Compactor compactor;
+  private final ReplicaReader reader;
+  private final ReplicaIndex index;
+  private final SaturationSignal signal;
+  private final BooleanSupplier logBudget;
+  private final StoreMetrics metrics;
+  private final PartitionSet partitions;
+  private final ReplicaLifecycle lifecycle;
+  private final @Nullable JournalMonitor journalMonitor;
+  private final UnavailableReplicas unavailableReplicas;
+  private @Nullable Listener listener;
+  private @Nullable ChainFsException stopCause;
+  private @Nullable CompletableFuture<Void> closed;
+  private boolean started;
+  private boolean declaredReplacement;
+
+  /**
+   * @param diskCloser called once by each shard, when it needs the disks no longer
+   */
+  ShardStore(
+      EventLoop loop,
+      StoreEnvironment environment,
+      Volume logVolume,
+      VolumeSet volumes,
+      LogReplay replay,
+      CheckpointHeader origin,
+      NodeState initialState,
+      Supplier<CompletableFuture<Void>> diskCloser) {
+    this.loop = loop;
+    this.logVolume = logVolume;
+    this.diskCloser = diskCloser;
+    ByteBufAllocator allocator = environment.allocator();
+    Settings settings = environment.settings();
+    MeterRegistry meters = environment.meters();
+    storageId = origin.storageId();
+    int shardCount = origin.shardCount();
+    log = new SegmentedLog(loop, logVolume, replay, origin, this, meters);
+    checkpointer =
+        new Checkpointer(
+            loop, logVolume.getDisk(), log, this::writeState, this::onLogError, meters);
+    nodeState = new NodeStateRecorder(loop, log, storageId, volumes, initialState);
+    long cacheBytes = settings.get(StoreSettings.CACHE_SIZE) / shardCount;
+    unfinalized = new UnfinalizedReplicas(loop::nanoTime, cacheBytes);
+    journalBudget =
+        new JournalBudget(
+            logVolume, log, unfinalized, settings.get(StoreSettings.JOURNAL_MAX_SIZE), shardCount);
+    compactor =
+        new Compactor(
+            loop,
+            log,
+            unfinalized,
+            new Relocator(loop, logVolume, journalBudget),
+            journalBudget,
+            settings.get(StoreSettings.REWRITE_DELAY));
+    reader =
+        new ReplicaReader(
+            loop, allocator, logVolume, storageId, settings.get(StoreSettings.CACHE_BYPASS));
+    signal = new SaturationSignal(() -> notifyListener(Listener::onSaturationEnded));
+    logBudget = log::isSaturated;
+    journalMonitor =
+        log.getLayout().shardIndex() == 0
+            ? new JournalMonitor(loop, logVolume, this::onLogError)
+            : null;
+    unavailableReplicas =
+        new UnavailableReplicas(
+            loop,
+            log.getEncoder(),
+            checkpointer::requestCheckpoint,
+            replica -> notifyListener(target -> target.onReplicaRestored(replica)));
+    partitions =
+        new PartitionSet(
+            loop,
+            environment,
+            origin,
+            volumes,
+            unfinalized,
+            compactor,
+            signal,
+            unavailableReplicas);
+    index = partitions.getIndex();
+    lifecycle =
+        new ReplicaLifecycle(
+            loop,
+            allocator,
+            origin,
+            this,
+            log,
+            volumes,
+            index,
+            unfinalized,
+            new PagePool(loop, logVolume.getDisk(), cacheBytes),
+            unavailableReplicas);
+    metrics = new StoreMetrics(meters, log.getLayout().shardIndex());
+    metrics.addGauge("chainfs.storage.replicas", index::countReplicas);
+    metrics.addGauge("chainfs.storage.damaged.replicas", unavailableReplicas::countReplicas);
+    metrics.addGauge(
+        "chainfs.storage.background.percent",
+        () -> Math.round(100 * logVolume.getQueue().getBackgroundShare()));
+    metrics.addGauge("chainfs.storage.cached.bytes", unfinalized::getCachedBytes);
+    metrics.addGauge("chainfs.storage.journal.live.bytes", unfinalized::getLoggedBytes);
+    metrics.addGauge("chainfs.storage.journal.size.bytes", log.getSegments()::getAllocatedBytes);
+    metrics.addGauge("chainfs.storage.buffered.bytes", partitions::getDirectBytes);
+  }
+
+  ReplicaLifecycle getLifecycle() {
+    return lifecycle;
+  }
+
+  /** Completes when a restart would find the restored state, and no longer the previous one. */
+  CompletableFuture<Void> commitRestoredState() {
+    return checkpointer
+        .writeCheckpoint()
+        .exceptionallyCompose(
+            error -> CompletableFuture.failedFuture(stopCause == null ? error : stopCause));
+  }
+
+  void setDeclaredReplacement() {
+    declaredReplacement = true;
+  }
+
+  /** Starts the background work, after every shard has committed its restored state. */
+  CompletableFuture<Void> start(List<ShardStore> stores) {
+    started = true;
+    partitions.start();
+    unavailableReplicas.setVerificationEnabled(true);
+    runMaintenance();
+    LOG.info(
+        "Opened shardIndex={} of storageId={} with replicaCount={}",
+        stores.indexOf(this),
+        storageId,
+        index.countReplicas());
+    return stores.indexOf(this) == 0
+        ? nodeState.startRecording(stores.stream().skip(1).map(store -> store.log).toList())
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private void runMaintenance() {
+    if (stopCause != null) {
+      return;
+    }
+    loop.schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
+    if (journalMonitor != null && logVolume.isFailed()) {
+      journalMonitor.checkDirectory();
+    }
+    partitions.runMaintenance();
+    if (log.getSegments().getAllocatedBytes() > log.getLayout().minBytes()
+        || log.isOutOfSpace()
+        || logVolume.getAvailableBytes() == 0) {
+      logVolume.refreshSpace(loop);
+    }
+    compactor.runCompaction();
+    if (compactor.isOverLimit()) {
+      log.recordStall();
+    }
+    log.getSegments().deleteSurplus(journalBudget::getRoomBytes);
+    signal.checkBudgets();
+    metrics.publishValues();
+  }
+
+  @Override
+  public void setListener(Listener listener) {
+    this.listener = listener;
+    ChainFsException cause = stopCause;
+    if (cause != null) {
+      notifyListener(target -> target.onStoreFailed(cause));
+    }
+  }
+
+  private void notifyListener(Consumer<Listener> event) {
+    loop.execute(
+        () -> {
+          if (listener != null && closed == null) {
+            event.accept(listener);
+          }
+        });
+  }
+
+  @Override
+  public long getStorageId() {
+    return storageId;
+  }
+
+  @Override
+  public String getClusterId() {
+    return nodeState.getState().clusterId();
+  }
+
+  @Override
+  public long getDurableSequence() {
+    return log.getDurableSequence();
+  }
+
+  @Override
+  public boolean isJournalLost() {
+    return nodeState.getState().journalLost() || nodeState.isSuperseded();
+  }
+
+  @Override
+  public long getSupersedingSequence() {
+    return nodeState.isSuperseded() && !nodeState.getState().journalLost()
+        ? nodeState.getMarkerSequence()
+        : 0;
+  }
+
+  @Override
+  public boolean isJournalAvailable() {
+    return !logVolume.isFailed();
+  }
+
+  @Override
+  public CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence) {
+    CompletableFuture<Void> recorded = nodeState.completeRegistration(clusterId, minimumSequence);
+    return declaredReplacement ? recorded.thenCompose(unused -> removeDeclaration()) : recorded;
+  }
+
+  private CompletableFuture<Void> removeDeclaration() {
+    return logVolume
+        .getDisk()
+        .call(loop, Disk.Queue.WRITE, KnownDirectories::removeDeclaration)
+        .thenRun(() -> declaredReplacement = false);
+  }
+
+  @Override
+  public boolean isDeclaredReplacement() {
+    return declaredReplacement;
+  }
+
+  @Override
+  public long getWitnessedLogIndex() {
+    return nodeState.getDurableState().witnessedLogIndex();
+  }
+
+  @Override
+  public long getWitnessedLogTerm() {
+    return nodeState.getDurableState().witnessedLogTerm();
+  }
+
+  @Override
+  public CompletableFuture<Void> recordWitnessedLogIndex(long logIndex, long logTerm) {
+    return nodeState.recordState(nodeState.getState().withWitnessedEntry(logIndex, logTerm));
+  }
+
+  @Override
+  public @Nullable Replica getReplica(long replicaId) {
+    return index.get(replicaId);
+  }
+
+  @Override
+  public Replica createReplica(long replicaId, long blockId, long stamp) throws ChainFsException {
+    requireRunning();
+    requireLogSpace();
+    return lifecycle.createReplica(replicaId, blockId, stamp);
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteReplica(long replicaId) {
+    if (stopCause != null) {
+      return CompletableFuture.failedFuture(stopCause);
+    }
+    lifecycle.deleteReplica(replicaId);
+    return log.sync();
+  }
+
+  @Override
+  public List<Replica> listReplicas(long startAfterReplicaId, int limit) {
+    return index.listReplicas(startAfterReplicaId, limit);
+  }
+
+  @Override
+  public List<Replica> listOpenReplicas() {
+    return unfinalized.getWriters().stream()
+        .<Replica>map(ReplicaWriter::getReplica)
+        .filter(replica -> !replica.isSealed())
+        .toList();
+  }
+
+  @Override
+  public List<Replica> listUnavailableReplicas() {
+    return unavailableReplicas.listReplicas();
+  }
+
+  @Override
+  public void scrubReplica(long replicaId) {
+    partitions.scrubReplica(replicaId);
+  }
+
+  @Override
+  public boolean isLogSaturated() {
+    return signal.isSaturated(logBudget);
+  }
+
+  @Override
+  public StallHistory getStallHistory() {
+    return log.getStallHistory();
+  }
+
+  @Override
+  public void collectLoad(NodeLoad.Builder load) {
+    log.collectLoad(load);
+    partitions.collectLoad(load);
+    if (log.isOutOfSpace()) {
+      load.setAvailableBytes(0);
+    }
+    if (journalMonitor != null) {
+      journalMonitor.checkDirectory();
+    }
+  }
+
+  @Override
+  public void requireRunning() throws ChainFsException {
+    if (stopCause != null) {
+      throw stopCause;
+    }
+  }
+
+  @Override
+  public void admitAppend(ReplicaWriter writer, VolumePartition partition, int byteCount)
+      throws ChainFsException {
+    requireLogSpace();
+    if (!partition.acceptsBytes(writer.mayUseReserve() ? 0 : byteCount)
+        && !index.tryMoveReplica(writer, byteCount)) {
+      partition.getVolume().refreshSpace(loop);
+      throw partition.createRefusal();
+    }
+  }
+
+  private void requireLogSpace() throws ChainFsException {
+    ChainFsException failure = logVolume.getFailure();
+    if (failure != null) {
+      throw failure;
+    }
+    if (log.isOutOfSpace()) {
+      throw logVolume.createNoSpaceError();
+    }
+  }
+
+  @Override
+  public void startRead(StoredReplica replica, ReplicaRead.Request request) {
+    reader.startRead(replica, request);
+  }
+
+  @Override
+  public void onReplicaUnavailable(StoredReplica replica) {
+    unavailableReplicas.add(replica);
+    notifyListener(target -> target.onReplicaUnavailable(replica));
+  }
+
+  @Override
+  public void onDamageConfirmed(StoredReplica replica) {
+    unavailableReplicas.confirmDamage(replica);
+  }
+
+  @Override
+  public void onBatchDurable() {
+    if (!started || stopCause != null) {
+      return;
+    }
+    compactor.onLogProgress();
+    signal.checkBudgets();
+    if (checkpointer.isDue()) {
+      checkpointer.writeCheckpoint().thenRun(nodeState::onCheckpointWritten);
+    }
+  }
+
+  @Override
+  public void onLogError(IOException error) {
+    if (started && stopCause == null && error instanceof RetryableIoException) {
+      logVolume.recordError(error);
+      signal.checkBudgets();
+    } else {
+      fail(Volume.createDiskError(logVolume.getDisk(), error));
+    }
+  }
+
+  private List<Consumer<RecordHandler>> writeState(RecordHandler records) {
+    nodeState.writeRecords(records);
+    return lifecycle.writeRecords(records);
+  }
+
+  private void fail(ChainFsException cause) {
+    if (!log.isStopped()) {
+      LOG.error("The replica store has failed: {}", cause.getMessage());
+      stop(cause);
+      notifyListener(target -> target.onStoreFailed(cause));
+    }
+  }
+
+  /** Stops without writing anything more. */
+  void stop(ChainFsException cause) {
+    stopCause = cause;
+    nodeState.stopRecording();
+    partitions.stop();
+    unavailableReplicas.setVerificationEnabled(false);
+    log.stop(cause);
+    unfinalized.getWriters().forEach(writer -> writer.abandon(cause));
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    if (closed == null) {
+      ChainFsException cause =
+          new ChainFsException(ErrorCode.UNAVAILABLE, "the replica store is closed");
+      stopCause = cause;
+      // The second batch is empty. It lets replay tell damage in the first from a torn write.
+      closed =
+          log.sync()
+              .thenCompose(unused -> log.sync())
+              .handle((unused, error) -> cause)
+              .thenAccept(this::stop)
+              .thenCompose(unused -> reader.awaitPendingReads())
+              .thenCompose(unused -> diskCloser.get())
+              .whenCompleteAsync((unused, error) -> {}, loop);
+    }
+    return closed;
+  }
+}

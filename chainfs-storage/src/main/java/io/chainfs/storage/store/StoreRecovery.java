@@ -1,0 +1,343 @@
+package io.chainfs.storage.store;
+
+import io.chainfs.config.Settings;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.storage.disk.Disk;
+import io.chainfs.storage.log.CheckpointHeader;
+import io.chainfs.storage.log.LogLayout;
+import io.chainfs.storage.log.LogReplay;
+import io.chainfs.storage.replica.NodeState;
+import io.chainfs.storage.replica.Reconciler;
+import io.chainfs.storage.replica.ReplayedState;
+import io.chainfs.storage.volume.KnownDirectories;
+import io.chainfs.storage.volume.Volume;
+import io.chainfs.storage.volume.VolumeFactory;
+import io.chainfs.storage.volume.VolumeMarker;
+import io.chainfs.storage.volume.VolumeScan;
+import io.chainfs.storage.volume.VolumeSet;
+import io.chainfs.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens the stores of a node: replays the logs, scans the data directories, reconciles the two, and
+ * writes a checkpoint for each shard. That of shard 0 comes last and commits a format or migration.
+ * Nothing that the previous state needs is changed earlier, so a crash at any step is harmless.
+ */
+final class StoreRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
+
+  private final StoreEnvironment environment;
+  private final Settings settings;
+  private final Disk journalDisk;
+  private final IntFunction<EventLoop> loops;
+  private final EventLoop loop;
+  private final List<VolumeScan> scans;
+  private final List<Shard> shards = new ArrayList<>();
+  private final AtomicInteger closedShardCount = new AtomicInteger();
+  private int shardCount;
+  private long storageId;
+
+  private final class Shard {
+    private final int index;
+    private final EventLoop loop;
+    private final ReplayedState state = new ReplayedState(environment.allocator());
+    private final LogReplay replay;
+    private @Nullable ShardStore store;
+
+    Shard(int index, EventLoop loop, JournalScan journal) {
+      this.index = index;
+      this.loop = loop;
+      replay = new LogReplay(journal.directory(), journal.fileNames(), index);
+    }
+
+    CompletableFuture<?> replayLog() {
+      return call(journalDisk, directory -> replay.replayRecords(state));
+    }
+
+    /** Runs a step on this shard's loop, and continues on that of shard 0. */
+    CompletableFuture<Void> runStep(Supplier<CompletableFuture<Void>> step) {
+      return CompletableFuture.completedFuture(step)
+          .thenComposeAsync(Supplier::get, loop)
+          .whenCompleteAsync((unused, error) -> {}, StoreRecovery.this.loop);
+    }
+
+    ShardStore getStore() {
+      return Objects.requireNonNull(store);
+    }
+  }
+
+  /** {@code loop} is that of shard 0, on which all methods run. */
+  StoreRecovery(
+      StoreEnvironment environment,
+      EventLoop loop,
+      IntFunction<EventLoop> loops,
+      int shardCountIfNew) {
+    this.environment = environment;
+    this.loop = loop;
+    this.loops = loops;
+    shardCount = shardCountIfNew;
+    settings = environment.settings();
+    journalDisk = environment.journalDisk();
+    scans = environment.dataDisks().stream().map(VolumeScan::new).toList();
+  }
+
+  CompletableFuture<List<ReplicaStore>> openStores() {
+    CompletableFuture<JournalScan> journal =
+        call(journalDisk, directory -> JournalScan.scanDirectory(journalDisk, directory));
+    CompletableFuture<?> firstReplay =
+        journal.thenCompose(
+            scan -> {
+              shards.add(new Shard(0, loop, scan));
+              return shards.get(0).replayLog();
+            });
+    return CompletableFuture.allOf(
+            firstReplay, runForEach(scans, scan -> call(scan.getDisk(), scan::scanDirectory)))
+        .thenCompose(unused -> replayOtherShards(journal.join()))
+        .thenCompose(unused -> runForEach(shards, this::preallocateLog))
+        .thenCompose(unused -> restoreStores(journal.join()))
+        .thenCompose(unused -> startStores(journal.join()))
+        .exceptionallyCompose(this::releaseResources);
+  }
+
+  private CompletableFuture<Void> replayOtherShards(JournalScan journal) {
+    Shard first = shards.get(0);
+    try {
+      storageId =
+          KnownDirectories.resolveStorageId(
+              first.replay.getStorageId(), journalDisk.getName(), scans);
+      checkDirectories(journal);
+    } catch (ChainFsException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    boolean formatted = storageId != 0 && !first.replay.isVersion1();
+    if (first.replay.getShardCount() > 0) {
+      shardCount = first.replay.getShardCount();
+    } else if (formatted) {
+      shardCount =
+          1
+              + journal.fileNames().stream()
+                  .mapToInt(LogLayout::parseShardIndex)
+                  .filter(index -> index >= 0)
+                  .max()
+                  .orElse(shardCount - 1);
+    }
+    journalDisk.setLogCount(shardCount);
+    for (int index = 1; index < shardCount; index++) {
+      shards.add(new Shard(index, loops.apply(index), journal));
+      if (first.replay.isVersion1()) {
+        shards.get(index).state.takeReplicas(first.state, index, shardCount);
+      }
+    }
+    return runForEach(formatted ? listOtherShards() : List.of(), Shard::replayLog);
+  }
+
+  private void checkDirectories(JournalScan journal) throws ChainFsException {
+    if (storageId != 0 && !journal.hasJournalFiles() && !journal.isDeclaredReplaced()) {
+      throw KnownDirectories.createMissingJournalError(journalDisk.getName(), storageId);
+    }
+    List<KnownDirectories.DataDirectory> directories = new ArrayList<>();
+    // Then a marker that the journal does not know is that of a disk which was declared replaced.
+    boolean allMounted = scans.stream().allMatch(VolumeScan::hasMarker);
+    for (VolumeScan scan : scans) {
+      String name = scan.getDisk().getName();
+      // A directory with the node's other files is mounted, and has lost only its marker.
+      boolean markerLost =
+          !scan.hasMarker() && (scan.hasReplicaFiles() || name.equals(journalDisk.getName()));
+      directories.add(
+          scan.isFailed()
+              ? new KnownDirectories.DataDirectory(name, 0, false)
+              : new KnownDirectories.DataDirectory(
+                  name,
+                  scan.getMarker().volumeId(),
+                  scan.isDeclaredReplaced() || markerLost || allMounted));
+    }
+    KnownDirectories.checkVolumes(
+        shards.get(0).state.getVolumeIds(),
+        directories,
+        settings.get(StoreSettings.REMOVED_VOLUMES));
+  }
+
+  private CompletableFuture<?> preallocateLog(Shard shard) {
+    long minBytes = settings.get(StoreSettings.JOURNAL_SIZE) / shardCount;
+    return call(journalDisk, directory -> shard.replay.preallocateSegments(journalDisk, minBytes));
+  }
+
+  private CompletableFuture<Void> restoreStores(JournalScan journal) {
+    Reconciler.JournalState journalState = classifyJournal();
+    if (storageId == 0) {
+      storageId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+      LOG.info("Formatting {} with storageId={}", journalDisk.getName(), storageId);
+    }
+    VolumeFactory factory =
+        new VolumeFactory(
+            loop::nanoTime,
+            settings.get(StoreSettings.DISK_THREADS),
+            settings.get(StoreSettings.RESERVED_SIZE));
+    Volume logVolume = factory.createVolume(journalDisk, journal.deviceId(), journal.space());
+    VolumeSet volumes = new VolumeSet(loop, scans, factory);
+    NodeState nodeState = mergeNodeState(journalState == Reconciler.JournalState.LOST);
+    List<VolumeScan> rolledBackScans = scans.stream().filter(this::isRolledBack).toList();
+    Function<Shard, CompletableFuture<?>> restoration =
+        shard ->
+            shard.runStep(
+                () -> {
+                  Reconciler reconciler =
+                      new Reconciler(shard.state, scans, shard.index, shardCount);
+                  reconciler.reconcileState(
+                      journalState, shard.replay.getSegmentNumbers(), rolledBackScans);
+                  shard.store =
+                      new ShardStore(
+                          shard.loop,
+                          environment,
+                          logVolume,
+                          volumes,
+                          shard.replay,
+                          createOrigin(shard, nodeState),
+                          nodeState,
+                          createDiskCloser(environment, closedShardCount, shardCount));
+                  reconciler.restoreReplicas(
+                      shard.getStore().getLifecycle(), volumes.listVolumes());
+                  return shard.getStore().commitRestoredState();
+                });
+    return runForEach(listOtherShards(), restoration)
+        .thenCompose(unused -> runForEach(shards.subList(0, 1), restoration));
+  }
+
+  /** Static, so that the stores do not keep the scans in memory. */
+  private static Supplier<CompletableFuture<Void>> createDiskCloser(
+      StoreEnvironment environment, AtomicInteger closedCount, int shardCount) {
+    return () ->
+        closedCount.incrementAndGet() == shardCount
+            ? environment.closeDisks()
+            : CompletableFuture.completedFuture(null);
+  }
+
+  private Optional<String> findLossReason() {
+    Shard first = shards.get(0);
+    for (Shard shard : shards) {
+      if (shard.replay.getLossReason().isPresent()) {
+        return shard.replay.getLossReason();
+      }
+      if (shard.replay.getSequence() < first.state.getShardSequence(shard.index)) {
+        return Optional.of("the log of shardIndex=%d has been rolled back".formatted(shard.index));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Reconciler.JournalState classifyJournal() {
+    Optional<String> lossReason = storageId == 0 ? Optional.empty() : findLossReason();
+    if (lossReason.isPresent()) {
+      LOG.warn("The journal in {} is lost: {}", journalDisk.getName(), lossReason.get());
+      return Reconciler.JournalState.LOST;
+    }
+    if (getMarkerSequence() > shards.get(0).replay.getSequence()) {
+      LOG.warn("The journal in {} is older than the data directories", journalDisk.getName());
+      return Reconciler.JournalState.SUPERSEDED;
+    }
+    return Reconciler.JournalState.CURRENT;
+  }
+
+  private long getMarkerSequence() {
+    return scans.stream().mapToLong(scan -> scan.getMarker().sequence()).max().orElse(0);
+  }
+
+  private NodeState mergeNodeState(boolean recordsLost) {
+    NodeState merged = shards.get(0).state.getNodeState();
+    String clusterId = merged.clusterId();
+    for (VolumeScan scan : scans) {
+      clusterId = clusterId.isEmpty() ? scan.getMarker().clusterId() : clusterId;
+      merged = merged.withWitnessedEntry(scan.getMarker().witnessedLogIndex(), 0);
+    }
+    return merged.withRegistration(
+        clusterId,
+        recordsLost || shards.stream().anyMatch(shard -> shard.state.getNodeState().journalLost()));
+  }
+
+  private boolean isRolledBack(VolumeScan scan) {
+    VolumeMarker marker = scan.getMarker();
+    long recordedSequence = shards.get(0).state.getVolumeSequence(marker.volumeId());
+    if (marker.sequence() < recordedSequence) {
+      LOG.warn(
+          "Data directory {} has been rolled back: sequence={}, expected at least {}",
+          scan.getDisk().getName(),
+          marker.sequence(),
+          recordedSequence);
+    }
+    return marker.sequence() < recordedSequence;
+  }
+
+  /** A superseded journal keeps its sequence number, which vouches for its replicas. */
+  private CheckpointHeader createOrigin(Shard shard, NodeState nodeState) {
+    long markerSequence = shard.index == 0 && nodeState.journalLost() ? getMarkerSequence() : 0;
+    return shard.replay.createOrigin(
+        storageId, shard.loop.getRandom().nextLong(), shardCount, markerSequence);
+  }
+
+  private CompletableFuture<List<ReplicaStore>> startStores(JournalScan journal) {
+    List<ShardStore> stores = shards.stream().map(Shard::getStore).toList();
+    List<Disk> declared =
+        scans.stream()
+            .filter(scan -> scan.isDeclaredReplaced() && !scan.isFailed())
+            .map(VolumeScan::getDisk)
+            .filter(disk -> !disk.getName().equals(journalDisk.getName()))
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (journal.isDeclaredReplaced() && stores.get(0).getClusterId().isEmpty()) {
+      // A new node needs the declaration until the leader has accepted it.
+      stores.get(0).setDeclaredReplacement();
+    } else if (journal.isDeclaredReplaced()) {
+      declared.add(journalDisk);
+    }
+    return call(journalDisk, directory -> journal.removeObsoleteFiles(shardCount))
+        .thenCompose(
+            unused -> runForEach(declared, disk -> call(disk, KnownDirectories::removeDeclaration)))
+        .thenCompose(
+            unused ->
+                runForEach(shards, shard -> shard.runStep(() -> shard.getStore().start(stores))))
+        .thenApply(unused -> List.copyOf(stores));
+  }
+
+  private CompletableFuture<List<ReplicaStore>> releaseResources(Throwable error) {
+    return runForEach(
+            shards,
+            shard ->
+                shard.runStep(
+                    () -> {
+                      shard.state.releaseBuffers();
+                      if (shard.store != null) {
+                        shard.store.stop(ChainFsException.from(error));
+                      }
+                      return CompletableFuture.completedFuture(null);
+                    }))
+        .thenCompose(unused -> environment.closeDisks())
+        .thenComposeAsync(unused -> CompletableFuture.failedFuture(error), loop);
+  }
+
+  private List<Shard> listOtherShards() {
+    return shards.subList(1, shards.size());
+  }
+
+  private static <T> CompletableFuture<Void> runForEach(
+      List<T> items, Function<T, CompletableFuture<?>> operation) {
+    return CompletableFuture.allOf(
+        items.stream().map(operation).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private <T> CompletableFuture<T> call(Disk disk, Disk.Operation<T> operation) {
+    return disk.call(loop, Disk.Queue.WRITE, operation)
+        .exceptionallyCompose(
+            error -> CompletableFuture.failedFuture(Volume.createDiskError(disk, error)));
+  }
+}

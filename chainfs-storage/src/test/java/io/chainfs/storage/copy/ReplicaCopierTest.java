@@ -1,0 +1,82 @@
+package io.chainfs.storage.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.config.Settings;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.Pipeline;
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.storage.store.ReplicaStores;
+import io.chainfs.transport.rpc.RpcClient;
+import io.chainfs.transport.rpc.RpcServer;
+import io.chainfs.transport.simulation.SimulatedProcess;
+import io.chainfs.transport.simulation.Simulation;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ReplicaCopierTest {
+  private static final String SOURCE_ADDRESS = "source:1";
+  private static final int REPAIR_COUNT = 20;
+
+  @Test
+  void stalledWritersCopyOvertakesQueuedRepairs() throws IOException {
+    Simulation simulation = new Simulation(1);
+    Set<Long> requestedBlockIds = new TreeSet<>();
+    SimulatedProcess source = simulation.startProcess("source");
+    RpcServer server = new RpcServer(source.getEventLoop());
+    server.registerWithAttachment(
+        StorageMethods.READ_REPLICA,
+        request -> 0,
+        (peer, request) -> {
+          requestedBlockIds.add(request.getBlockId());
+          return new CompletableFuture<>();
+        });
+    source.listen(SOURCE_ADDRESS, server::accept);
+
+    SimulatedProcess target = simulation.startProcess("target");
+    var meters = new SimpleMeterRegistry();
+    ReplicaStore store =
+        simulation
+            .await(
+                ReplicaStores.openShards(
+                    1,
+                    index -> target.getEventLoop(),
+                    target.getAllocator(),
+                    new SimulatedDisk("journal", 1),
+                    List.of(new SimulatedDisk("data", 2)),
+                    Settings.of(SimulatedDisk.SMALL_STORE_SETTINGS),
+                    meters))
+            .get(0);
+    simulation.await(store.completeRegistration("cluster", store.getDurableSequence() + 1));
+    var copier =
+        new ReplicaCopier(
+            target,
+            new RpcClient(target),
+            16 << 20,
+            new RepairPacer(target.getEventLoop(), () -> 1 << 20),
+            meters);
+    Pipeline pipeline =
+        Pipeline.newBuilder()
+            .addSources(ReplicaLocation.newBuilder().setAddress(SOURCE_ADDRESS))
+            .build();
+
+    for (long blockId = 1; blockId <= REPAIR_COUNT; blockId++) {
+      copier.copyForRepair(
+          new ReplicaCopy.Task(
+              store.createReplica(blockId, blockId, 1), pipeline.getSourcesList(), 1, 4 << 20));
+    }
+    long stalledBlockId = REPAIR_COUNT + 1;
+    copier.copyPrefix(store.createReplica(stalledBlockId, stalledBlockId, 1), pipeline, 300);
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertThat(requestedBlockIds).containsExactly(1L, stalledBlockId);
+  }
+}

@@ -1,0 +1,220 @@
+package io.chainfs.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.storage.volume.VolumeMarker;
+import io.chainfs.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class VolumeFaultTest {
+  private final StoreFixture fixture = new StoreFixture(1, 2).startStore();
+  private final Simulation simulation = fixture.simulation;
+  private final SimulatedDisk faultyDisk = fixture.getDataDisk();
+  private long nextReplicaId = 1;
+
+  @Test
+  void blockedDiskAffectsOnlyReplicasWithFilesOnIt() throws Exception {
+    Replica affected = createReplicaOn(faultyDisk);
+    Replica bulk = createReplicaOn(fixture.dataDisks.get(1));
+    List<Replica> logs = new ArrayList<>();
+    for (int count = 0; count < 6; count++) {
+      logs.add(fixture.createReplica(nextReplicaId++, 100, false));
+    }
+    faultyDisk.setWritesBlocked(true);
+    StoreFixture.appendContent(affected, 200_000, true);
+    assertThat(affected.isSaturated(true)).isTrue();
+    assertThat(bulk.isSaturated(true)).isFalse();
+
+    fixture.runBackgroundWork();
+    assertThat(affected.isSaturated(true)).isFalse();
+    assertThat(fixture.saturationEndCount).isOne();
+    assertThat(
+            assertThrows(
+                    ChainFsException.class, () -> StoreFixture.appendContent(affected, 1, true))
+                .getCode())
+        .isEqualTo(ErrorCode.DISK_FAILED);
+    for (int round = 0; round < 100; round++) {
+      fixture.appendDurably(bulk, 20_000, true);
+      for (Replica log : logs) {
+        assertThat(log.isSaturated(false)).isFalse();
+        fixture.appendDurably(log, 3000, false);
+      }
+    }
+    assertThat(fixture.collectLoad().getSyncLatencyMicros()).isLessThan(10_000);
+  }
+
+  @Test
+  void failedDiskIsReplacedWithoutRestartOnlyAfterTheDeclaration() throws Exception {
+    Replica lost = createReplicaOn(faultyDisk);
+    for (long replicaId = 100; replicaId < 110; replicaId++) {
+      fixture.createReplica(replicaId, 100, false);
+    }
+    faultyDisk.setFailed(true);
+    StoreFixture.appendContent(lost, 9000, true);
+    fixture.runBackgroundWork();
+    assertThat(fixture.unavailableReplicaIds).containsExactly(lost.getReplicaId());
+
+    faultyDisk.listFiles().forEach(faultyDisk::removeFile);
+    faultyDisk.setFailed(false);
+    fixture.runBackgroundWork();
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+    assertThat(faultyDisk.listFiles()).isEmpty();
+
+    faultyDisk.declareReplaced();
+    fixture.runBackgroundWork();
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isZero();
+    assertThat(faultyDisk.listFiles()).containsExactly(VolumeMarker.NAME);
+    Replica added = createReplicaOn(faultyDisk);
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(added.getReplicaId(), 9000);
+    assertThat(fixture.store.listUnavailableReplicas())
+        .map(Replica::getReplicaId)
+        .containsExactly(lost.getReplicaId());
+  }
+
+  @Test
+  void idleNodeNoticesAnUnmountedDataDiskAndUsesItAgain() throws Exception {
+    faultyDisk.setUnmounted(true);
+    fixture.collectLoad();
+    fixture.runBackgroundWork();
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+
+    faultyDisk.setUnmounted(false);
+    fixture.runBackgroundWork();
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isZero();
+    Replica added = createReplicaOn(faultyDisk);
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(added.getReplicaId(), 9000);
+  }
+
+  @Test
+  void olderCopyOfAFailedDiskStaysOutOfService() {
+    byte[] oldMarker = faultyDisk.readFile(VolumeMarker.NAME);
+    fixture.registerStore();
+    faultyDisk.setFailed(true);
+    fixture.collectLoad();
+    fixture.runBackgroundWork();
+    faultyDisk.setFailed(false);
+    faultyDisk.replaceFile(VolumeMarker.NAME, oldMarker);
+
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+  }
+
+  @Test
+  void unmountedJournalStallsFlushesUntilItReturns() throws Exception {
+    Replica log = fixture.createReplica(1, 300, false);
+    fixture.journalDisk.setUnmounted(true);
+    StoreFixture.appendContent(log, 300, false);
+    CompletableFuture<Void> sync = log.sync();
+    fixture.runBackgroundWork();
+    assertThat(sync).isNotDone();
+    assertThat(fixture.store.isJournalAvailable()).isFalse();
+    assertThat(
+            assertThrows(ChainFsException.class, () -> StoreFixture.appendContent(log, 1, false))
+                .getCode())
+        .isEqualTo(ErrorCode.DISK_FAILED);
+
+    fixture.journalDisk.setUnmounted(false);
+    fixture.runBackgroundWork();
+    assertThat(sync).isCompleted();
+    assertThat(fixture.storeFailure).isNull();
+    fixture.appendDurably(log, 300, false);
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(1, 900);
+  }
+
+  @Test
+  void finalizedReplicasAreUnavailableExactlyWhileTheirVolumeIs() throws Exception {
+    for (long replicaId = 1; replicaId <= 50; replicaId++) {
+      fixture.store.createReplica(replicaId, replicaId, 1).seal(0);
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    int replicaCount = StoreFixture.listReplicaFiles(faultyDisk).size();
+    faultyDisk.setFailed(true);
+    fixture.collectLoad();
+    fixture.runBackgroundWork();
+    assertThat(fixture.store.listReplicas(0, 50))
+        .filteredOn(replica -> !replica.isAvailable())
+        .hasSize(replicaCount)
+        .isNotEmpty();
+
+    faultyDisk.setFailed(false);
+    fixture.runBackgroundWork();
+    assertThat(fixture.store.listReplicas(0, 50)).allMatch(Replica::isAvailable);
+    assertThat(fixture.collectLoad().getRestorationCount()).isOne();
+  }
+
+  @Test
+  void idleNodeWithoutInodesReportsNoSpaceUntilItHasSome() throws Exception {
+    fixture.dataDisks.forEach(disk -> disk.setMaxFileCount(2));
+    assertThat(measureAvailableBytes()).isZero();
+    assertThat(
+            assertThrows(ChainFsException.class, () -> fixture.store.createReplica(1, 1, 1))
+                .getCode())
+        .isEqualTo(ErrorCode.NO_SPACE);
+
+    faultyDisk.setMaxFileCount(100);
+    assertThat(measureAvailableBytes()).isPositive();
+    createReplicaOn(faultyDisk);
+  }
+
+  @Test
+  void directAppendWithoutInodeFailsInsteadOfStalling() throws Exception {
+    Replica replica = fixture.createReplica(1, 0, true);
+    fixture.dataDisks.forEach(disk -> disk.setMaxFileCount(1));
+    StoreFixture.appendContent(replica, 9000, true);
+
+    assertThat(simulation.awaitFailure(replica.sync())).hasMessageContaining("inodes");
+  }
+
+  @Test
+  void fullCopyOnWriteFileSystemRefusesAppendsAndRecoversAfterDeletion() throws Exception {
+    StoreFixture shared = new StoreFixture(2, 0).startStore();
+    SimulatedDisk disk = shared.journalDisk;
+    shared.createFinalizedReplica(1, 900_000);
+    Replica log = shared.createReplica(2, 300, false);
+    disk.setCopyOnWrite(true);
+    disk.setCapacityBytes(disk.getUsedBytes() - 100_000);
+
+    StoreFixture.appendContent(log, 300, false);
+    shared.runBackgroundWork();
+    assertThat(shared.storeFailure).isNull();
+    assertThat(shared.collectLoad().getAvailableBytes()).isZero();
+    assertThat(
+            assertThrows(ChainFsException.class, () -> StoreFixture.appendContent(log, 1, false))
+                .getCode())
+        .isEqualTo(ErrorCode.NO_SPACE);
+    shared.assertIntact(2, 300);
+
+    shared.simulation.await(shared.store.deleteReplica(1));
+    shared.runBackgroundWork();
+    shared.appendDurably(log, 300, false);
+    shared.restartAfterPowerLoss();
+    shared.assertIntact(2, 900);
+  }
+
+  private long measureAvailableBytes() {
+    fixture.collectLoad();
+    fixture.runBackgroundWork();
+    return fixture.collectLoad().getAvailableBytes();
+  }
+
+  private Replica createReplicaOn(SimulatedDisk disk) throws ChainFsException {
+    int fileCount = StoreFixture.listReplicaFiles(disk).size();
+    Replica replica;
+    do {
+      replica = fixture.createReplica(nextReplicaId++, 9000, true);
+    } while (StoreFixture.listReplicaFiles(disk).size() == fileCount);
+    return replica;
+  }
+}
