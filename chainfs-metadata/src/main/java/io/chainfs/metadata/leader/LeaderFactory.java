@@ -2,8 +2,8 @@ package io.chainfs.metadata.leader;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.runtime.LeaderMetrics;
-import io.chainfs.metadata.service.Leader;
-import io.chainfs.metadata.service.LeaderContext;
+import io.chainfs.metadata.service.context.Leader;
+import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;

@@ -9,7 +9,7 @@ import io.chainfs.metadata.log.directory.MemberFormatter;
 import io.chainfs.metadata.log.directory.RestoreSource;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.service.MetadataService;
-import io.chainfs.metadata.service.ServiceSettings;
+import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.StateListener;

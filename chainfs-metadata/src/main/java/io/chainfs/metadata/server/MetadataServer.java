@@ -8,7 +8,7 @@ import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.directory.MemberFormatter;
 import io.chainfs.metadata.log.member.GroupMember;
-import io.chainfs.metadata.service.ServiceSettings;
+import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.transport.Network;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
-import io.chainfs.metadata.service.ManagementContext;
+import io.chainfs.metadata.service.context.ManagementContext;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.service.ServiceSettings;
+import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeLoad;

@@ -5,7 +5,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.NodeSequence;
 import io.chainfs.metadata.message.RecordSequencesCommand;
-import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;

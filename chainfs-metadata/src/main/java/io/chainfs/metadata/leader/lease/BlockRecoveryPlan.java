@@ -10,7 +10,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.RecoveredBlock;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
-import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.CopyReplicaRequest;
 import io.chainfs.protocol.message.Empty;

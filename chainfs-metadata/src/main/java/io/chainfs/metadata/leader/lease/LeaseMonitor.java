@@ -9,7 +9,7 @@ import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.StartRecoveryCommand;
-import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;

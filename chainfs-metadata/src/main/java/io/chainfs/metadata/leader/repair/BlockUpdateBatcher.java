@@ -7,7 +7,7 @@ import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.UpdateBlocksCommand;
-import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

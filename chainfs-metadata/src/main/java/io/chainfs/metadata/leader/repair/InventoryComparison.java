@@ -13,7 +13,7 @@ import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.RecordInventoryCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
-import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.protocol.message.ListReplicasRequest;

@@ -8,7 +8,7 @@ import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.RemoveNodeCommand;
-import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

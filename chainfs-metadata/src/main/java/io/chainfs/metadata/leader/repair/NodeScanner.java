@@ -11,7 +11,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.DropPendingPipelineCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
-import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.block.Blocks;
 import java.time.Duration;

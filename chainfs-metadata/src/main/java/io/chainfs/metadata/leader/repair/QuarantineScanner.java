@@ -9,7 +9,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import io.chainfs.metadata.message.StateSummary;
-import io.chainfs.metadata.service.RequestClass;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.replica.Quarantine;

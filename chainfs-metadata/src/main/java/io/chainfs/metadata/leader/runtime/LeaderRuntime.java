@@ -1,6 +1,6 @@
 package io.chainfs.metadata.leader.runtime;
 
-import io.chainfs.metadata.service.LeaderContext;
+import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.state.StateView;
 import java.util.EnumMap;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.deletion;
 
 import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.state.MetadataState;
@@ -31,23 +31,23 @@ import org.jspecify.annotations.Nullable;
  * Delays each response that would confirm a deletion until the deleted files' writers are fenced: a
  * path is reported as deleted, absent, replaced or recovered.
  */
-final class DeletionBarrier {
+public final class DeletionBarrier {
   private final MetadataState state;
   private final UnfencedDeletions deletions;
   private final WriterFencer fencer;
 
-  DeletionBarrier(MetadataState state, WriterFencer fencer) {
+  public DeletionBarrier(MetadataState state, WriterFencer fencer) {
     this.state = state;
     this.fencer = fencer;
     deletions = state.getUnfencedDeletions();
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return deletions.isEmpty();
   }
 
   /** {@code error} is the call's outcome, or null after a success. */
-  CompletableFuture<Void> awaitFences(MessageLite request, @Nullable Throwable error) {
+  public CompletableFuture<Void> awaitFences(MessageLite request, @Nullable Throwable error) {
     boolean absent =
         error != null && ChainFsException.from(error).getCode() == ErrorCode.FILE_NOT_FOUND;
     Set<Long> ids = new TreeSet<>();

@@ -1,8 +1,9 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.context;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.SnapshotView;
 import io.chainfs.protocol.message.Authority;

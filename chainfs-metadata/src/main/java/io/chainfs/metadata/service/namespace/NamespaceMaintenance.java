@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.namespace;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -6,6 +6,9 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.ExpireFilesCommand;
 import io.chainfs.metadata.message.ExpireTrashCommand;
+import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.runtime.RequestClass;
+import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.deletion.RetentionScan;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.protocol.message.Empty;
@@ -19,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The leader's periodic namespace jobs. Each has a bounded amount of work in the log. */
-final class NamespaceMaintenance {
+public final class NamespaceMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(NamespaceMaintenance.class);
 
   /** Leaves nearly all of the event loop's time to clients while a large tree is scanned. */
@@ -33,7 +36,7 @@ final class NamespaceMaintenance {
   private @Nullable RetentionScan retentionScan;
   private boolean closed;
 
-  NamespaceMaintenance(LeaderContext context, NamespaceReader reader) {
+  public NamespaceMaintenance(LeaderContext context, NamespaceReader reader) {
     this.context = context;
     this.reader = reader;
     interval = context.getSettings().get(ServiceSettings.EXPIRY_INTERVAL);
@@ -42,7 +45,7 @@ final class NamespaceMaintenance {
         List.of(new Job(this::countUsage), new Job(this::expireTrash), new Job(this::expireFiles));
   }
 
-  void close() {
+  public void close() {
     closed = true;
     jobs.forEach(job -> job.timer.cancel());
   }

@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.group;
 
 import io.chainfs.metadata.message.NodeAddresses;
 import io.chainfs.metadata.message.RelayedCall;
@@ -9,15 +9,15 @@ import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ServerLevel;
 
 /** Calls between the members' services, on the client RPC port. */
-final class ServiceMethods {
+public final class ServiceMethods {
   static final RpcMethod<RelayedCall, RelayedResponse> RELAY_CALL =
       new RpcMethod<>(470, "RelayCall", Role.NODE, RelayedCall.parser(), RelayedResponse.parser());
 
   /** Returns those of the storage nodes that the member reaches. */
-  static final RpcMethod<NodeAddresses, NodeAddresses> PROBE_NODES =
+  public static final RpcMethod<NodeAddresses, NodeAddresses> PROBE_NODES =
       new RpcMethod<>(471, "ProbeNodes", Role.NODE, NodeAddresses.parser(), NodeAddresses.parser());
 
-  static final RpcMethod<Empty, ServerLevel> GET_FEATURE_LEVEL =
+  public static final RpcMethod<Empty, ServerLevel> GET_FEATURE_LEVEL =
       new RpcMethod<>(472, "GetFeatureLevel", Role.NODE, Empty.parser(), ServerLevel.parser());
 
   private ServiceMethods() {}

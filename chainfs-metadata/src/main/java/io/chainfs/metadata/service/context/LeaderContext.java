@@ -1,7 +1,8 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.context;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.RpcMethod;

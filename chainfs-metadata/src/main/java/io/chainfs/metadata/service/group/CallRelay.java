@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.group;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.chainfs.metadata.message.RelayedCall;
 import io.chainfs.metadata.message.RelayedResponse;
+import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Role;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Passes calls to the leader for clients that do not reach it. During an election it holds them, so
  * that thousands of clients need not poll the members for its outcome.
  */
-final class CallRelay {
+public final class CallRelay {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -95,7 +96,7 @@ final class CallRelay {
 
   private long retryNanos;
 
-  CallRelay(
+  public CallRelay(
       ServiceDependencies dependencies,
       RpcServer rpcServer,
       RpcClient rpcClient,
@@ -111,7 +112,7 @@ final class CallRelay {
   }
 
   /** {@code handler} serves the method on this member, or fails with {@code NOT_LEADER}. */
-  <Q extends MessageLite, R extends MessageLite> void registerMethod(
+  public <Q extends MessageLite, R extends MessageLite> void registerMethod(
       RpcMethod<Q, R> method, RpcServer.Handler<Q, R> handler) {
     registrations.put(method.id(), new Registration<>(method, handler));
     rpcServer.register(

@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.context;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +8,10 @@ import io.chainfs.config.Settings;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.service.queue.ProposalBatcher;
+import io.chainfs.metadata.service.queue.ReadBarriers;
+import io.chainfs.metadata.service.runtime.RequestClass;
+import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.ChainFsException;
@@ -22,7 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The handlers, queues and connections of one leadership. */
-final class LeadershipContext implements LeaderContext {
+public final class LeadershipContext implements LeaderContext {
   private final ServiceDependencies dependencies;
   private final StateView view;
   private final RpcClient rpcClient;
@@ -32,7 +36,7 @@ final class LeadershipContext implements LeaderContext {
   private final Map<Integer, RpcServer.Handler<?, ?>> handlers = new HashMap<>();
   private boolean closed;
 
-  LeadershipContext(ServiceDependencies dependencies, MetadataState view) {
+  public LeadershipContext(ServiceDependencies dependencies, MetadataState view) {
     this.dependencies = dependencies;
     this.view = view;
     rpcClient = new RpcClient(dependencies.network());
@@ -42,25 +46,25 @@ final class LeadershipContext implements LeaderContext {
   }
 
   @SuppressWarnings("unchecked") // register stores each handler under a method of the same types.
-  <Q extends MessageLite, R extends MessageLite> RpcServer.Handler<Q, R> getHandler(
+  public <Q extends MessageLite, R extends MessageLite> RpcServer.Handler<Q, R> getHandler(
       RpcMethod<Q, R> method) {
     return (RpcServer.Handler<Q, R>) requireNonNull(handlers.get(method.id()), method.name());
   }
 
-  void completeBatch(LogEntry entry, List<CommandResult> results) {
+  public void completeBatch(LogEntry entry, List<CommandResult> results) {
     batcher.completeBatch(entry, results);
     management.scheduleBatch();
   }
 
-  CompletableFuture<Void> commitFeatureLevel(int level) {
+  public CompletableFuture<Void> commitFeatureLevel(int level) {
     return closed ? dependencies.createNotLeaderFuture() : batcher.commitFeatureLevel(level);
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return closed;
   }
 
-  void close() {
+  public void close() {
     closed = true;
     management.close();
     ChainFsException error = dependencies.createNotLeaderError();

@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.runtime;
 
 import static io.chainfs.protocol.message.ErrorCode.NOT_LEADER;
 
@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** What every leadership of one service shares. */
-record ServiceDependencies(
+public record ServiceDependencies(
     Network network,
     Network managementNetwork,
     ReplicatedLog log,
@@ -24,17 +24,17 @@ record ServiceDependencies(
     ServiceMetrics metrics,
     RandomGenerator keyRandom,
     FeatureSet features) {
-  ByteString generateTokenKey() {
+  public ByteString generateTokenKey() {
     byte[] key = new byte[BlockTokens.KEY_BYTES];
     keyRandom.nextBytes(key);
     return ByteString.copyFrom(key);
   }
 
-  <T> CompletableFuture<T> createNotLeaderFuture() {
+  public <T> CompletableFuture<T> createNotLeaderFuture() {
     return CompletableFuture.failedFuture(createNotLeaderError());
   }
 
-  ChainFsException createNotLeaderError() {
+  public ChainFsException createNotLeaderError() {
     String leaderAddress = log.getLeaderAddress();
     return new ChainFsException(
         ErrorResponse.newBuilder()

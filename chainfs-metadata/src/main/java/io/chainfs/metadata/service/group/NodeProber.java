@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.group;
 
 import io.chainfs.metadata.message.NodeAddresses;
 import io.chainfs.protocol.StorageMethods;
@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Finds the storage nodes that this member reaches. */
-final class NodeProber {
+public final class NodeProber {
   static final int MAX_NODE_COUNT = 16;
   static final Duration PROBE_TIMEOUT = Duration.ofMillis(400);
 
@@ -22,13 +22,13 @@ final class NodeProber {
   private final EventLoop loop;
   private final RpcClient rpcClient;
 
-  NodeProber(EventLoop loop, RpcClient rpcClient) {
+  public NodeProber(EventLoop loop, RpcClient rpcClient) {
     this.loop = loop;
     this.rpcClient = rpcClient;
   }
 
   /** Serves {@link ServiceMethods#PROBE_NODES}, for registered nodes only. */
-  CompletableFuture<NodeAddresses> listReachableNodes(
+  public CompletableFuture<NodeAddresses> listReachableNodes(
       NodeAddresses request, List<String> registeredAddresses) {
     Set<String> reached = new TreeSet<>();
     return probeNodes(

@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.queue;
 
 import io.chainfs.protocol.ChainFsException;
 import java.util.LinkedHashMap;
@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Tracks futures until they complete, in insertion order. */
-final class PendingFutures {
+public final class PendingFutures {
   private final Map<Long, CompletableFuture<?>> futures = new LinkedHashMap<>();
   private long nextId;
 
-  void add(CompletableFuture<?> future) {
+  public void add(CompletableFuture<?> future) {
     long id = nextId++;
     futures.put(id, future);
     future.whenComplete((value, error) -> futures.remove(id));
@@ -21,7 +21,7 @@ final class PendingFutures {
     return futures.size();
   }
 
-  void failAll(ChainFsException error) {
+  public void failAll(ChainFsException error) {
     List.copyOf(futures.values()).forEach(future -> future.completeExceptionally(error));
   }
 }

@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.runtime;
 
 import io.chainfs.config.Setting;
 import io.chainfs.protocol.Limits;

@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.runtime;
 
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.StateSummary;
@@ -11,8 +11,8 @@ import java.util.Map;
  *
  * @param commandLevels the commands that need more than the lowest of {@code levels}
  */
-record FeatureSet(VersionRange levels, Map<Command.OperationCase, Integer> commandLevels) {
-  static final FeatureSet CURRENT =
+public record FeatureSet(VersionRange levels, Map<Command.OperationCase, Integer> commandLevels) {
+  public static final FeatureSet CURRENT =
       new FeatureSet(
           VersionRange.FEATURE_LEVELS,
           Map.of(
@@ -30,13 +30,13 @@ record FeatureSet(VersionRange levels, Map<Command.OperationCase, Integer> comma
               3));
 
   /** A new cluster starts at the highest level, and an existing one keeps its own. */
-  int getLevel(StateSummary summary) {
+  public int getLevel(StateSummary summary) {
     return summary.getTokenKey().isEmpty()
         ? levels.max()
         : Math.max(levels.min(), summary.getFormatVersion());
   }
 
-  int getRequiredLevel(Command command) {
+  public int getRequiredLevel(Command command) {
     return commandLevels.getOrDefault(command.getOperationCase(), levels.min());
   }
 }

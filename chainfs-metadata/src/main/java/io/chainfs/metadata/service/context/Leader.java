@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.context;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.OpenFile;

@@ -1,6 +1,9 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.group;
 
 import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.runtime.FeatureSet;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
@@ -16,18 +19,18 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reports the servers' feature levels, and commits a level once all of them support it. */
-final class UpgradeHandler {
+public final class UpgradeHandler {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
 
   private final LeadershipContext context;
   private final FeatureSet features;
 
-  UpgradeHandler(LeadershipContext context, FeatureSet features) {
+  public UpgradeHandler(LeadershipContext context, FeatureSet features) {
     this.context = context;
     this.features = features;
   }
 
-  CompletableFuture<UpgradeStatus> handleUpgrade(UpgradeRequest request) {
+  public CompletableFuture<UpgradeStatus> handleUpgrade(UpgradeRequest request) {
     return queryServers()
         .thenCompose(
             servers ->

@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.runtime;
 
 import static io.chainfs.protocol.message.ErrorCode.OVERLOADED;
 
@@ -10,13 +10,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** The meters of the front end. They outlive a leadership. */
-final class ServiceMetrics {
+public final class ServiceMetrics {
   private final Timer applyTimer;
   private final Timer commitTimer;
   private final Counter commandCounter;
   private final MeterRegistry registry;
 
-  ServiceMetrics(MeterRegistry registry) {
+  public ServiceMetrics(MeterRegistry registry) {
     this.registry = registry;
     // An alert on a rate misses the first increment of a counter that did not exist before.
     for (RequestClass requestClass : RequestClass.values()) {
@@ -36,17 +36,17 @@ final class ServiceMetrics {
             .register(registry);
   }
 
-  void recordApply(int commandCount, long durationNanos) {
+  public void recordApply(int commandCount, long durationNanos) {
     commandCounter.increment(commandCount);
     applyTimer.record(durationNanos, TimeUnit.NANOSECONDS);
   }
 
-  void recordCommit(long durationNanos) {
+  public void recordCommit(long durationNanos) {
     commitTimer.record(durationNanos, TimeUnit.NANOSECONDS);
   }
 
   /** Counts a request that a full queue refuses, and returns its failed future. */
-  <T> CompletableFuture<T> rejectRequest(RequestClass requestClass) {
+  public <T> CompletableFuture<T> rejectRequest(RequestClass requestClass) {
     getRejectionCounter(requestClass).increment();
     return CompletableFuture.failedFuture(
         new ChainFsException(

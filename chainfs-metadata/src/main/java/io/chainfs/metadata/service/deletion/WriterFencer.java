@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.deletion;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,6 +8,9 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.StartRecoveryCommand;
 import io.chainfs.metadata.message.UnfencedDeletion;
+import io.chainfs.metadata.service.context.Leader;
+import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.deletion.UnfencedDeletions;
 import io.chainfs.protocol.ChainFsException;
@@ -24,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
  * Stops the writers of deleted files. A file in the trash gets a lease recovery, which keeps its
  * flushed bytes. Any other loses its replicas.
  */
-final class WriterFencer {
+public final class WriterFencer {
   private static final int PAGE_SIZE = 256;
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -35,7 +38,7 @@ final class WriterFencer {
   /** The next or running attempt for each deletion ID, or the one that has succeeded. */
   private final Map<Long, CompletableFuture<Void>> attempts = new HashMap<>();
 
-  WriterFencer(LeadershipContext context, MetadataState state, Leader leader) {
+  public WriterFencer(LeadershipContext context, MetadataState state, Leader leader) {
     this.context = context;
     this.state = state;
     this.leader = leader;
@@ -50,7 +53,7 @@ final class WriterFencer {
     return attempts.getOrDefault(deletionId, completedFuture(null));
   }
 
-  void close() {
+  public void close() {
     state.getUnfencedDeletions().detachLeader();
   }
 

@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.namespace;
 
 import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
 import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
@@ -13,6 +13,11 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.CreateCommand;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.service.context.Leader;
+import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.runtime.RequestClass;
+import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.metadata.state.namespace.Permissions;
@@ -45,7 +50,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Turns clients' calls into commands and queries, for one leadership. */
-final class NamespaceHandlers {
+public final class NamespaceHandlers {
   /** Far above two paths of maximum length. It keeps oversized requests out of the log. */
   private static final int MAX_REQUEST_BYTES = 64 << 10;
 
@@ -66,7 +71,7 @@ final class NamespaceHandlers {
   private final long defaultBlockSize;
   private @Nullable BlockTokens tokens;
 
-  NamespaceHandlers(LeadershipContext context, MetadataState state, Leader leader) {
+  public NamespaceHandlers(LeadershipContext context, MetadataState state, Leader leader) {
     this.context = context;
     this.state = state;
     this.leader = leader;
@@ -75,7 +80,7 @@ final class NamespaceHandlers {
     this.defaultBlockSize = context.getSettings().get(ServiceSettings.BLOCK_SIZE);
   }
 
-  static List<RpcMethod<?, ?>> getMethods() {
+  public static List<RpcMethod<?, ?>> getMethods() {
     return List.of(
         NamespaceMethods.CREATE,
         NamespaceMethods.CREATE_STAGED,
@@ -105,7 +110,7 @@ final class NamespaceHandlers {
   }
 
   /** Pipeline allocations wait for {@code nodesReady}. */
-  void registerHandlers(CompletableFuture<Void> nodesReady) {
+  public void registerHandlers(CompletableFuture<Void> nodesReady) {
     registerHandler(
         NamespaceMethods.CREATE,
         (peer, request) ->

@@ -1,11 +1,13 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.deletion;
 
 import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.message.Empty;
 
 /** Proposes reclaim steps while deleted inodes remain. */
-final class ReclaimDriver {
+public final class ReclaimDriver {
   static final Command RECLAIM =
       Command.newBuilder().setReclaim(Empty.getDefaultInstance()).build();
 
@@ -13,13 +15,13 @@ final class ReclaimDriver {
   private final MetadataState state;
   private boolean backgroundStepProposed;
 
-  ReclaimDriver(LeaderContext context, MetadataState state) {
+  public ReclaimDriver(LeaderContext context, MetadataState state) {
     this.context = context;
     this.state = state;
   }
 
   /** Keeps one background step in the log. Called after every applied entry. */
-  void continueReclaim() {
+  public void continueReclaim() {
     if (!backgroundStepProposed && state.hasReclaimWork()) {
       backgroundStepProposed = true;
       context

@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.queue;
 
 import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
 
@@ -6,6 +6,8 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.metadata.service.runtime.RequestClass;
+import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.EventLoop;
@@ -23,7 +25,7 @@ import java.util.concurrent.TimeUnit;
  * Groups the commands of one leadership into log entries. Few entries are in flight, so batches
  * grow with the load and an urgent command never waits behind a long log.
  */
-final class ProposalBatcher {
+public final class ProposalBatcher {
   private static final int MAX_COMMAND_BYTES = 3 << 20;
   private static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
@@ -59,7 +61,7 @@ final class ProposalBatcher {
   private long clockNanos;
   private boolean flushScheduled;
 
-  ProposalBatcher(ServiceDependencies dependencies, StateSummary summary) {
+  public ProposalBatcher(ServiceDependencies dependencies, StateSummary summary) {
     this.dependencies = dependencies;
     this.eventLoop = dependencies.network().getEventLoop();
     this.tokenKeyRequired = summary.getTokenKey().isEmpty();
@@ -67,7 +69,7 @@ final class ProposalBatcher {
     this.clockNanos = eventLoop.nanoTime();
   }
 
-  CompletableFuture<CommandResult> propose(Command command, RequestClass requestClass) {
+  public CompletableFuture<CommandResult> propose(Command command, RequestClass requestClass) {
     if (command.getOperationCase() == Command.OperationCase.OPERATION_NOT_SET) {
       throw new IllegalArgumentException("command has no operation");
     }
@@ -100,12 +102,12 @@ final class ProposalBatcher {
   }
 
   /** Appends an empty entry with the new level, which all later entries have too. */
-  CompletableFuture<Void> commitFeatureLevel(int level) {
+  public CompletableFuture<Void> commitFeatureLevel(int level) {
     featureLevel = Math.max(featureLevel, level);
     return appendEntry(List.of()).committed();
   }
 
-  void completeBatch(LogEntry entry, List<CommandResult> results) {
+  public void completeBatch(LogEntry entry, List<CommandResult> results) {
     Batch batch = batchesInFlight.poll();
     if (batch == null || batch.proposalId() != entry.getProposalId()) {
       throw new IllegalStateException(
@@ -127,7 +129,7 @@ final class ProposalBatcher {
     }
   }
 
-  void failProposals(ChainFsException error) {
+  public void failProposals(ChainFsException error) {
     List<Proposal> proposals = new ArrayList<>();
     batchesInFlight.forEach(batch -> proposals.addAll(batch.proposals()));
     queues.values().forEach(queue -> proposals.addAll(queue.proposals));

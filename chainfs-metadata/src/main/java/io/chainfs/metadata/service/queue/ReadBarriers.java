@@ -1,5 +1,7 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.queue;
 
+import io.chainfs.metadata.service.runtime.RequestClass;
+import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.protocol.ChainFsException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * The waiting reads of one leadership. A confirmed leader's applied state contains every answered
  * mutation, because a mutation is answered only after it is applied.
  */
-final class ReadBarriers {
+public final class ReadBarriers {
   private final ServiceDependencies dependencies;
   private final Map<RequestClass, PendingFutures> waitingReads = new EnumMap<>(RequestClass.class);
 
@@ -21,11 +23,11 @@ final class ReadBarriers {
 
   private boolean releaseScheduled;
 
-  ReadBarriers(ServiceDependencies dependencies) {
+  public ReadBarriers(ServiceDependencies dependencies) {
     this.dependencies = dependencies;
   }
 
-  CompletableFuture<Void> awaitBarrier(RequestClass requestClass) {
+  public CompletableFuture<Void> awaitBarrier(RequestClass requestClass) {
     PendingFutures reads =
         waitingReads.computeIfAbsent(requestClass, unused -> new PendingFutures());
     if (reads.getCount() >= requestClass.queueCapacity) {
@@ -50,7 +52,7 @@ final class ReadBarriers {
     return barrier;
   }
 
-  void failReads(ChainFsException error) {
+  public void failReads(ChainFsException error) {
     deferredReads.clear();
     waitingReads.values().forEach(reads -> reads.failAll(error));
   }

@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.runtime;
 
 /**
  * Selects a bounded queue. A log entry takes commands in this order, each class up to its quota.
@@ -17,13 +17,13 @@ public enum RequestClass {
   BACKGROUND(8192, 16, 16 << 10, 32);
 
   /** The most queued commands, and separately the most waiting reads. */
-  final int queueCapacity;
+  public final int queueCapacity;
 
-  final int commandQuota;
-  final int byteQuota;
+  public final int commandQuota;
+  public final int byteQuota;
 
   /** The most commands in unapplied entries, which no later command can overtake. */
-  final int maxInFlightCount;
+  public final int maxInFlightCount;
 
   RequestClass(int queueCapacity, int commandQuota, int byteQuota, int maxInFlightCount) {
     this.maxInFlightCount = maxInFlightCount;
@@ -33,12 +33,12 @@ public enum RequestClass {
   }
 
   /** Returns whether a flush may be waiting for the request. */
-  boolean isUrgent() {
+  public boolean isUrgent() {
     return this == MEMBERSHIP || this == RECOVERY;
   }
 
   /** Returns whether one request may access hundreds of records. */
-  boolean isExpensive() {
+  public boolean isExpensive() {
     return this == BULK || this == BACKGROUND;
   }
 }

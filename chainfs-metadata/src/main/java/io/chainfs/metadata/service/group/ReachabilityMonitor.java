@@ -1,8 +1,9 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.group;
 
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.message.NodeAddresses;
 import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.service.context.LeadershipContext;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Transfers the leadership to a follower that reaches far more storage nodes. Followers relay the
  * nodes' calls, but recovery and repair need a leader that can call the nodes itself.
  */
-final class ReachabilityMonitor {
+public final class ReachabilityMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(ReachabilityMonitor.class);
   private static final Duration INTERVAL = Duration.ofMillis(500);
 
@@ -28,7 +29,7 @@ final class ReachabilityMonitor {
   private final EventLoop loop;
   private final NodeProber prober;
 
-  ReachabilityMonitor(ReplicatedLog log, LeadershipContext context) {
+  public ReachabilityMonitor(ReplicatedLog log, LeadershipContext context) {
     this.log = log;
     this.context = context;
     loop = context.getEventLoop();
@@ -36,7 +37,7 @@ final class ReachabilityMonitor {
   }
 
   /** Runs rounds until the leadership ends. */
-  void scheduleRound() {
+  public void scheduleRound() {
     if (!context.isClosed()) {
       loop.schedule(
           INTERVAL,

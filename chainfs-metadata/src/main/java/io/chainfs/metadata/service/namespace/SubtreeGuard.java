@@ -1,10 +1,12 @@
-package io.chainfs.metadata.service;
+package io.chainfs.metadata.service.namespace;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.metadata.state.namespace.SubtreeCheck;
 import io.chainfs.protocol.ChainFsException;
