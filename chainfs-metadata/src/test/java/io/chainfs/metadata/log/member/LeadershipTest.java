@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.log.peer.RaftMethods;
 import io.chainfs.metadata.log.ratis.RatisProperties;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,6 +79,46 @@ class LeadershipTest extends GroupTestBase {
     group.getOthers(leader).get(0).start();
     assertThat(group.awaitLeader()).isSameAs(leader);
     assertThat(leader.readValues()).contains("in flight");
+  }
+
+  @Test
+  void leaderIsReplacedEarlyOnlyIfItRefusesAMajority() throws IOException {
+    group.start(3);
+    TestMember leader = group.awaitLeader();
+    Duration electionTimeout = Duration.ofSeconds(16);
+    group.setSetting("metadata.election.timeout", electionTimeout.toSeconds() + "s");
+    List<TestMember> followers = group.getOthers(leader);
+    for (TestMember follower : followers) {
+      follower.crash();
+      follower.start();
+      group.commitValues(1);
+      group.awaitConvergence();
+    }
+
+    // Both followers miss heartbeats, but the leader still answers the queries of one.
+    AtomicBoolean droppingHeartbeats = new AtomicBoolean(true);
+    for (TestMember follower : followers) {
+      follower.setInterceptor(
+          (methodId, delivery) -> {
+            if (methodId != RaftMethods.APPEND_ENTRIES.id() || !droppingHeartbeats.get()) {
+              delivery.run();
+            }
+          });
+    }
+    followers.get(0).setBlockedPeers(List.of(leader));
+    awaitCondition()
+        .failFast(() -> followers.stream().anyMatch(TestMember::isLeader))
+        .during(electionTimeout.dividedBy(3))
+        .until(() -> true);
+
+    leader.crash();
+    droppingHeartbeats.set(false);
+    // The election timeout has still not expired at the end of this wait.
+    awaitCondition()
+        .atMost(electionTimeout.multipliedBy(3).dividedBy(5))
+        .until(() -> followers.stream().anyMatch(TestMember::isLeader));
+    group.commitValues(1);
+    group.awaitConvergence();
   }
 
   @Test
