@@ -2,6 +2,7 @@ package io.chainfs.cli.file;
 
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.support.FileModes;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.client.FileStatus;

@@ -2,6 +2,7 @@ package io.chainfs.cli.file;
 
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.support.SourceNames;
 import java.io.IOException;
 import java.nio.file.NotDirectoryException;
 import java.util.List;

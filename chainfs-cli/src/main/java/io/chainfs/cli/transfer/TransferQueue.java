@@ -1,4 +1,4 @@
-package io.chainfs.cli.file;
+package io.chainfs.cli.transfer;
 
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.client.error.UnavailableException;

@@ -1,4 +1,4 @@
-package io.chainfs.cli.file;
+package io.chainfs.cli.transfer;
 
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;

@@ -1,6 +1,7 @@
-package io.chainfs.cli.file;
+package io.chainfs.cli.transfer;
 
 import io.chainfs.bench.support.Cleanup;
+import io.chainfs.cli.support.FileModes;
 import io.chainfs.cli.support.IoConsumer;
 import java.io.IOException;
 import java.io.OutputStream;

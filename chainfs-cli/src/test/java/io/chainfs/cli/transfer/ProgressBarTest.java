@@ -1,4 +1,4 @@
-package io.chainfs.cli.file;
+package io.chainfs.cli.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

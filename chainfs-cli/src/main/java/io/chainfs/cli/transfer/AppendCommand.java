@@ -1,8 +1,9 @@
-package io.chainfs.cli.file;
+package io.chainfs.cli.transfer;
 
 import io.chainfs.bench.support.Cleanup;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.support.FileModes;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.error.PathNotFoundException;

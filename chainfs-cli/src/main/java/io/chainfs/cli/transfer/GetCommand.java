@@ -1,7 +1,8 @@
-package io.chainfs.cli.file;
+package io.chainfs.cli.transfer;
 
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.support.IoConsumer;
+import io.chainfs.cli.support.SourceNames;
 import io.chainfs.client.LengthMode;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,4 +1,4 @@
-package io.chainfs.cli.file;
+package io.chainfs.cli.transfer;
 
 import io.chainfs.bench.support.Cleanup;
 import io.chainfs.cli.client.RemotePath;

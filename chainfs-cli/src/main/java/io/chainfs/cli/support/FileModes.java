@@ -1,21 +1,21 @@
-package io.chainfs.cli.file;
+package io.chainfs.cli.support;
 
 /** The modes of the files and directories that commands create. */
-final class FileModes {
+public final class FileModes {
   private static final String PERMISSION_LETTERS = "rwxrwxrwx";
   private static final int UMASK = readUmask();
 
-  static final int DEFAULT_FILE_MODE = applyUmask(0644);
-  static final int DEFAULT_DIRECTORY_MODE = applyUmask(0755);
+  public static final int DEFAULT_FILE_MODE = applyUmask(0644);
+  public static final int DEFAULT_DIRECTORY_MODE = applyUmask(0755);
 
   private FileModes() {}
 
-  static int applyUmask(int mode) {
+  public static int applyUmask(int mode) {
     return mode & ~UMASK;
   }
 
   /** Formats the lower nine bits, as in {@code rwxr-x---}. */
-  static String formatPermissions(int mode) {
+  public static String formatPermissions(int mode) {
     StringBuilder text = new StringBuilder();
     for (int index = 0; index < PERMISSION_LETTERS.length(); index++) {
       text.append((mode & (0400 >> index)) == 0 ? '-' : PERMISSION_LETTERS.charAt(index));

@@ -1,15 +1,15 @@
-package io.chainfs.cli.file;
+package io.chainfs.cli.support;
 
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
 
 /** Keeps one source of a command from replacing another in the destination directory. */
-final class SourceNames {
+public final class SourceNames {
   private final Set<String> names = new HashSet<>();
 
   /** Returns {@code name} unless an earlier source had it. */
-  String requireUnique(String name) throws IOException {
+  public String requireUnique(String name) throws IOException {
     if (!names.add(name)) {
       throw new IOException("skipping a second source with the name '" + name + "'");
     }
