@@ -1,8 +1,9 @@
 package io.chainfs.protocol;
 
 /**
- * The queue, disk and link times of a chain's members, packed in one {@code long}. Each time is an
- * 8-bit floating-point number of microseconds, at most 12.5% too low. The tail has no link time.
+ * The queue and disk times of a chain's members, packed in one {@code long}. Each time is an 8-bit
+ * floating-point number of microseconds, at most 12.5% too low. A member's third byte is reserved:
+ * release 0.2.0 writes a link time there, which no release reads.
  */
 public final class MemberTimings {
   private static final int MEMBER_BITS = 3 * Byte.SIZE;
@@ -12,10 +13,8 @@ public final class MemberTimings {
   private MemberTimings() {}
 
   /** Returns timings in which the given times have index 0 and {@code downstreamTimings} follow. */
-  public static long prependMember(
-      long downstreamTimings, long queueNanos, long diskNanos, long linkNanos) {
+  public static long prependMember(long downstreamTimings, long queueNanos, long diskNanos) {
     return downstreamTimings << MEMBER_BITS
-        | encodeTime(linkNanos) << (2 * Byte.SIZE)
         | encodeTime(diskNanos) << Byte.SIZE
         | encodeTime(queueNanos);
   }
@@ -28,11 +27,6 @@ public final class MemberTimings {
   /** Returns the member's running wait for durability, or else its last one. */
   public static long getDiskMicros(long timings, int memberIndex) {
     return decodeTime(timings, memberIndex * MEMBER_BITS + Byte.SIZE);
-  }
-
-  /** Returns the member's round-trip time to the next member. */
-  public static long getLinkMicros(long timings, int memberIndex) {
-    return decodeTime(timings, memberIndex * MEMBER_BITS + 2 * Byte.SIZE);
   }
 
   private static long encodeTime(long nanos) {

@@ -43,15 +43,12 @@ class AckFramesTest {
       long timings = 0;
       for (int index = 2; index >= 0; index--) {
         long nanos = 1000 * micros * (index + 1);
-        timings =
-            MemberTimings.prependMember(timings, nanos, 4 * nanos, index == 2 ? 0 : 16 * nanos);
+        timings = MemberTimings.prependMember(timings, nanos, 4 * nanos);
       }
       for (int index = 0; index < 3; index++) {
         long expected = micros * (index + 1);
         assertApproximates(MemberTimings.getQueueMicros(timings, index), expected);
         assertApproximates(MemberTimings.getDiskMicros(timings, index), 4 * expected);
-        assertApproximates(
-            MemberTimings.getLinkMicros(timings, index), index == 2 ? 0 : 16 * expected);
       }
     }
   }

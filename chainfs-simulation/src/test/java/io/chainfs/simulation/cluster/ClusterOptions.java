@@ -72,8 +72,4 @@ public final class ClusterOptions {
     storeDecorator = decorator;
     return this;
   }
-
-  public Settings getSettings() {
-    return settings;
-  }
 }

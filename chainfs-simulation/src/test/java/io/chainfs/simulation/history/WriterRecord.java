@@ -58,10 +58,6 @@ public final class WriterRecord {
     return lease.getNextBlockIndex();
   }
 
-  public long getBlockSize() {
-    return lease.getFile().getBlockSize();
-  }
-
   /** Returns the file offset after this writer's last byte, flushed or not. */
   public long getWrittenLength() {
     return writtenLength;

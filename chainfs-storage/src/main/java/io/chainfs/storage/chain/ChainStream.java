@@ -283,8 +283,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
             creditWithheld
                 ? context.loop().nanoTime() - creditWaitStartNanos
                 : context.flowControl().getOverloadNanos(),
-            appender.getDiskWaitNanos(),
-            downstream == null ? 0 : downstream.getRoundTripNanos());
+            appender.getDiskWaitNanos());
     AckFrames.writeEntry(frame, stamp, ackedLength, sendLimit, flags, timings);
   }
 

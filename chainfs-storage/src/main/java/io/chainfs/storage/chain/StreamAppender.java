@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes one stream's packets to its replica, and times the waits for durability. */
 final class StreamAppender {
   /** Smaller packets of a bulk stream go to the log, because that needs only one sync. */
-  private static final int MIN_DIRECT_PACKET_BYTES = 64 << 10;
+  private static final int MIN_UNLOGGED_PACKET_BYTES = 64 << 10;
 
   private final EventLoop loop;
   private final ActiveReplica active;
@@ -57,13 +57,13 @@ final class StreamAppender {
     int payloadBytes = ChainFrames.getPayloadBytes(frame);
     // All replicas are prefixes of one byte sequence, so bytes that are present need no rewrite.
     int presentBytes = (int) Math.min(payloadBytes, replica.getLength() - receivedLength);
-    boolean direct = bulk && payloadBytes >= MIN_DIRECT_PACKET_BYTES;
+    boolean unlogged = bulk && payloadBytes >= MIN_UNLOGGED_PACKET_BYTES;
     if (presentBytes < payloadBytes) {
       replica.append(
           frame,
           ChainFrames.getPayloadIndex(frame) + presentBytes,
           payloadBytes - presentBytes,
-          direct);
+          unlogged);
     }
     receivedLength += payloadBytes;
     if (flush) {
@@ -71,7 +71,7 @@ final class StreamAppender {
         waitStartNanos = loop.nanoTime();
       }
       syncLength = receivedLength;
-      boolean logged = presentBytes < payloadBytes && !direct;
+      boolean logged = presentBytes < payloadBytes && !unlogged;
       if (!logged && replica.getDurableLength() < receivedLength) {
         continueAfter(replica.sync(), this::updateDurableLength);
       }

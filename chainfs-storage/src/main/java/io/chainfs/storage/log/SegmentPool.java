@@ -293,7 +293,7 @@ public final class SegmentPool {
    * most. Large batches use sparse segments, because zeros would double the writes of a log that
    * may need all of the disk's bandwidth. See journal/journal-space.md.
    */
-  private void anticipateGrowth() {
+  private void prepareGrowth() {
     if (!preparing
         && freeSegments.isEmpty()
         && segments.higherKey(preparedNumber) == null
@@ -371,7 +371,7 @@ public final class SegmentPool {
         openSegments.add(new OpenSegment(number, Objects.requireNonNull(file)));
         preparedNumber = number;
         prepareNextSegment();
-        anticipateGrowth();
+        prepareGrowth();
         listener.onSegmentPrepared();
       }
     }

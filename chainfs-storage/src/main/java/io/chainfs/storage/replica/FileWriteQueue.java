@@ -133,12 +133,12 @@ public final class FileWriteQueue {
     return new WriteTask(writes, workClass);
   }
 
-  /** The syncs of direct appends fail, so that their writers move to a node with space. */
+  /** The syncs of unlogged appends fail, so that their writers move to a node with space. */
   private void pause(ResourceExhaustedException cause) {
     volume.recordExhaustion(cause);
     writersByClass.values().stream()
         .flatMap(Set::stream)
-        .filter(writer -> writer.getDirectBytes() > 0)
+        .filter(writer -> writer.getUnloggedBytes() > 0)
         .forEach(writer -> writer.failWaiters(volume.createNoSpaceError()));
     if (!paused) {
       paused = true;

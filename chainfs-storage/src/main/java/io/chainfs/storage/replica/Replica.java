@@ -55,14 +55,14 @@ public interface Replica {
   /**
    * Appends a range of {@code data}, which is copied or retained.
    *
-   * @param direct false journals the bytes in the next group commit. True writes them to the
-   *     replica file at once, except for a partial last chunk, which awaits more bytes, a {@link
-   *     #sync} or a journaled append.
+   * @param unlogged false logs the bytes in the next group commit. True writes them to the replica
+   *     file at once, except for a partial last chunk, which awaits more bytes, a {@link #sync} or
+   *     a journaled append.
    * @throws ChainFsException with {@code NO_SPACE}, {@code DISK_FAILED} or {@code REPLICA_UNKNOWN}
    */
-  void append(ByteBuf data, int index, int length, boolean direct) throws ChainFsException;
+  void append(ByteBuf data, int index, int length, boolean unlogged) throws ChainFsException;
 
-  /** Writes the direct appends so far before those of other replicas, and without pacing. */
+  /** Writes the unlogged appends so far before those of other replicas, and without pacing. */
   void expediteWrites();
 
   /**
@@ -71,14 +71,14 @@ public interface Replica {
    */
   void markAsFenced();
 
-  /** Gives all direct appends the disk share of repair instead of that of bulk streams. */
+  /** Gives all unlogged appends the disk share of repair instead of that of bulk streams. */
   void markAsRepair();
 
   /**
    * Returns whether the appender should wait for {@link ReplicaStore.Listener#onSaturationEnded},
    * because the log or this replica's data disk is behind. Appends are still accepted.
    */
-  boolean isSaturated(boolean direct);
+  boolean isSaturated(boolean unlogged);
 
   /** Completes when the creation, the stamp and all bytes appended so far are durable. */
   CompletableFuture<Void> sync();

@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the mutations of one replica durable, until it is finalized.
  *
- * <p>The recorded length falls behind the buffer's end only after a direct append. The log never
+ * <p>The recorded length falls behind the buffer's end only after an unlogged append. The log never
  * receives bytes beyond such a gap, so the durable bytes are always a prefix.
  */
 public final class ReplicaWriter implements SegmentedLog.Observer {
-  /** With more bytes that only the log holds, a direct append would wait long for their rewrite. */
-  private static final int MAX_LOGGED_BYTES_BEFORE_DIRECT_APPEND = 4 << 20;
+  /**
+   * With more bytes that only the log holds, an unlogged append would wait long for their rewrite.
+   */
+  private static final int MAX_LOGGED_BYTES_BEFORE_UNLOGGED_APPEND = 4 << 20;
 
   private static final Duration MIN_LOG_SCRUB_AGE = Duration.ofHours(1);
 
@@ -47,10 +49,10 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
   private @Nullable Runnable durabilityListener;
   private int durableLength;
 
-  /** The end of the last direct append. */
-  private int directEnd;
+  /** The end of the last unlogged append. */
+  private int unloggedEnd;
 
-  /** The end of the direct appends for which a recovery waits. */
+  /** The end of the unlogged appends for which a recovery waits. */
   private int urgentEnd;
 
   /** The prefix that compaction has asked to move into the file. */
@@ -66,9 +68,9 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
   private long relocationNotificationCount;
 
   private int chargedLoggedBytes;
-  private int chargedDirectBytes;
+  private int chargedUnloggedBytes;
   private int chargedCachedBytes;
-  private WorkClass directClass = WorkClass.BULK;
+  private WorkClass unloggedClass = WorkClass.BULK;
   private boolean hasWaiters;
   private boolean hasFile;
   private boolean writing;
@@ -138,24 +140,24 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
     log.getEncoder().sealReplica(instanceId, name.length(), name.storedLength());
     requestNotification();
     unfinalized.addSealed(this);
-    if (directEnd > 0 && buffer.getEnd() - directEnd < directEnd) {
+    if (unloggedEnd > 0 && buffer.getEnd() - unloggedEnd < unloggedEnd) {
       // Waiting for a deletion would save little.
       requestRewrite(Integer.MAX_VALUE);
     }
   }
 
-  /** Returns whether a direct append would go to the file. Otherwise it is logged. */
-  boolean acceptsDirectAppend() {
+  /** Returns whether an unlogged append would go to the file. Otherwise it is logged. */
+  boolean acceptsUnloggedAppend() {
     return buffer.getStart() <= content.fileLength
-        && content.recordedLength - content.fileLength <= MAX_LOGGED_BYTES_BEFORE_DIRECT_APPEND;
+        && content.recordedLength - content.fileLength <= MAX_LOGGED_BYTES_BEFORE_UNLOGGED_APPEND;
   }
 
-  void append(ByteBuf data, int index, int byteCount, boolean direct) {
+  void append(ByteBuf data, int index, int byteCount, boolean unlogged) {
     int offset = buffer.getEnd();
     int end = offset + byteCount;
-    if (direct && acceptsDirectAppend()) {
+    if (unlogged && acceptsUnloggedAppend()) {
       buffer.appendRetained(data, index, byteCount);
-      directEnd = end;
+      unloggedEnd = end;
     } else {
       buffer.appendCopy(data, index, byteCount);
       requestedLength = end;
@@ -186,10 +188,10 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
     return waiter.future;
   }
 
-  /** Logs the requested bytes once the file has every whole chunk of direct bytes among them. */
+  /** Logs the requested bytes once the file has every whole chunk of unlogged bytes among them. */
   private void recordRequestedBytes() {
     if (requestedLength > content.recordedLength
-        && roundDownToChunk(Math.min(directEnd, requestedLength)) <= content.recordedLength) {
+        && roundDownToChunk(Math.min(unloggedEnd, requestedLength)) <= content.recordedLength) {
       RetainedRange range = buffer.retainRange(content.recordedLength, requestedLength);
       for (ByteBuf slice : range.getSlices()) {
         log.appendData(
@@ -266,8 +268,8 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
   }
 
   void expediteWrites() {
-    if (getDirectBytes() > 0) {
-      urgentEnd = directEnd;
+    if (getUnloggedBytes() > 0) {
+      urgentEnd = unloggedEnd;
       updateState();
     }
   }
@@ -281,7 +283,7 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
   }
 
   void markAsRepair() {
-    directClass = WorkClass.REPAIR;
+    unloggedClass = WorkClass.REPAIR;
   }
 
   /**
@@ -300,8 +302,8 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
   }
 
   /** Returns the number of bytes that only a file write can make durable. */
-  public int getDirectBytes() {
-    return retired ? 0 : Math.max(0, roundDownToChunk(directEnd) - content.recordedLength);
+  public int getUnloggedBytes() {
+    return retired ? 0 : Math.max(0, roundDownToChunk(unloggedEnd) - content.recordedLength);
   }
 
   public int getCachedBytes() {
@@ -337,10 +339,10 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
     if (writing || retired || suspended) {
       return null;
     }
-    if (getDirectBytes() > 0) {
+    if (getUnloggedBytes() > 0) {
       return roundDownToChunk(urgentEnd) > content.recordedLength
           ? WorkClass.RECOVERY
-          : directClass;
+          : unloggedClass;
     }
     boolean due =
         roundDownToChunk(Math.min(rewriteEnd, buffer.getEnd())) > content.fileLength
@@ -385,11 +387,11 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
    */
   public void updateState() {
     int chunkEnd = roundDownToChunk(buffer.getEnd());
-    int directBytes = chunkEnd > content.recordedLength ? chunkEnd - content.recordedLength : 0;
+    int unloggedBytes = chunkEnd > content.recordedLength ? chunkEnd - content.recordedLength : 0;
     chargeBytes(
-        chunkEnd - content.fileLength - directBytes,
-        suspended ? 0 : directBytes, // They must not hold up the volume's other streams.
-        Math.max(0, chunkEnd - buffer.getStart() - directBytes));
+        chunkEnd - content.fileLength - unloggedBytes,
+        suspended ? 0 : unloggedBytes, // They must not hold up the volume's other streams.
+        Math.max(0, chunkEnd - buffer.getStart() - unloggedBytes));
     WorkClass workClass = getPendingWork();
     if (workClass != null) {
       replica.getPartition().getWriteQueue().add(this, workClass);
@@ -398,12 +400,12 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
     }
   }
 
-  private void chargeBytes(int loggedBytes, int directBytes, int cachedBytes) {
+  private void chargeBytes(int loggedBytes, int unloggedBytes, int cachedBytes) {
     int loggedDelta = loggedBytes - chargedLoggedBytes;
     unfinalized.addBytes(loggedDelta, cachedBytes - chargedCachedBytes);
-    replica.getPartition().addUnwrittenBytes(loggedDelta, directBytes - chargedDirectBytes);
+    replica.getPartition().addUnwrittenBytes(loggedDelta, unloggedBytes - chargedUnloggedBytes);
     chargedLoggedBytes = loggedBytes;
-    chargedDirectBytes = directBytes;
+    chargedUnloggedBytes = unloggedBytes;
     chargedCachedBytes = cachedBytes;
   }
 
@@ -466,7 +468,7 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
             fileLength,
             Arrays.copyOfRange(pendingChecksums, Math.max(0, count - addedCount), count));
     log.releaseExtents(content.extents, fileLength);
-    if (directEnd > buffer.getStart() || unfinalized.isCacheNearlyFull()) {
+    if (unloggedEnd > buffer.getStart() || unfinalized.isCacheNearlyFull()) {
       // Otherwise the bytes stay, for followers and recovery copies.
       buffer.discardBefore(fileLength);
     }

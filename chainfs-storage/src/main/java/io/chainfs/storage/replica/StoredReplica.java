@@ -236,7 +236,8 @@ public final class StoredReplica implements Replica {
   }
 
   @Override
-  public void append(ByteBuf data, int index, int length, boolean direct) throws ChainFsException {
+  public void append(ByteBuf data, int index, int length, boolean unlogged)
+      throws ChainFsException {
     requireIntact();
     if (writer == null || isSealed()) {
       throw createError(ErrorCode.INVALID_ARGUMENT, "is sealed");
@@ -245,7 +246,7 @@ public final class StoredReplica implements Replica {
       throw createError(ErrorCode.LIMIT_EXCEEDED, "would exceed length=" + Limits.MAX_BLOCK_BYTES);
     }
     owner.admitAppend(writer, partition, length);
-    writer.append(data, index, length, direct);
+    writer.append(data, index, length, unlogged);
   }
 
   @Override
@@ -263,12 +264,13 @@ public final class StoredReplica implements Replica {
   }
 
   @Override
-  public boolean isSaturated(boolean direct) {
+  public boolean isSaturated(boolean unlogged) {
     if (writer == null) {
       return false;
     }
-    // Logged appends that follow direct ones wait for the file too.
-    boolean needsFile = (direct && writer.acceptsDirectAppend()) || writer.getDirectBytes() > 0;
+    // Logged appends that follow unlogged ones wait for the file too.
+    boolean needsFile =
+        (unlogged && writer.acceptsUnloggedAppend()) || writer.getUnloggedBytes() > 0;
     return partition.isSaturated(needsFile) || (!needsFile && owner.isLogSaturated());
   }
 

@@ -7,16 +7,16 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
-/** One shard's part of a volume: its replicas, its budget for direct appends, and its work. */
+/** One shard's part of a volume: its replicas, its budget for unlogged appends, and its work. */
 public final class VolumePartition {
   private final Volume volume;
   private final FileWriteQueue writeQueue;
   private final FileDeletionQueue deletionQueue;
   private final SaturationSignal signal;
-  private final BooleanSupplier directBudget;
+  private final BooleanSupplier unloggedBudget;
   private final BooleanSupplier logBudget;
   private final NavigableMap<Long, StoredReplica> replicas = new TreeMap<>();
-  private long directBytes;
+  private long unloggedBytes;
   private long finalizedBytes;
 
   public VolumePartition(
@@ -25,13 +25,13 @@ public final class VolumePartition {
       FileDeletionQueue deletionQueue,
       BooleanSupplier logOverLimit,
       SaturationSignal signal,
-      long maxDirectBytes) {
+      long maxUnloggedBytes) {
     this.volume = volume;
     this.writeQueue = writeQueue;
     this.deletionQueue = deletionQueue;
     this.signal = signal;
     // A volume that refuses appends must not make their streams wait instead.
-    directBudget = () -> directBytes >= maxDirectBytes && acceptsBytes(1);
+    unloggedBudget = () -> unloggedBytes >= maxUnloggedBytes && acceptsBytes(1);
     logBudget = () -> logOverLimit.getAsBoolean() && writeQueue.hasRewrites() && acceptsBytes(1);
   }
 
@@ -63,20 +63,20 @@ public final class VolumePartition {
         : volume.createNoSpaceError();
   }
 
-  boolean isSaturated(boolean direct) {
-    return signal.isSaturated(direct ? directBudget : logBudget);
+  boolean isSaturated(boolean unlogged) {
+    return signal.isSaturated(unlogged ? unloggedBudget : logBudget);
   }
 
-  void addUnwrittenBytes(int loggedDelta, int directDelta) {
-    volume.addUnwrittenBytes((long) loggedDelta + directDelta);
-    directBytes += directDelta;
-    if (directDelta < 0) {
+  void addUnwrittenBytes(int loggedDelta, int unloggedDelta) {
+    volume.addUnwrittenBytes((long) loggedDelta + unloggedDelta);
+    unloggedBytes += unloggedDelta;
+    if (unloggedDelta < 0) {
       signal.checkBudgets();
     }
   }
 
-  public long getDirectBytes() {
-    return directBytes;
+  public long getUnloggedBytes() {
+    return unloggedBytes;
   }
 
   void addFinalizedBytes(long delta) {

@@ -98,8 +98,8 @@ final class PartitionSet {
     }
   }
 
-  long getDirectBytes() {
-    return sumPartitions(VolumePartition::getDirectBytes);
+  long getUnloggedBytes() {
+    return sumPartitions(VolumePartition::getUnloggedBytes);
   }
 
   /** Sets the space, replica and disk fields. The log's sync latency must be set already. */
@@ -166,13 +166,14 @@ final class PartitionSet {
             });
   }
 
-  /** A replica without a file needs no data disk, unless it has direct appends. */
+  /** A replica without a file needs no data disk, unless it has unlogged appends. */
   private void onVolumeFailed(VolumePartition partition, ChainFsException cause) {
     if (!running) {
       return;
     }
     for (ReplicaWriter writer : listWriters(partition)) {
-      if (!index.tryMoveReplica(writer, 0) && (!writer.canMove() || writer.getDirectBytes() > 0)) {
+      if (!index.tryMoveReplica(writer, 0)
+          && (!writer.canMove() || writer.getUnloggedBytes() > 0)) {
         writer.getReplica().markUnavailable(cause.toResponse().getMessage());
       }
     }

@@ -161,7 +161,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     metrics.addGauge("chainfs.storage.cached.bytes", unfinalized::getCachedBytes);
     metrics.addGauge("chainfs.storage.journal.live.bytes", unfinalized::getLoggedBytes);
     metrics.addGauge("chainfs.storage.journal.size.bytes", log.getSegments()::getAllocatedBytes);
-    metrics.addGauge("chainfs.storage.buffered.bytes", partitions::getDirectBytes);
+    metrics.addGauge("chainfs.storage.buffered.bytes", partitions::getUnloggedBytes);
   }
 
   ReplicaLifecycle getLifecycle() {

@@ -19,7 +19,7 @@ class FileWriteQueueTest {
   void expeditedAppendOvertakesBulkWrites() throws ChainFsException {
     queueBulkWrites();
     Replica copy = fixture.store.createReplica(PRIORITY_REPLICA_ID, PRIORITY_REPLICA_ID, 1);
-    StoreFixture.appendContent(copy, REPLICA_BYTES, /* direct= */ true);
+    StoreFixture.appendContent(copy, REPLICA_BYTES, /* unlogged= */ true);
     copy.expediteWrites();
     fixture.simulation.await(copy.sync());
     assertThat(countDurableBulkReplicas()).as("only the two running writes").isLessThanOrEqualTo(2);
@@ -30,7 +30,7 @@ class FileWriteQueueTest {
     fixture.getDataDisk().setAddedLatency(DISK_LATENCY);
     for (int replicaId = 1; replicaId <= BULK_REPLICA_COUNT; replicaId++) {
       Replica replica = fixture.store.createReplica(replicaId, replicaId, 1);
-      StoreFixture.appendContent(replica, REPLICA_BYTES, /* direct= */ true);
+      StoreFixture.appendContent(replica, REPLICA_BYTES, /* unlogged= */ true);
     }
   }
 

@@ -79,8 +79,8 @@ class ReplicaStoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void powerLossKeepsFirstFlushStampAndSeal(boolean direct) throws Exception {
-    fixture.createReplica(1, 50_000, direct);
+  void powerLossKeepsFirstFlushStampAndSeal(boolean unlogged) throws Exception {
+    fixture.createReplica(1, 50_000, unlogged);
     fixture.restartAfterPowerLoss();
     fixture.assertIntact(1, 50_000);
 
@@ -110,7 +110,7 @@ class ReplicaStoreTest {
     }
     assertThat(fixture.getFileName(1)).endsWith(".sealed");
     assertThat(fixture.getCount("chainfs.storage.journal.written.bytes"))
-        .as("direct bytes bypass the log")
+        .as("unlogged bytes bypass the log")
         .isLessThan(128 << 10);
   }
 

@@ -120,9 +120,9 @@ public final class StoreFixture implements ReplicaStore.Listener {
   }
 
   /** Creates a replica whose block ID equals its replica ID, and syncs {@code length} bytes. */
-  Replica createReplica(long replicaId, int length, boolean direct) throws ChainFsException {
+  Replica createReplica(long replicaId, int length, boolean unlogged) throws ChainFsException {
     Replica replica = getStore(replicaId).createReplica(replicaId, replicaId, 1);
-    appendDurably(replica, length, direct);
+    appendDurably(replica, length, unlogged);
     return replica;
   }
 
@@ -134,8 +134,8 @@ public final class StoreFixture implements ReplicaStore.Listener {
     return replica;
   }
 
-  void appendDurably(Replica replica, int length, boolean direct) throws ChainFsException {
-    appendContent(replica, length, direct);
+  void appendDurably(Replica replica, int length, boolean unlogged) throws ChainFsException {
+    appendContent(replica, length, unlogged);
     simulation.await(replica.sync());
   }
 
@@ -211,11 +211,11 @@ public final class StoreFixture implements ReplicaStore.Listener {
     }
   }
 
-  static void appendContent(Replica replica, int length, boolean direct) throws ChainFsException {
+  static void appendContent(Replica replica, int length, boolean unlogged) throws ChainFsException {
     int index = 3;
     ByteBuf data = createContent(replica.getBlockId(), replica.getLength() - index, index + length);
     try {
-      replica.append(data, index, length, direct);
+      replica.append(data, index, length, unlogged);
     } finally {
       data.release();
     }

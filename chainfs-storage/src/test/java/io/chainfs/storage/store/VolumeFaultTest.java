@@ -169,7 +169,7 @@ class VolumeFaultTest {
   }
 
   @Test
-  void directAppendWithoutInodeFailsInsteadOfStalling() throws Exception {
+  void unloggedAppendWithoutInodeFailsInsteadOfStalling() throws Exception {
     Replica replica = fixture.createReplica(1, 0, true);
     fixture.dataDisks.forEach(disk -> disk.setMaxFileCount(1));
     StoreFixture.appendContent(replica, 9000, true);

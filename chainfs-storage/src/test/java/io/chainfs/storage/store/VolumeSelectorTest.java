@@ -29,7 +29,7 @@ class VolumeSelectorTest {
   private int countNewReplicasOnFirstDisk() throws ChainFsException {
     int initialCount = StoreFixture.listReplicaFiles(fixture.getDataDisk()).size();
     for (int count = 0; count < 40; count++) {
-      fixture.createReplica(nextReplicaId++, 8192, /* direct= */ true);
+      fixture.createReplica(nextReplicaId++, 8192, /* unlogged= */ true);
     }
     return StoreFixture.listReplicaFiles(fixture.getDataDisk()).size() - initialCount;
   }

@@ -3,7 +3,7 @@ package io.chainfs.bench.chaos.workload;
 import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Streams files, with occasional flushes that mix the direct and the journaled write path. */
+/** Streams files, with occasional flushes that mix unlogged and logged appends. */
 final class BulkWriter {
   private static final double FLUSH_PROBABILITY = 0.03;
   private static final double CRASH_PROBABILITY = 0.3;

@@ -20,7 +20,6 @@ import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.client.internal.write.WriteSession;
 import io.chainfs.config.Settings;
-import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
@@ -35,7 +34,6 @@ import io.chainfs.protocol.message.DiscardRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.LocatedBlock;
-import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.PublishRequest;
 import io.chainfs.protocol.message.PurgeTrashRequest;
@@ -73,7 +71,6 @@ public final class AsyncClient {
   private final EventLoop loop;
   private final PinnedNetwork network;
   private final RpcClient rpc;
-  private final RpcClient unpinnedRpc;
   private final MetadataChannel metadata;
   private final Duration metadataTimeout;
   private final WriteSession writeSession;
@@ -88,7 +85,6 @@ public final class AsyncClient {
     this.network = network;
     loop = network.getEventLoop();
     rpc = new RpcClient(network);
-    unpinnedRpc = new RpcClient(network.getUnpinnedNetwork());
     metadata = new MetadataChannel(network, rpc);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
     writeSession = new WriteSession(network, metadata, settings, writeResources);
@@ -290,12 +286,6 @@ public final class AsyncClient {
     return metadata.mutate(method, requestFactory, metadataTimeout);
   }
 
-  /** Asks the member at {@code address}, even one that has no metadata yet. */
-  public CompletableFuture<MemberStatus> getMemberStatus(String address, Duration timeout) {
-    return unpinnedRpc.call(
-        address, GroupMethods.GET_MEMBER_STATUS, Empty.getDefaultInstance(), timeout);
-  }
-
   /** Confines {@code otherNetwork} to this client's cluster and the members that it knows. */
   public PinnedNetwork confineNetwork(Network otherNetwork) {
     return network.createSibling(otherNetwork, metadata.listMemberAddresses());
@@ -315,7 +305,6 @@ public final class AsyncClient {
     readSession.close();
     metadata.close();
     rpc.close();
-    unpinnedRpc.close();
   }
 
   /** Repeating {@code RecoverLease} instead could preempt the next writer. */
