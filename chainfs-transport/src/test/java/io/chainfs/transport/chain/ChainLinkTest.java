@@ -70,12 +70,15 @@ class ChainLinkTest {
 
   @Test
   void ownPauseIsNotThePeersSilence() {
+    // The answer ends any quiet period from before the pause.
+    link.sendPing();
+    simulation.runFor(Duration.ofMillis(1));
     link.sendPing();
     head.pause();
     writer.pause();
     simulation.runFor(Duration.ofSeconds(20));
     writer.resume();
-    simulation.schedule(Duration.ofMillis(2), head::resume);
+    simulation.schedule(Duration.ofMillis(10), head::resume);
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(silenceChanges).isEmpty();
