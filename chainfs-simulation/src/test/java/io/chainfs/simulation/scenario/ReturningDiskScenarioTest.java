@@ -1,6 +1,7 @@
 package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.simulation.cluster.ClusterOptions;
@@ -48,6 +49,25 @@ class ReturningDiskScenarioTest extends Scenario {
     listDisks(diskIndex).forEach(disk -> disk.setReadsFailed(false));
     file.writeAndFlush(1000);
     file.closeAndVerify();
+  }
+
+  @Test
+  void memberWithAnUnavailableReplicaFencesADeletionWhenBothOthersAreLost() {
+    StorageHost survivor = hosts.get(0);
+    restartHosts();
+    hosts.stream().skip(1).forEach(StorageHost::crash);
+    survivor.getJournalDisk().setReadsFailed(true);
+    survivor.listReplicas().forEach(replica -> replica.read(0, (int) replica.getLength()));
+    simulation.runFor(OUTAGE_DURATION);
+    assertThat(file.locateChain()).hasSize(2).doesNotContain(survivor);
+    var delete =
+        cluster.getDefaultClient().getClient().delete(file.getPath(), /* recursive= */ false);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    survivor.getJournalDisk().setReadsFailed(false);
+
+    simulation.await(delete);
+    assertThatThrownBy(() -> file.writeAndFlush(1)).hasMessageContaining("lease lost");
   }
 
   @Test

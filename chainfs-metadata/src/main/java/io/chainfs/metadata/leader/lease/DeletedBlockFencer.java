@@ -52,15 +52,19 @@ public final class DeletedBlockFencer {
     Map<Long, NodeDeletions> deletionsByStorageId = new LinkedHashMap<>();
     for (BlockRecord block : blocks) {
       for (ReplicaRecord replica : block.getReplicasList()) {
+        boolean valid = replica.getState() == ReplicaState.REPLICA_VALID;
+        // A member that was invalidated after its commit may be the only one that still answers.
+        boolean committed = valid || replica.hasIntactSequences();
         // An operator has declared a removed node lost.
-        if (replica.getState() == ReplicaState.REPLICA_VALID
-            && runtime.getView().getNode(replica.getStorageId()) != null) {
+        if (committed && runtime.getView().getNode(replica.getStorageId()) != null) {
           NodeDeletions deletions =
               deletionsByStorageId.computeIfAbsent(
                   replica.getStorageId(), unused -> new NodeDeletions());
           deletions.request.addDeletedReplicaIds(replica.getReplicaId());
           deletions.blockIds.add(block.getBlockId());
-          unfencedBlockIds.add(block.getBlockId());
+          if (valid) {
+            unfencedBlockIds.add(block.getBlockId());
+          }
         }
       }
     }
