@@ -147,10 +147,7 @@ class MetadataServerTest {
     startGroup(3);
     fixture.createDirectory("/logged");
     Path survivor = directory.resolve("survivor");
-    copyDirectory(
-        fixture.getDirectory(fixture.awaitLeader()),
-        survivor,
-        path -> !path.endsWith("replacement.tmp"));
+    copyDirectory(fixture.getDirectory(fixture.awaitLeader()), survivor, path -> true);
     stopServers();
 
     restoreGroup(survivor);
@@ -486,7 +483,8 @@ class MetadataServerTest {
       throws IOException {
     Files.copy(source, target);
     for (Path entry : DurableFiles.listDirectory(source)) {
-      if (filter.test(entry)) {
+      // A running member may rename its temporary file at any time.
+      if (filter.test(entry) && !entry.endsWith("replacement.tmp")) {
         copyDirectory(entry, target.resolve(entry.getFileName()), filter);
       }
     }
