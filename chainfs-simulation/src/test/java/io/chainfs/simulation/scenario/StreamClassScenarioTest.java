@@ -90,6 +90,24 @@ class StreamClassScenarioTest extends Scenario {
     log.closeAndVerify();
   }
 
+  @Test
+  void backlogFromOverloadDoesNotMakeALogBulk() {
+    log.writeAndFlush(300);
+    cluster.getStorageHosts().forEach(host -> host.getJournalDisk().setWriteBandwidth(1_500_000));
+    var bulkRequest =
+        interceptOnce(
+            frame ->
+                frame.getType() == FrameType.OPEN_STREAM
+                    && Frames.parseControlMessage(frame, OpenStream.parser()).getBulk(),
+            frame -> {});
+
+    simulation.await(log.startWrite(5 << 20));
+    log.writeAndFlush(300);
+
+    assertThat(bulkRequest).isNotDone();
+    log.closeAndVerify();
+  }
+
   private void flushRecords(ScenarioFile target, int recordCount) {
     for (int index = 0; index < recordCount; index++) {
       simulation.runUntil(target.startFlush(300)::isDone, MAX_FLUSH_LATENCY);

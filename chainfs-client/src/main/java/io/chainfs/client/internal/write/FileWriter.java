@@ -106,7 +106,7 @@ public final class FileWriter {
     }
     synchronized (buffer) {
       updateLength();
-      classifier.recordWrite(byteCount, length - durableLength + source.remaining());
+      classifier.recordWrite(length - durableLength, source.remaining());
       if (source.hasRemaining()) {
         // Only acks free the buffer.
         requestSync();
@@ -323,6 +323,10 @@ public final class FileWriter {
   private void onDurableLengthGrown(long newLength) {
     CompletableFuture<Void> signal;
     synchronized (buffer) {
+      classifier.recordAck(newLength - durableLength, length - durableLength);
+      if (classifier.isBulk() != blocks.getDemand().bulk) {
+        scheduleSubmit();
+      }
       durableLength = newLength;
       buffer.discardBefore(newLength);
       setWaiting(closing || durableLength < sendLength);

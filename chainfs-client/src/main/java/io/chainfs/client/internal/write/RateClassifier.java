@@ -3,16 +3,16 @@ package io.chainfs.client.internal.write;
 import io.chainfs.transport.EventLoop;
 
 /**
- * Tells a bulk stream from a log. A leaky bucket counts the bytes that are written far ahead of the
- * durable length, so a writer that waits for small flushes stays a log at any rate, and so does a
- * slow writer whose backlog grows in a stall.
+ * Tells a bulk stream from a log. A leaky bucket counts the bytes that are acked while many more
+ * wait. So a writer that waits for small flushes stays a log at any rate, and so does one whose
+ * backlog comes from a stall or from overload, where a file sync for each log would reduce goodput.
  */
 final class RateClassifier {
   private static final long MIN_BULK_BACKLOG_BYTES = 256 << 10;
-  private static final long BUCKET_BYTES = 4 << 20;
+  private static final long BUCKET_BYTES = 3 << 20;
 
-  /** The bucket leaks 250 kB/s, and is emptied by eight flushes of a small backlog. */
-  private static final long LEAK_NANOS_PER_BYTE = 4000;
+  /** The bucket leaks 2 MB/s, and is emptied by eight flushes of a small backlog. */
+  private static final long LEAK_NANOS_PER_BYTE = 500;
 
   private static final long LEAK_BYTES_PER_FLUSH = BUCKET_BYTES / 8;
 
@@ -21,6 +21,9 @@ final class RateClassifier {
   private boolean flushed;
   private long levelBytes;
   private long leakTimeNanos;
+
+  /** The part of the last write for which the buffer had no space. */
+  private long unbufferedBytes;
 
   RateClassifier(EventLoop loop) {
     this.loop = loop;
@@ -35,16 +38,22 @@ final class RateClassifier {
     return flushed;
   }
 
-  void recordWrite(int byteCount, long backlogBytes) {
-    if (backlogBytes < MIN_BULK_BACKLOG_BYTES) {
+  void recordWrite(long unackedBytes, long remainingBytes) {
+    unbufferedBytes = remainingBytes;
+    bulk |= !flushed && unackedBytes + remainingBytes >= WriteBuffer.MAX_SEGMENT_BYTES;
+  }
+
+  /** {@code unackedBytes} includes the {@code byteCount} bytes that have become durable. */
+  void recordAck(long byteCount, long unackedBytes) {
+    if (!flushed || unackedBytes + unbufferedBytes < MIN_BULK_BACKLOG_BYTES) {
       return;
     }
     long nowNanos = loop.nanoTime();
     long remainingBytes =
         Math.max(0, levelBytes - (nowNanos - leakTimeNanos) / LEAK_NANOS_PER_BYTE);
     leakTimeNanos = nowNanos;
-    levelBytes = flushed ? Math.min(BUCKET_BYTES, remainingBytes + byteCount) : 0;
-    bulk |= flushed ? levelBytes == BUCKET_BYTES : backlogBytes >= WriteBuffer.MAX_SEGMENT_BYTES;
+    levelBytes = Math.min(BUCKET_BYTES, remainingBytes + byteCount);
+    bulk |= levelBytes == BUCKET_BYTES;
   }
 
   void recordFlush(long backlogBytes) {
