@@ -23,6 +23,9 @@ final class CreditBudget {
   /** No delay is shorter than this multiple of the base latency, which would idle the chain. */
   private static final int BASE_LATENCY_FACTOR = 2;
 
+  /** Below 2, so that one client's backlog does not double the latency of the others. */
+  private static final double CLIENT_LATENCY_FACTOR = 1.75;
+
   /**
    * Heads that share a bottleneck would keep any ratio of their rates. An addition that grows with
    * the number of backlogged clients makes them converge to similar rates per client.
@@ -79,7 +82,7 @@ final class CreditBudget {
 
   /** Returns the expected time in which a full budget is served. */
   long getDelayNanos() {
-    return computeDelayNanos(policy.totalDelay());
+    return computeDelayNanos(policy.totalDelay(), BASE_LATENCY_FACTOR);
   }
 
   /** Without a backlog, the rate shows the demand and not the capacity. */
@@ -135,7 +138,10 @@ final class CreditBudget {
             totalBytes,
             bytesPerNano * getDelayNanos()
                 + ADDED_BYTES_PER_SQUARE_ROOT * Math.sqrt(backloggedClientCount));
-    clientBytes = adjustBytes(clientBytes, bytesPerNano * computeDelayNanos(policy.clientDelay()));
+    clientBytes =
+        adjustBytes(
+            clientBytes,
+            bytesPerNano * computeDelayNanos(policy.clientDelay(), CLIENT_LATENCY_FACTOR));
     startNanos = changeNanos;
     ackedBytes = 0;
     unackedByteNanos = 0;
@@ -148,8 +154,8 @@ final class CreditBudget {
     return clampBytes(Math.max(smoothedBytes, alwaysBacklogged ? 0 : policy.initialBytes()));
   }
 
-  private long computeDelayNanos(Duration delay) {
-    return Math.max(delay.toNanos(), BASE_LATENCY_FACTOR * baseLatencyNanos);
+  private long computeDelayNanos(Duration delay, double latencyFactor) {
+    return Math.max(delay.toNanos(), (long) (latencyFactor * baseLatencyNanos));
   }
 
   private long clampBytes(long byteCount) {
