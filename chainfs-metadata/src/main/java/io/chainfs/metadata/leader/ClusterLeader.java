@@ -66,7 +66,9 @@ final class ClusterLeader implements Leader {
     NodeSelector selector = new NodeSelector(runtime.getRandom(), registry);
     LinkGraph graph = new LinkGraph(runtime, registry, liveness);
     planner = new ChainPlanner(runtime, registry, liveness, graph, selector, settings);
-    suspicions = new SuspicionCheck(runtime, registry, liveness);
+    suspicions =
+        new SuspicionCheck(
+            runtime, registry, liveness, settings.get(LeaderSettings.SLOW_NODE_FLOOR));
     recoveryContext =
         new RecoveryContext(
             runtime, registry, liveness, nodeClient, planner, new PeerProber(runtime, registry));

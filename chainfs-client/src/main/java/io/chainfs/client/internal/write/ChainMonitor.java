@@ -101,8 +101,8 @@ final class ChainMonitor {
     if (fault != null || earlyNanos >= finalNanos) {
       return fault;
     }
-    // The leader's probe tells silence from overload.
-    long timeoutNanos = earlyNanos + (silentMemberIndex >= 0 ? 0 : overloadNanos);
+    // The leader's probe tells silence from the overload of one member.
+    long timeoutNanos = earlyNanos + computeOverloadNanos(queueNanos, /* silent= */ false);
     fault = findCause(timeoutNanos, silentMemberIndex, copying, diskNanos, queueNanos);
     return fault == null ? null : fault.toEarly(getWaitNanos());
   }

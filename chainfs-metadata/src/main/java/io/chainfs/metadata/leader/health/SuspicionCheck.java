@@ -33,9 +33,15 @@ public final class SuspicionCheck {
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
+
+  /** No shorter delay counts against a node. */
+  private final long floorNanos;
+
   private final Map<Node, Probe> latestProbes = new HashMap<>();
 
-  public SuspicionCheck(LeaderRuntime runtime, NodeRegistry registry, LivenessMonitor liveness) {
+  public SuspicionCheck(
+      LeaderRuntime runtime, NodeRegistry registry, LivenessMonitor liveness, Duration floor) {
+    floorNanos = floor.toNanos();
     this.runtime = runtime;
     this.registry = registry;
     this.liveness = liveness;
@@ -46,17 +52,24 @@ public final class SuspicionCheck {
   public CompletableFuture<Optional<AllocatePipelineRequest>> checkRequest(
       AllocatePipelineRequest request) {
     if (request.getEarly().getStorageIdsCount() == 0) {
-      return CompletableFuture.completedFuture(Optional.of(request));
+      boolean belowFloor =
+          request.hasEarly() && request.getEarly().getWaitMicros() < floorNanos / 1000;
+      return CompletableFuture.completedFuture(
+          belowFloor ? declineRequest() : Optional.of(request));
     }
     return listSilentMembers(request.getEarly())
         .thenApply(
             silentIds -> {
               if (silentIds.isEmpty() || silentIds.size() == Limits.REPLICA_COUNT) {
-                runtime.countEvent(LeaderEvent.SUSPICION_DECLINED);
-                return Optional.empty();
+                return declineRequest();
               }
               return Optional.of(replaceSuspects(request, silentIds));
             });
+  }
+
+  private Optional<AllocatePipelineRequest> declineRequest() {
+    runtime.countEvent(LeaderEvent.SUSPICION_DECLINED);
+    return Optional.empty();
   }
 
   /** The members behind the suspect get longer, because nothing else indicts them. */
@@ -107,7 +120,8 @@ public final class SuspicionCheck {
     CompletableFuture<Boolean> answered = probe.answered.copy();
     if (!answered.isDone()) {
       runtime.schedule(
-          Duration.ofNanos(Math.max(0, probe.startNanos + timeoutNanos - getNanos())),
+          Duration.ofNanos(
+              Math.max(0, probe.startNanos + Math.max(floorNanos, timeoutNanos) - getNanos())),
           () -> answered.complete(false));
     }
     return answered;
