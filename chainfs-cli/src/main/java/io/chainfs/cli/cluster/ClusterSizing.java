@@ -169,9 +169,15 @@ record ClusterSizing(NodeSizing metadata, NodeSizing storage) {
             JOURNAL_SIZE.defaultValue());
     long heapBytes = clampToMebibytes(allocatableBytes / 2, 32 * MIB, 1024 * MIB);
     long bufferBytes = clampToMebibytes(allocatableBytes / 16, 2 * MIB, BUFFER_SIZE.defaultValue());
+    // A full cache starts rewrites, which double the writes of the one disk. Small nodes need all
+    // of
+    // their memory to hold their logs until those roll. See journal/large-local-cluster.md.
+    long unusedBytes = allocatableBytes - heapBytes;
     long cacheBytes =
         clampToMebibytes(
-            (allocatableBytes - heapBytes) / 3, 4 * MIB, StoreSettings.CACHE_SIZE.defaultValue());
+            oversubscribed ? unusedBytes - bufferBytes : unusedBytes / 3,
+            4 * MIB,
+            StoreSettings.CACHE_SIZE.defaultValue());
     long maxJournalBytes =
         clampToMebibytes(
             host.diskBytes() / 4 * 3 / spec.storageNodeCount(),

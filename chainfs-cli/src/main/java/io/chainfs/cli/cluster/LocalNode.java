@@ -223,7 +223,8 @@ public final class LocalNode {
     // In its own session, the node does not receive the terminal's SIGINT or SIGHUP.
     command.add("setsid");
     if (lowPriority) {
-      command.addAll(List.of("nice", "-n", LOW_PRIORITY_NICENESS));
+      // A batch thread preempts no other when it wakes up, which saves context switches.
+      command.addAll(List.of("chrt", "--batch", "0", "nice", "-n", LOW_PRIORITY_NICENESS));
     }
     command.add(JAVA_COMMAND);
     command.addAll(COMMON_JVM_OPTIONS);
