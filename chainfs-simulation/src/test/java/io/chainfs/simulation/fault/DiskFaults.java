@@ -34,8 +34,14 @@ final class DiskFaults {
   private final History history;
   private final Map<StorageHost, Image> images = new HashMap<>();
 
+  private final List<Image> allImages = new ArrayList<>();
+
+  /** Images whose later writes were discarded before metadata had recorded any of them. */
+  private final List<Image> unrecordedImages = new ArrayList<>();
+
   /** The disks of a host, and an upper bound of their journal's sequence number. */
-  private record Image(List<SimulatedDisk.Snapshot> snapshots, long storageId, long sequence) {}
+  private record Image(
+      StorageHost host, List<SimulatedDisk.Snapshot> snapshots, long storageId, long sequence) {}
 
   DiskFaults(
       SimulatedCluster cluster,
@@ -148,6 +154,9 @@ final class DiskFaults {
     StorageHost host = chooseDamagedHost(injection);
     stopHost(injection, host);
     for (SimulatedDisk disk : sampler.chooseSubset(host.getDisks(), 0.7)) {
+      if (disk.equals(host.getJournalDisk())) {
+        markUnrecordedImages(host);
+      }
       disk.wipe();
       disk.declareReplaced();
     }
@@ -226,9 +235,11 @@ final class DiskFaults {
       images.put(
           host,
           new Image(
+              host,
               host.takeSnapshot(),
               host.getStore().getStorageId(),
               host.getStore().getDurableSequence() + 1));
+      allImages.add(images.get(host));
     }
     return Optional.ofNullable(images.get(host));
   }
@@ -238,11 +249,20 @@ final class DiskFaults {
       int index = sampler.chooseInt(0, host.getDisks().size() - 1);
       host.crash();
       host.getDisks().get(index).rollBack(image.snapshots().get(index));
-    } else if (budget.allowsUnrecordedLoss() || isBelowRecordedSequence(image)) {
+    } else if (budget.allowsUnrecordedLoss()
+        || (isBelowRecordedSequence(image) && !unrecordedImages.contains(image))) {
+      markUnrecordedImages(host);
       host.rollBack(image.snapshots());
     }
     allowWipe(host);
     supervisor.startHost(host);
+  }
+
+  /** The sequence numbers of the next journal say nothing about the writes of this one. */
+  private void markUnrecordedImages(StorageHost host) {
+    allImages.stream()
+        .filter(image -> image.host().equals(host) && !isBelowRecordedSequence(image))
+        .forEach(unrecordedImages::add);
   }
 
   private boolean isBelowRecordedSequence(Image image) {
