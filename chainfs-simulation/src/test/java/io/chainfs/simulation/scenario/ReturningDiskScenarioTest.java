@@ -70,6 +70,30 @@ class ReturningDiskScenarioTest extends Scenario {
     assertThatThrownBy(() -> file.writeAndFlush(1)).hasMessageContaining("lease lost");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rolledBackMemberDecidesNoLengthWhileTheOthersAreBrieflyUnavailable(boolean recover) {
+    List<SimulatedDisk.Snapshot> snapshots = hosts.get(0).takeSnapshot();
+    file.writeAndFlush(100);
+    file.getClient().crash();
+    hosts.get(0).rollBack(snapshots);
+    restartHosts();
+    for (StorageHost host : hosts.subList(1, 3)) {
+      host.getJournalDisk().setReadsFailed(true);
+      host.listReplicas().forEach(replica -> replica.read(0, (int) replica.getLength()));
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(file.locateChain()).containsExactly(hosts.get(0));
+
+    simulation.schedule(
+        Duration.ofSeconds(3), () -> listDisks(0).forEach(disk -> disk.setReadsFailed(false)));
+    if (recover) {
+      simulation.await(file.startLeaseRecovery());
+    }
+
+    assertThat(file.verifyContent()).isEqualTo(FLUSHED_LENGTH + 100);
+  }
+
   @Test
   void replicasThatWereSealedBeforeTheirBlockReturn() {
     file.startClose();

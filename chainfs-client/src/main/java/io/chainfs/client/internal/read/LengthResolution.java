@@ -124,8 +124,9 @@ final class LengthResolution {
             || answer.getLength() >= longestRestartedAnswer.getLength())) {
       longestRestartedAnswer = answer;
     }
+    int memberCount = block.getReplicasCount() + block.getUnavailableMemberCount();
     if (longestRestartedAnswer != null
-        && (delayElapsed || query.getRestartedAnswerCount() == block.getReplicasCount())) {
+        && (delayElapsed || query.getRestartedAnswerCount() == memberCount)) {
       acceptLength(block, query.publishLength(longestRestartedAnswer, /* restartSettled= */ true));
     } else if (retries.hasElapsed(retryTimeout)) {
       result.completeExceptionally(

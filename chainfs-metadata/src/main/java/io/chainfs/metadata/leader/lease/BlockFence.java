@@ -66,6 +66,10 @@ final class BlockFence {
   private final Runnable answerListener;
   private final List<Member> members = new ArrayList<>();
 
+  // The members that cannot be asked, and when their number last grew.
+  private int unavailableCount;
+  private long unavailableSinceMillis;
+
   BlockFence(
       RecoveryContext context, BlockRecord block, long recoveryStamp, Runnable answerListener) {
     this.context = context;
@@ -81,10 +85,15 @@ final class BlockFence {
 
   /** Discards answers that are no longer usable, and calls the members that have not answered. */
   void fenceMembers() {
-    List<ReplicaRecord> currentReplicas =
-        Blocks.getValidReplicas(requireNonNull(runtime.getView().getBlock(block.getBlockId())));
+    BlockRecord current = requireNonNull(runtime.getView().getBlock(block.getBlockId()));
+    List<ReplicaRecord> currentReplicas = Blocks.getValidReplicas(current);
     members.removeIf(member -> !currentReplicas.contains(member.replica));
     long nowMillis = runtime.getTimeMillis();
+    int previousCount = unavailableCount;
+    unavailableCount = Blocks.countUnavailableMembers(current);
+    if (unavailableCount > previousCount) {
+      unavailableSinceMillis = nowMillis;
+    }
     for (ReplicaRecord replica : currentReplicas) {
       if (members.stream().noneMatch(member -> member.replica.equals(replica))) {
         members.add(new Member(context.registry().getNode(replica), replica, nowMillis));
@@ -122,6 +131,9 @@ final class BlockFence {
     long nowMillis = runtime.getTimeMillis();
     Stream<Member> awaited = streamUnanswered().filter(member -> !member.hasRefused());
     if (answers.stream().allMatch(FencedReplica::restarted)) {
+      if (unavailableCount > 0 && nowMillis - unavailableSinceMillis < ROLLBACK_WAIT_MILLIS) {
+        return false;
+      }
       // After a shared outage, the other members are likely to follow the first one that returns.
       long uptimeMillis =
           answers.stream().mapToLong(answer -> answer.node().getUptimeMillis()).max().orElseThrow();
@@ -140,12 +152,24 @@ final class BlockFence {
    */
   boolean hasReturnedMember(List<FencedReplica> decidingAnswers) {
     return decidingAnswers.stream().allMatch(FencedReplica::restarted)
-        && members.stream()
-            .filter(
-                member ->
-                    decidingAnswers.stream().noneMatch(answer -> answer.node().equals(member.node)))
-            .anyMatch(
-                member -> member.answer != null || (!member.serving && member.node.isReachable()));
+        && (hasRevalidatedMember()
+            || members.stream()
+                .filter(
+                    member ->
+                        decidingAnswers.stream()
+                            .noneMatch(answer -> answer.node().equals(member.node)))
+                .anyMatch(
+                    member ->
+                        member.answer != null || (!member.serving && member.node.isReachable())));
+  }
+
+  private boolean hasRevalidatedMember() {
+    BlockRecord current = runtime.getView().getBlock(block.getBlockId());
+    return current != null
+        && !members.stream()
+            .map(member -> member.replica)
+            .toList()
+            .containsAll(Blocks.getValidReplicas(current));
   }
 
   /** Returns the answers in chain order. */
@@ -185,6 +209,10 @@ final class BlockFence {
     if (members.isEmpty()) {
       return "blockId=%d has no valid replica: all members lost or damaged it"
           .formatted(block.getBlockId());
+    }
+    if (streamUnanswered().findAny().isEmpty()) {
+      return "blockId=%d waits for unavailableReplicaCount=%d"
+          .formatted(block.getBlockId(), unavailableCount);
     }
     return "blockId=%d needs an answer from %s"
         .formatted(

@@ -69,6 +69,15 @@ public final class Blocks {
         .toList();
   }
 
+  /** Counts the invalid members of an open block's pipeline whose disks are not known to be old. */
+  public static int countUnavailableMembers(BlockRecord block) {
+    int memberCount = 0;
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      memberCount += replica.getIntactSequences().getEnd() == Long.MAX_VALUE ? 1 : 0;
+    }
+    return block.getSealed() ? 0 : memberCount;
+  }
+
   /** Returns an open block without its pending pipeline and copy targets. */
   public static BlockRecord dropUncommittedReplicas(BlockRecord block) {
     int committedCount = block.getStamp() == 0 ? 0 : Limits.REPLICA_COUNT;

@@ -284,6 +284,7 @@ public final class NamespaceReader {
             .setSealed(block.getSealed())
             .setVisibleLength(block.getVisibleLength())
             .setRestartSettled(block.getRestartSettledStamp() == block.getStamp())
+            .setUnavailableMemberCount(Blocks.countUnavailableMembers(block))
             .setContinuable(block.getContinuable())
             .setContinuationStamp(block.getContinuationStamp())
             .setStamp(block.getStamp());
