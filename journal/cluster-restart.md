@@ -38,9 +38,33 @@ majority has waited that long.
 
 On the same loaded host, with TLS, the longest of 2,000 clients' calls then took 842 and 1,427 ms after a freeze, and 1,687 and 2,406 ms
 after a kill. One run before the changes had 4,979 ms after a kill. In the first run the fastest client waited about 550 ms, so the rest is
-probably the clients' handshakes with another member. No run on a quiet host compares the versions yet.
+probably the clients' handshakes with another member.
 
 ## Lease recovery
 
 A profile of the leader during 20 rounds of 2,000 recoveries showed no dominant cost in recovery itself: planning and finishing were each
 under 4% of its loop's samples. It was left unchanged.
+
+## On separate machines
+
+[OutageLoad.java](programs/OutageLoad.java) loads a running cluster; [sizing.md](../docs/sizing.md#2000-clients) has the machines and the final runs.
+These later changes were measured only together, and no record of their single effects exists.
+
+| Commit | Change |
+|---|---|
+| 444bcbd | A shorter start of each server |
+| acd0e8b | A restarted node registers, and its leader serves, before their warm-ups |
+| 12e9e00 | Clients' retries spread over 2 s instead of 1 s, and their ping timeout grows with every round of failed attempts |
+
+On 84c44ff the last writer resumed 10.6 and 8.9 s after a restart from SIGKILL. The first run wrote its audit log synchronously to
+standard error, which a systemd unit does not. The second ran under a profiler:
+
+| Seconds after the start | Event | Main cost |
+|---|---|---|
+| 3.3 | The leader serves | JVM start, TLS credentials, RocksDB's library, the log |
+| 5.0 | All nodes have registered | Three nodes waited about 1.5 s while the leader handled clients' handshakes |
+| 6.6 | First writer | 2,000 allocations in cold code, about 0.6 s of the serving loop |
+| 8.9 | Last writer | Handshakes and compilation saturate the nodes' two cores |
+
+Writers needed 2,009 recoveries in that run, and 6,983 in the first. **0.2.0 takes only 10.7 to 14.8 s under this driver**, which flushes
+10 times a second per writer. The reported 34 s was therefore not reproduced, and the measured gain is about 3 s.

@@ -50,3 +50,20 @@ With `-Dfiles=true` the clients write small files without pause. In one function
 three terms for one election, so the second guess was split votes behind slow syncs. Deferring a member's candidacy after it
 grants a pre-vote was tried with 100 ms directory syncs: 50 of 50 elections took one term both with and without it, so it was
 dropped. That mode has not been timed, and the cause of the 3 to 8 s, and of the one 2,182 ms above, is not established.
+
+## Handshakes, and a leader that refuses connections
+
+With TLS on separate machines, 0.2.0 does show long stalls: 3.1 to 4.6 s after a freeze ([sizing.md](../docs/sizing.md#2000-clients)). Its first calls
+return after 0.9 s, so the election is not the cause. Every client needs a handshake with another member. ea18aee spreads those over both.
+
+12e9e00 starts the election after a quarter of the timeout if the leader refuses connections. A majority must both miss heartbeats and be refused, so a
+paused leader or one cut link changes nothing; `LeadershipTest` checks that. A firewall that rejects a majority's connections for that long does cause an election.
+After a kill, the first calls returned after 0.42 to 0.48 s in four of six runs, and after 0.83 and 0.93 s in the others. 0.2.0 needed 0.82 to 0.89 s.
+The two slow elections were not diagnosed. One candidate is a snapshot, which runs on the thread that starts elections.
+
+| Further option | Outcome |
+|---|---|
+| Connect to the next member in the last 250 ms of a ping, and send the ping on time | [A patch](programs/relay-preconnect.patch) with a test. It was never timed, so it is not applied. |
+| A standing connection to a second member | Not built: it doubles the idle connections. |
+| X25519 without ML-KEM | Not built: it gives up post-quantum key exchange. The hybrid exchange is 22% of a member's handshake samples, and 36% of a client's. |
+| No certificate compression | Not built: 9% of a member's handshake samples. |

@@ -79,6 +79,28 @@ with the count, and was not split between the leader, the driver and the machine
 Wrong guess: that the first burst of rolls waits for a cold leader. In one local run under a profiler, it took 586 ms on a new cluster, and 627 ms for a second, new driver
 on the same cluster. Most of the excess is therefore in the driver's JVM.
 
+## What remains
+
+[sizing.md](../docs/sizing.md#2000-clients) has the runs on separate machines, where the goals are missed. The leader's serving loop is busy for under 300 ms in the
+second of a burst there. The reader shares its JVM and its tunnel with the 2,000 writers, and their shares of its latency were not separated.
+Small reads without a burst were slower than on 0.2.0 in all three pairs, by 13 to 30%, with a mostly idle leader. The cause was not found.
+
+One run each on the 32-core host, without TLS:
+
+| | 84c44ff | 0.2.0 |
+|---|---|---|
+| Slowest roll of each burst, ms | 1,163, 450, 354, 278, 284, 221 | 1,064, 626, 679, 589, 548, 577 |
+| Read p99, ms | 942, 112, 43, 30, 38, 29 | 464, 126, 67, 39, 37, 34 |
+| Lease recovery of 1; 200; 2,000 files, ms | 7; 43; 876 | 6; 38; 519 |
+| Creates; stats; reads per second, for 5 s | 3,301; 48,900; 33,200 | 2,983; 51,400; 37,500 |
+
+Wrong guess: that thread-local allocation buffers explain the first burst. When the driver's 2,000 threads start, Shenandoah logs buffers of 4 MiB, an allocation
+rate of 7 to 8 GB/s, and once a degenerated collection of 96 ms. But in three alternating runs on one cluster of separate machines, the first two bursts took
+708 and 1,155, 438 and 477, and 411 and 352 ms with `-XX:TLABSize=64k`, against 696 and 358, 532 and 569, and 329 and 348 ms without.
+
+In `bench metadata`, threads that have recovered their lease exit while the others are still timed. Exits are over a quarter of those threads' samples, so its
+figure for 2,000 files includes driver work. `OutageLoad` keeps its threads.
+
 ## Not built
 
 - **Appending on the Raft loop.** The append is 12% of the loop's time, mostly for the small entries outside bursts, and moving it adds a handoff.
