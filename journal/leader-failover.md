@@ -58,7 +58,7 @@ return after 0.9 s, so the election is not the cause. Every client needs a hands
 
 12e9e00 starts the election after a quarter of the timeout if the leader refuses connections. A majority must both miss heartbeats and be refused, so a
 paused leader or one cut link changes nothing; `LeadershipTest` checks that. A firewall that rejects a majority's connections for that long does cause an election.
-After a kill, the first calls returned after 0.42 to 0.48 s in four of six runs, and after 0.83 and 0.93 s in the others. 0.2.0 needed 0.82 to 0.89 s.
+After a kill, the first calls returned after 0.42 to 0.49 s in five of seven runs, and after 0.83 and 0.93 s in the others. 0.2.0 needed 0.82 to 0.89 s.
 The two slow elections were not diagnosed. One candidate is a snapshot, which runs on the thread that starts elections.
 
 | Further option | Outcome |
