@@ -47,7 +47,7 @@
     <errorprone.version>2.42.0</errorprone.version>
     <google-java-format.version>1.28.0</google-java-format.version>
     <!-- JVM options of Surefire and Failsafe. -->
-    <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+    <argLine>--enable-native-access=ALL-UNNAMED -Dsun.misc.unsafe.memory.access=allow</argLine>
     <!-- One test JVM per eight cores, because a test may run a cluster of ten processes. -->
     <forkCount>0.125C</forkCount>
     <!-- Lets -Dtest and -Dit.test name a class that only one module has. -->

@@ -84,6 +84,12 @@ class UpgradeIT {
     Process tar = new ProcessBuilder("tar", "-xzf", fixture, "-C", directory.toString()).start();
     String errorOutput = new String(tar.getErrorStream().readAllBytes(), UTF_8);
     assertThat(tar.waitFor()).as(errorOutput).isZero();
+    // The fixture's nodes were sized for a large host, but its data never fills their caches.
+    Path manifest = directory.resolve("cluster/cluster.json");
+    Files.writeString(
+        manifest,
+        Files.readString(manifest)
+            .replaceAll("\"memory_bytes\"[ :]+\\d+", "\"memory_bytes\":" + (384 << 20)));
     cluster =
         LocalCluster.prepare(
             directory.resolve("cluster"),
