@@ -29,6 +29,7 @@ import io.chainfs.metadata.leader.runtime.LeaderMetrics;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.protocol.ChainFsException;
@@ -48,6 +49,7 @@ final class ClusterLeader implements Leader {
   private final Duration leaseTimeout;
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
+  private final LivenessMonitor liveness;
   private final ChainPlanner planner;
   private final SuspicionCheck suspicions;
   private final RecoveryContext recoveryContext;
@@ -61,7 +63,7 @@ final class ClusterLeader implements Leader {
     runtime = new LeaderRuntime(context, metrics);
     registry = new NodeRegistry(runtime, runtime.getView().getNodes());
     // It is the first listener, so the others see a node's liveness after the change.
-    LivenessMonitor liveness = new LivenessMonitor(runtime, registry, settings);
+    liveness = new LivenessMonitor(runtime, registry, settings);
     NodeClient nodeClient = new NodeClient(runtime, registry, liveness::suspectNode);
     NodeSelector selector = new NodeSelector(runtime.getRandom(), registry);
     LinkGraph graph = new LinkGraph(runtime, registry, liveness);
@@ -179,6 +181,11 @@ final class ClusterLeader implements Leader {
     }
     if (block.getContinuationStamp() != 0) {
       runtime.countEvent(LeaderEvent.BLOCK_CONTINUED);
+      // Without a running probe, repair would count a suspected replica again at once.
+      block.getReplicasList().stream()
+          .filter(ReplicaRecord::getSuspected)
+          .map(registry::getNode)
+          .forEach(liveness::probeServingNode);
       replication.sealReplicas(block);
     }
     replication.checkBlock(block);

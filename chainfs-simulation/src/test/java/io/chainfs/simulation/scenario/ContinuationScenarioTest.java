@@ -72,6 +72,22 @@ class ContinuationScenarioTest extends Scenario {
   }
 
   @Test
+  void lostMemberIsReplacedAlthoughItsAllocationStartedNoProbe() {
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(NamespaceMethods.ALLOCATE_PIPELINE)) {
+            frame.replaceMessage(
+                frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE).toBuilder()
+                    .clearCause()
+                    .clearSuspectLinks()
+                    .build());
+          }
+        });
+
+    lostMemberDelaysNoFlushByACopyAndGetsItsReplacementAtOnce(0, /* frozen= */ true);
+  }
+
+  @Test
   void nextLeaderCopiesTheBlockWithoutTheRepairDelay() {
     interceptOnce(
         frame -> frame.getType() == FrameType.RESPONSE && isContinuationCommit(frame),
