@@ -103,3 +103,45 @@ One greedy client with 64 streams on 12 nodes, one run: the p99 of 60 other logs
   and its latency then doubled a greedy client's window for good.
 - That a refused admission means overload. A hundred logs that each wrote 20 KB once held their admissions unused, and a frozen
   member was then found after 1 s. Unused admissions may now fill only half of the budget.
+
+# An overloaded log stays a log
+
+## Problem
+
+Three changes had ended the collapse of 1,500 writers on one core. They were not measured apart.
+
+| Commit | Change | Reason |
+|---|---|---|
+| 883aa9c | The leader probes a suspect before an early chain change | Writers replaced healthy nodes |
+| be81912, 4848e7e | A loop without data accepts connections and answers probes | Both waited for a whole iteration of a saturated loop |
+| 28acaec | Compiler threads run at niceness 10 | The optimizing compiler took 42% of the saturated core |
+
+On 84c44ff that case stored 35 MB/s, with a least share of 0.69 and four rebuilds in 35 s. A second collapse appeared in the search
+for the core's peak, with 60 writers and growing records. Single runs on one 8-core machine, 5 s per step:
+
+| Offered, MB/s | 60 | 84 | 120 | 180 | 480 |
+|---|---|---|---|---|---|
+| 84c44ff: goodput, MB/s; least share | 49; 0.86 | 46; 0.74 | 26; 0.11 | 11; 0.00 | |
+| Class from the acked rate | 55; 0.94 | 56; 0.71 | 59; 0.78 | 51; 0.58 | 51; 0.56 |
+
+A log became a bulk stream after it had written 4 MiB at over 250 kB/s behind a backlog. Overload causes exactly that, so the logs left
+their admission queue one by one and needed a file sync each. The 1,500 writers stayed just below that rate, and the simulated ones had
+a buffer below the backlog threshold, so neither showed it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Classify by the bytes between two flushes | Not built: a blocked writer's next batch is as large as its backlog |
+| Count acked instead of written bytes; 4 MiB above 8 or 4 MB/s, or 3 MiB above 4 MB/s | The row above is for 8 MB/s. But a simulated write of 5 MiB, acked at 10 MB/s, stayed a log |
+| The same with 3 MiB above 2 MB/s | Kept. Overloaded logs whose share exceeds 2 MB/s still become bulk streams |
+
+Two smaller changes:
+
+- One client could queue twice the base latency, so the bound of 2× for the others held only by chance. The simulated disk case
+  failed with 14.4 against 13.9 ms. The factor is now 1.75.
+- An early suspicion of a silent member now also waits for the overload time if two members report overload. The four rebuilds
+  were probably probes that waited for the core. The cost is a longer stall when a node freezes during overload, which was not measured.
+
+A profile of one pinned node had no single large cost: 24% socket writes, 13% handling frames, 9% journal writes, 9% compiling,
+8% first touches of cache memory and 7% collection.

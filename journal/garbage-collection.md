@@ -77,3 +77,15 @@ measured without the driver's, which were not adopted. The longer warm-up would 
 
 The first rolls of 2,000 logs still delay the slowest 1% of writers by 260 to 850 ms for two or three seconds. The warm-up now reads and deletes
 replicas, but the delay remains, also on nodes that have already rolled logs. The driver loads about 80 classes at that moment. The cause was not isolated.
+
+## The remaining safepoints, and direct memory
+
+These figures come from the commit messages; the runs were not repeated.
+
+| Commit | Change | Result |
+|---|---|---|
+| 28acaec | `InlineCacheBufferSize=524288` where the JVM has it | Against `ICBufferFull`, the longest safepoint above |
+| 28acaec | Compiler threads at niceness 10 | They had taken 42% of a saturated core |
+| 28acaec, removed in 98c3008 | A collection at the start, so that Shenandoah's first pause precedes the load | No gain: the first pause under load stayed at 2 to 4 ms |
+| a79934e | `glibc.malloc.top_pad` of 64 MiB beside `hugetlb=1`, because an arena gets huge pages only for its initial size | A killed node with 1 GiB of cache reset its connections after 27 instead of 160 ms |
+| cb41f82 | The warm-up of `bench wal` rolls logs | Changes the driver and not the product; no figure was recorded |

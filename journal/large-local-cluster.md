@@ -124,3 +124,26 @@ for silence or for its disk. The first run's errors were not inspected; it ended
 - A node with five logs rarely exceeds its budget in bytes, however long it waits for a core, so it also reports a long base latency.
   That was not enough: the base is a minimum, while the waits that cause a suspicion are the longest ones.
 - Not run: 1,000 nodes at 50 ms.
+
+## The disk is the next limit
+
+With the leader's probe (84c44ff), 400 nodes stored every record for 25 s, at a p99 of 7.8 s and with 32 false rebuilds.
+The same density on 8-core machines, with 100 nodes and 500 writers for 40 s without rolls:
+
+| Variant | Flushes/s | p99, s | False rebuilds |
+|---|---|---|---|
+| 84c44ff | 2,041; 5,216 | 7.0; 0.59 | 39; 29 |
+| Batch scheduling, probes that wait for `slow.node.floor`, and logs that [stay logs](credits.md) | 7,729; 6,612; 5,127 | 0.40; 0.50; 0.64 | 0; 1; 7 |
+
+The three changes were not measured apart, and the 7.0 s run was the first on a new virtual machine. So only the fall in rebuilds is
+certain. Batch scheduling was tried because a fifth of a node's profile was in context switches.
+
+On 400 nodes the median writer's latency then fell to 0.5 to 0.7 s, but rose to 20 s from about 30 s after the start. The wrong guess was
+the first rolls, which begin then: a run without rolls did the same. About 350 rewrite threads and 280 journal threads were waiting for the
+disk. A node's cache was 31 MiB, which 15 chains fill in 30 s, and a full cache starts rewrites. The logs alone need 360 MB/s, and the
+device gave 280 to 620. Those runs stored 307,000 and 283,000 records/s at a p99 of 44 and 26 s.
+
+| Option | Result |
+|---|---|
+| Give the cache all memory that the launcher left unassigned: about 80 MiB | Kept for oversubscribed clusters; see below |
+| Drop cached bytes without a rewrite while the journal's writes are slow | Not built. It would also help logs that never roll, but reads would then come from the journal |
