@@ -145,3 +145,39 @@ Two smaller changes:
 
 A profile of one pinned node had no single large cost: 24% socket writes, 13% handling frames, 9% journal writes, 9% compiling,
 8% first touches of cache memory and 7% collection.
+
+## Result
+
+609ee55 with these changes, JDK 17. Each of three machines ran this version and then a00744f. Steal time was 0.01 to 0.12 cores for
+this version, and 0.04 to 0.85 for a00744f. Every tenth file was verified.
+
+```sh
+run-flow-control . DIRECTORY 4 1500 blocking 0 '20:100:0:taskset -acp 0-6 $PPID' '5:1000:0:$PIN 7' 25:1000:0 25:1000:0  # 8 cores
+run-flow-control . DIRECTORY 4 60 blocking 0 '20:2000:0:taskset -acp 0-6 $PPID' '5:3000:0:$PIN 7' 10:5000:0 10:10000:0 10:40000:0
+run-flow-control . DIRECTORY 4 20 blocking 64 15:300:500 3:300:0 10:300:0 10:300:2000 10:300:20000
+run-flow-control . DIRECTORY 4 200 blocking 0 10:100:0 10:400:0 15:1000:0 15:5000:0  # 4 cores, disk limited to 60 MiB/s
+```
+
+| Case | This version | a00744f |
+|---|---|---|
+| 1,500 writers on one core: MB/s in the first 25 s | 55, 47, 48 | 15, 18, 14 |
+| In the next 25 s | 26, 38, 36 | 18, 17, 16 |
+| Least share in those phases | 0.87, 0.89, 0.84 | 0.69, 0.60, 0.78 |
+| Rebuilds, all in the 5 s after pinning | 29, 0, 0 | 0, 0, 0 |
+| 60 writers on one core: MB/s with 60 offered, which is the peak | 56, 58, 54 | 20, 27, 25 |
+| With 120 offered | 54, 50, 48 | 22, 17, 19 |
+| With 480 offered; least share | 45, 34, 33; 0.53, 0.56, 0.50 | 18, 22, 11; 0.16, 0.17, 0.04 |
+| Rebuilds before the overload; during it | 9, 5, 9; 0 | 0; 8, 11, 13 |
+| Disk that can store 21 MB/s, 2×: MB/s; least share | 20.6, 20.5, 20.3; 0.62, 0.56, 0.73 | 20.5 in all; 0.81, 0.83, 0.85 |
+| 10× | 18.2, 18.1, 19.7; **0.25, 0.23**, 0.94 | 18.5, 18.4, 18.8; 0.80, 0.80, 0.79 |
+| Rebuilds, all in the warm-up | 0, 13, 0 | 0, 0, 0 |
+| p99 of 20 logs alone, ms | 2.7, 3.6, 2.8 | 3.2, 2.1, 8.0 |
+| Beside a greedy client that offers 26 MB/s | 7.2, 8.4, 6.9 | 16, 8.4, 83 |
+| 256 MB/s | 46, 43, 67 | 1,360, 506, 2,040 |
+
+Goodput no longer collapses, but the target is missed in four ways, whose causes were not isolated:
+
+- Goodput falls below 90% of the peak as a run continues. Full caches probably start rewrites on the same core.
+- Shares under disk overload are less equal than on a00744f. Four heads share that disk, and their budgets probably converge too slowly.
+- Cold or suddenly starved nodes are still replaced, which a00744f did not do. A probe's timeout can be as short as 4 ms.
+- A greedy client raises the others' p99 by 2.3 to 24 times.

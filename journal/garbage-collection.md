@@ -89,3 +89,18 @@ These figures come from the commit messages; the runs were not repeated.
 | 28acaec, removed in 98c3008 | A collection at the start, so that Shenandoah's first pause precedes the load | No gain: the first pause under load stayed at 2 to 4 ms |
 | a79934e | `glibc.malloc.top_pad` of 64 MiB beside `hugetlb=1`, because an arena gets huge pages only for its initial size | A killed node with 1 GiB of cache reset its connections after 27 instead of 160 ms |
 | cb41f82 | The warm-up of `bench wal` rolls logs | Changes the driver and not the product; no figure was recorded |
+
+## Ten minutes with production defaults
+
+`run-pauses . DIRECTORY --writers 15 --warmup 0s --duration 600s`: three storage nodes, one metadata member and the driver on a 6-core
+machine, with JDK 17 and without TLS. The six runs were simultaneous on six machines, not alternating. The code is that of [credits.md](credits.md)'s last result.
+
+| | This version | a00744f |
+|---|---|---|
+| Longest safepoint of three nodes, ms | 9.2, 4.5, 7.6 | 16.9, 26.4, 15.6 |
+| Safepoints above 5 ms | 5, 0, 1 of 240 | 8, 7, 9 of about 545 |
+| Flush p99, ms | 21.9, 4.4, 18.8 | 20.0, 3.3, 4.5 |
+| Steal time since boot, core-seconds | 614, 85, 324 | 303, 40, 113 |
+
+Only the run with little steal time met 5 ms. In the other two, the longest pause was the first collection's initial mark.
+Flush latency follows the steal time and shows no gain. The dense shape was not measured again.

@@ -147,3 +147,17 @@ device gave 280 to 620. Those runs stored 307,000 and 283,000 records/s at a p99
 |---|---|
 | Give the cache all memory that the launcher left unassigned: about 80 MiB | Kept for oversubscribed clusters; see below |
 | Drop cached bytes without a rewrite while the journal's writes are slow | Not built. It would also help logs that never roll, but reads would then come from the journal |
+
+The larger cache did not reach the target. One run of `run-main-job . DIRECTORY 400 --warmup 10s --duration 100s --fault kill@40s`:
+
+| Records/s | p50 / p99, s | Errors | False rebuilds | Device bytes per replica byte |
+|---|---|---|---|---|
+| 306,000 | 5.1 / 84 | 0 | 4, for lack of disk progress | 1.13, against 1.53 and 1.62 before |
+
+The backlog was stored after the window. The rewrites are gone, but from about 30 s the device took only 240 to 280 MB/s, below the logs' 360,
+and some writers waited 90 s. The cause was not isolated. It may be a slow phase of the disk, or the growth of 400 journals into sparse
+segments, where each write also syncs file system metadata: about 100 journal threads had waited in `sync_dirty_buffer`.
+Next to try: a preallocated `storage.journal.size` of 96 MiB. Still not run: 1,000 nodes at 50 ms.
+
+One start of 1,000 idle nodes (`chainfs cluster start --storage-nodes 1000`) took 66 s, against a target of 60 and an earlier 57 on a00744f.
+They had at most 45.8 MiB PSS and 18 threads each.
