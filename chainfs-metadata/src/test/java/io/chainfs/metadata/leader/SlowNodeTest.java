@@ -209,7 +209,15 @@ class SlowNodeTest {
         () -> !slow.instructions.getLeavePipelines(), Duration.ofSeconds(12));
     assertThat(countNewChains(cluster, slow, "/early-")).isLessThan(15);
     cluster.runForSeconds(10);
-    assertThat(countNewChains(cluster, slow, "/late-")).isBetween(25L, 35L);
+    // Placement is random. One sample has a mean of 30 and a standard deviation of 2.
+    long chainCount = 0;
+    for (int sample = 0; sample < 5; sample++) {
+      // Fake nodes report no new streams, so each sample starts in the same phase of heartbeats.
+      long nextNanos = cluster.simulation.nanoTime() + Duration.ofSeconds(5).toNanos();
+      chainCount += countNewChains(cluster, slow, "/late-" + sample + "-");
+      cluster.simulation.runFor(Duration.ofNanos(nextNanos - cluster.simulation.nanoTime()));
+    }
+    assertThat(chainCount / 5.0).isBetween(25.0, 35.0);
   }
 
   private static long countNewChains(

@@ -45,12 +45,17 @@ class BlockRebuildScenarioTest extends Scenario {
             frame.delay(Duration.ofSeconds(3));
           }
         });
-    file.locateChain().get(1).crash();
+    StorageHost crashed = file.locateChain().get(1);
+    crashed.crash();
 
     file.writeAndFlush(50);
-    assertThat(recoveries).hasSize(1);
-    assertThat(recoveries.get(0).attemptCount()).isOne();
-    assertThat(recoveries.get(0).copy()).isGreaterThan(Duration.ofSeconds(3));
+    // The next block is already open, and may also have had the crashed member.
+    assertThat(recoveries).map(PipelineRecovery::blockId).doesNotHaveDuplicates();
+    assertThat(recoveries).map(PipelineRecovery::blamedAddress).containsOnly(crashed.getAddress());
+    assertThat(recoveries).map(PipelineRecovery::attemptCount).containsOnly(1);
+    assertThat(recoveries)
+        .filteredOn(recovery -> recovery.copy().compareTo(Duration.ofSeconds(3)) > 0)
+        .hasSize(1);
     file.closeAndVerify();
   }
 
