@@ -208,7 +208,7 @@ public final class MembershipService {
     health.recordHeartbeat(node, response);
     int nodeCount = registry.getNodes().size();
     int intervalMillis =
-        node.hasTraffic() || node.draining || response.getRunProbes()
+        node.hasTraffic() || node.draining || node.samplesRequested || response.getRunProbes()
             ? registry.heartbeatIntervals.getActiveMillis(nodeCount)
             : registry.heartbeatIntervals.getIdleMillis(nodeCount);
     liveness.recordHeartbeat(node, intervalMillis);
