@@ -68,6 +68,8 @@ A second model, which had not written the argument, tried to break it against th
 outlives a metadata restore would apply lengths of *N* to *B* (now `RestoredWriterIT`); that the claim about old followers was wrong; and that
 repair would have dropped the fresh copy as the excess one while a frozen member still counted. The last moved the mark from the block to the replica.
 
+[early-suspicion.md](early-suspicion.md) has the later detector, and the race between both chains in step 2.
+
 ## Options
 
 | Question | Chosen | Rejected |
