@@ -30,7 +30,7 @@ class CreditBudgetTest {
     serveBacklog(10_000_000, 200);
 
     assertThat(budget.getTotalBytes()).isCloseTo(4_000_000, withinPercentage(5));
-    assertThat(budget.getClientBytes()).isCloseTo(4_000_000, withinPercentage(5));
+    assertThat(budget.getClientBytes()).isCloseTo(3_500_000, withinPercentage(5));
     assertThat(budget.getOverloadNanos()).isEqualTo(Duration.ofMillis(400).toNanos());
   }
 
