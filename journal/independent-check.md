@@ -3,7 +3,7 @@
 The simulator and the fault test were written together with the system, so they can share its wrong
 assumptions. This check is model-written, by a model that wrote none of the rewritten engine, node, writer, failure
 handling or metadata before it. It made two of the fixes below. The check of release 0.1.0, with its ten defects, is
-this file at e5083e0. The [last section](#the-check-of-030) is the check of 0.3.0, and the others are that of 0.2.0.
+this file at e5083e0. The [last two sections](#the-check-of-030) are the checks of 0.3.0, and the others are that of 0.2.0.
 
 ## Promises
 
@@ -196,3 +196,79 @@ and nodes first in three. Starts alternated between the default `storage.rewrite
 | 330 s | 5, 41 to 55 s apart | 1,126,676 | 0 | 12 to 15 s |
 
 The machines keep `O_DIRECT` writes and tear no page, so this tests the members' stores, checkpoints, replica files and replay, but not the journal's own syncs.
+
+## The final check of 0.3.0
+
+Model-made, by a model that wrote none of the code before the two fixes below. The last checked commit is d64819e.
+Later production changes, among them 6d6b92e and 1ca0a37, were neither run nor reviewed.
+
+### Seeds
+
+A seed costs about 0.18 core-seconds. Of 150,000 seeds from 800,000, on 84c44ff and 0d9dc37, four failed. Of 200,000 from 1,000,000, on d64819e,
+**four failed too**, none with lost bytes or a wrong answer. `PlantedBugTest` passes on d64819e. Each seed replays on its commit.
+
+| Seed | Finding | State |
+|---|---|---|
+| 861755, 900218 | **Flushed bytes were lost.** One member was silently rolled back, and the intact replicas of both others were briefly unreadable. Recovery and readers waited 10 s for an unreachable member, but not at all for an unavailable replica. | Fixed in d64819e, `ReturningDiskScenarioTest`. After 10 s the restarted member still decides, and a reader of 0.2.0 does not wait. |
+| 826398 | A deleted file's fence asked only valid members. With two lost and the third unavailable, the deletion was never confirmed, and purges of the trash failed. | Fixed in 0d9dc37, in the same test class |
+| 899825 | A short length after two rollbacks of one node, during a long outage of the others. No machine had recorded the lost writes, so this is the promises' exception. The fault budget had compared sequence numbers of two different journals. | Budget corrected in the parent of d64819e |
+| 1043704 | A writer still stalls two minutes after the faults: the leader does not use the node with its block's only valid replica, although that node answers pings. | **Open** |
+| 1125318, 1158628 | A node starts with a data directory that fails before it gets its first marker. After a later start without one mount, it refuses its real disks until an operator acts. | **Open.** The probable fix is to refuse that first start. |
+| 1069469 | A node exits when its journal is unmounted just after its start, instead of waiting for it. | **Open** |
+
+### Runs
+
+"One host" is a virtual machine with 8 cores, which the load saturated. The separate machines were 3 members and 8 storage nodes with 2 cores each, and a client, with TLS.
+Four of those nodes had a journal of 64 MiB and a rewrite delay of 2 s. Every run has readers, followers and competing writers, and all but the first upgrade have truncates.
+
+| Run | Commit | Writers | Flushes | Violations |
+|---|---|---|---|---|
+| One host, 420 s, 23 faults of all twelve kinds, two gateways | 84c44ff | 100 | 1,807,449 | 0 |
+| The same, 480 s, 22 faults, three shards, a journal of 32 MiB, and 1,576 rounds of `PolicyCheck` | d64819e | 100 | 1,280,203 | 0 |
+| Separate machines, 440 s, the faults below and SIGTERM of each member | f68e533 | 60 | 2,121,808 | 0 |
+| The same directories, 400 s, the faults below | d64819e | 60 | 1,720,063 | 0 |
+| Upgrade from e5083e0 with open files, killed six times during the migration | f68e533 | 50 | Not counted | 0; 34 replicas quarantined |
+| Rolling upgrade from a00744f, rollback and finalization, 780 s | f68e533 | 10 per release | 961,848 | 0 |
+| The same, 840 s | d64819e | 10 per release | 1,003,979 | 0 |
+
+A first rolling upgrade, on 84c44ff, ended early with clean histories: its 420 s of load were over before the restarts. On that host a restart took about 26 s
+on 0.3.0 and 17 s on 0.2.0, and the longest flush of each rolling upgrade took 4 to 7 s. In the first, the new leader needed 4 s from its election until it served. The causes were not found.
+
+### Stalls
+
+The longest flush in milliseconds on the separate machines. Each figure is one event. Flushes of 300 to 400 ms also occurred without a fault, so T8 and T9 are within the noise of this load.
+
+| Fault | Target | f68e533 | d64819e |
+|---|---|---|---|
+| A node is killed; loses power | T8: 100, **missed** | Under 100; 119 | 118; 192 |
+| A node pauses | T9: 150, **missed** | 173 | 183 |
+| Nodes split 4/4; one way | T19: 1,000, **missed** | 724; 1,602 | 2,054; 772 |
+| The client is cut off from three nodes | T19, **missed** | 1,988 | 2,344 |
+| One disk is limited to 30 operations per second | | 211 | 299 |
+| All servers lose power for about 5 s | T13: 10,000 after power returns | 13,982; 11,650 | 14,323; 12,546 |
+| All storage nodes lose power for 4 s | | 8,380 | 8,980 |
+
+Many stalls in partitions are multiples of about 660 ms. Probably the leader reaches the suspect and declines the early change, so each attempt waits for the final timeout of 600 ms.
+
+### Defects and operator mistakes, replayed
+
+On f68e533, with the command line, curl, `append_log.py` and Hadoop's shell, as an ordinary user. None of A9 to A13, B12 to B18 or B20's version recurred.
+A9's read succeeded during the `chmod`, so it is weak evidence. B12 used `hadoop fs -ls` instead of Spark, B14 only the revocation, and B17 curl. B19 was not replayed.
+In B16 the quota held, but all eight uploads failed although two would have fitted.
+
+A wrong restore with an open file, a lease recovery and a delete, and its undo, kept every byte. So did removing and adding a member under an open log.
+A search of `docs/` found no excuse for a wrong result, except that quotas count as in 0.2.0 until finalization.
+
+### Review
+
+Reading the race of two chains, the leader's confirmation, the early election, the stepwise deletion of files and the management loop found no unsafe step. The changes to resumes and quotas were read only in part.
+A lagging snapshot could make an inventory log and count a new replica as quarantined, although the command then ignores it. The first run on separate machines had no such line.
+
+| Edited test, from 28fe848 to d64819e | Result |
+|---|---|
+| `ChainLinkTest.ownPauseIsNotThePeersSilence`: the peer's delay fell from 10 to 2 ms | Restored in 427c826 |
+| `ClusterRestartScenarioTest` ignores declined requests; `StandbyLinkScenarioTest` ignores other clients | Accepted: both still require exact counts |
+| `FairQueueTest`: other shares | Accepted: deletion has a new weight, and the ranges are as narrow |
+| `headDoesNotShortenTheLengthThatAFollowerReached` was removed | Accepted: a follower no longer gets those bytes, which another test requires |
+| The simulator declares wiped disks replaced | Accepted: a node now requires that |
+| `SuspicionScenarioTest`, `ContinuationScenarioTest`, `OverloadScenarioTest` | Stricter |
