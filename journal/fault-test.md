@@ -61,6 +61,8 @@ None of these found a violation.
 | 1906492095 | 30 min | 6 | 2,000, at 50 ms | 63, without partitions, on `b6b6f02` | 60,569,322 |
 | 214336643 | 30 min | 6 | 2,000, at 50 ms | 70, without partitions, on `c83384d` | 62,971,304 |
 | 416477139 | 20 min | 6 | 400, at 20 ms | 116, from all kinds, on `c83384d` | 18,184,810 |
+| 2038039137 | 12 min | 6 | 300, at 20 ms | 63, from all kinds, on `84c44ff` | 6,741,596 |
+| 147901280 | 30 min | 6 | 400, at 20 ms | 149, from all kinds, on `d64819e` | 23,475,421 |
 
 The long runs used 8-core virtual machines, hence the longer intervals. Their limit of 20,000 open files
 excludes partitions with 2,000 writers. A run with partitions and 1,000 writers (seed 1411476866, `96ef658`) failed after

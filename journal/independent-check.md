@@ -205,14 +205,14 @@ Later production changes, among them 6d6b92e and 1ca0a37, were neither run nor r
 ### Seeds
 
 A seed costs about 0.18 core-seconds. Of 150,000 seeds from 800,000, on 84c44ff and 0d9dc37, four failed. Of 200,000 from 1,000,000, on d64819e,
-**four failed too**, none with lost bytes or a wrong answer. `PlantedBugTest` passes on d64819e. Each seed replays on its commit.
+**four failed too**, none with a wrong answer, but one with unreadable bytes. `PlantedBugTest` passes on d64819e. Each seed replays on its commit.
 
 | Seed | Finding | State |
 |---|---|---|
 | 861755, 900218 | **Flushed bytes were lost.** One member was silently rolled back, and the intact replicas of both others were briefly unreadable. Recovery and readers waited 10 s for an unreachable member, but not at all for an unavailable replica. | Fixed in d64819e, `ReturningDiskScenarioTest`. After 10 s the restarted member still decides, and a reader of 0.2.0 does not wait. |
 | 826398 | A deleted file's fence asked only valid members. With two lost and the third unavailable, the deletion was never confirmed, and purges of the trash failed. | Fixed in 0d9dc37, in the same test class |
 | 899825 | A short length after two rollbacks of one node, during a long outage of the others. No machine had recorded the lost writes, so this is the promises' exception. The fault budget had compared sequence numbers of two different journals. | Budget corrected in the parent of d64819e |
-| 1043704 | A writer still stalls two minutes after the faults: the leader does not use the node with its block's only valid replica, although that node answers pings. | **Open** |
+| 1043704 | A writer still stalls two minutes after the faults: its block's only valid replica is on a wiped node. The other two were unavailable during a partition, are intact again and have registered, but do not count, so the flushed bytes are unreadable. | **Open.** Probably delayed heartbeats invalidate them after the registration. |
 | 1125318, 1158628 | A node starts with a data directory that fails before it gets its first marker. After a later start without one mount, it refuses its real disks until an operator acts. | **Open.** The probable fix is to refuse that first start. |
 | 1069469 | A node exits when its journal is unmounted just after its start, instead of waiting for it. | **Open** |
 
