@@ -47,5 +47,7 @@ The machines and commands were those of [the earlier runs](separate-chain-change
 - **126 ms after a kill** was no chain change. The next block had been opened as a bulk stream during the prefill, and changed its class at its first flush.
 - **A JVM's first logged recovery** spent about 25 ms in linking a record's `toString`. The warm-up now covers it.
 - **A node that paused for 700 ms was no longer excluded as slow.** Its writers had left during the pause, so it sent idle heartbeats, and the delay had faded before the third sample.
+- **A kill and a freeze at once took 1 s** in two of three runs of 1ca0a37 on one host, against 0.3 to 0.6 s on a00744f. The slowest changes made two attempts and spent
+  that second in opening a chain. The cause is not confirmed; the writer's check of its progress has that interval.
 - **Partial partitions are not helped.** The leader reaches a node that the writer cannot, so it declines, and each attempt waits for the final timeout of 600 ms.
   A client that was cut off from three of eight nodes stalled for up to 2 s, and a one-way split for 1.6 s. That cause is from reading the code, and is not fixed.
