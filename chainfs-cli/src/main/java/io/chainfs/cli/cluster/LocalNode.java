@@ -117,9 +117,13 @@ public final class LocalNode {
     awaitExit();
   }
 
-  /** Sends SIGSTOP. */
+  /** Sends SIGSTOP and waits for the process to stop. */
   public void pause() throws IOException {
-    sendSignal("STOP");
+    long pid = sendSignal("STOP");
+    if (!Polling.waitUntil(STOP_TIMEOUT, () -> ProcessIdentity.isStopped(pid))) {
+      throw new IOException(
+          "%s did not stop within %d s".formatted(name, STOP_TIMEOUT.toSeconds()));
+    }
   }
 
   /** Sends SIGCONT. */
@@ -247,7 +251,8 @@ public final class LocalNode {
     return command;
   }
 
-  private void sendSignal(String signal) throws IOException {
+  /** Returns the PID that received {@code signal}. */
+  private long sendSignal(String signal) throws IOException {
     long pid = findPid().orElseThrow(() -> new IOException(name + " is not running"));
     // The shell's built-in exists even where procps is not installed.
     Process process =
@@ -258,5 +263,6 @@ public final class LocalNode {
     if (process.onExit().join().exitValue() != 0) {
       throw new IOException("cannot send SIG%s to %s: %s".formatted(signal, name, output));
     }
+    return pid;
   }
 }

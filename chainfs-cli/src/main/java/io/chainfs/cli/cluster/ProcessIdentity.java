@@ -16,17 +16,10 @@ record ProcessIdentity(long pid, long startTicks, String bootId) {
 
   /** Returns the identity of the process that has {@code pid} now, unless it has exited. */
   static Optional<ProcessIdentity> find(long pid) throws IOException {
-    Path statFile = Path.of("/proc", Long.toString(pid), "stat");
-    String stat;
-    try {
-      stat = Files.readString(statFile, ISO_8859_1);
-    } catch (IOException e) {
-      if (Files.exists(statFile)) {
-        throw e;
-      }
+    String[] fields = readStatFields(pid).orElse(null);
+    if (fields == null) {
       return Optional.empty();
     }
-    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
     // A zombie holds its ports and file locks until its last other thread has exited.
     if (fields[STATE_INDEX].equals("Z") && Long.parseLong(fields[THREAD_COUNT_INDEX]) <= 1) {
       return Optional.empty();
@@ -45,8 +38,27 @@ record ProcessIdentity(long pid, long startTicks, String bootId) {
         : Optional.empty();
   }
 
+  /** Returns whether the process with {@code pid} is stopped by a signal or has exited. */
+  static boolean isStopped(long pid) throws IOException {
+    return readStatFields(pid).map(fields -> fields[STATE_INDEX].matches("[TtZ]")).orElse(true);
+  }
+
   void writeRecord(Path file) throws IOException {
     Files.writeString(file, formatRecord());
+  }
+
+  private static Optional<String[]> readStatFields(long pid) throws IOException {
+    Path statFile = Path.of("/proc", Long.toString(pid), "stat");
+    String stat;
+    try {
+      stat = Files.readString(statFile, ISO_8859_1);
+    } catch (IOException e) {
+      if (Files.exists(statFile)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+    return Optional.of(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1));
   }
 
   private String formatRecord() {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 class PlantedBugTest {
   private static final int BATCH_SEED_COUNT = 32;
   private static final Set<String> POWER_LOSSES = Set.of("power loss of many hosts");
+  private static final Set<String> DISK_ROLLBACKS = Set.of("disk rollback", "unreported rollback");
 
   @Test
   void ackBeforeSyncLosesFlushedBytes() {
@@ -102,7 +103,7 @@ class PlantedBugTest {
 
   @Test
   void absentReplicaTreatedAsEmptyShortensReads() {
-    assertDetected(AbsentReplicaTreatedAsEmpty::new, Visibility.class);
+    assertDetected(AbsentReplicaTreatedAsEmpty::new, Visibility.class, DISK_ROLLBACKS);
   }
 
   @Test
