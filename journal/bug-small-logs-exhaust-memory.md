@@ -29,4 +29,10 @@ All three cases of `CacheMemoryTest` failed without the fix.
 ## Cost
 
 A cached range has up to eight times as many slices; the effect on speed was not measured. A replica below 1 KiB takes 4 KiB instead of 1.
-Partial chunks are never evicted, so they alone can exceed a cache that has less than 4 KiB per unfinalized replica.
+
+## Open replicas had no limit
+
+A review of the code found that partial chunks are never evicted, so enough open replicas exceed any cache. Three nodes at `-Xmx256m` survived
+60,000 open logs of 300 bytes, with about 3 KiB of heap each; no crash was reproduced. A shard now refuses a new replica with `NO_SPACE` when it
+has one open replica per page of its cache, and at least 2,048. `CacheMemoryTest.openReplicasAreLimitedToThePagesOfTheCache` failed without that.
+The cost is a refusal that can come before memory runs out: at about 31,000 open replicas on those nodes, and at 524,288 by default.

@@ -57,6 +57,12 @@ public final class ReplicaLifecycle {
   }
 
   public Replica createReplica(long replicaId, long blockId, long stamp) throws ChainFsException {
+    if (unfinalized.countOpenReplicas() >= unfinalized.getOpenReplicaLimit()) {
+      throw new ChainFsException(
+          ErrorCode.NO_SPACE,
+          "a shard of storageId=%d has %d open replicas, the limit for its storage.cache.size"
+              .formatted(storageId, unfinalized.countOpenReplicas()));
+    }
     VolumePartition partition =
         index
             .choosePartition(0)

@@ -12,6 +12,9 @@ import java.util.function.LongSupplier;
  * The replicas of a shard that are not finalized, and what they occupy in the log and the cache.
  */
 public final class UnfinalizedReplicas {
+  /** The headroom in a shard's direct memory holds this many pages beside a smaller cache. */
+  private static final int MIN_OPEN_REPLICA_LIMIT = 2048;
+
   private final LongSupplier clock;
   private final long cacheBytes;
 
@@ -63,6 +66,11 @@ public final class UnfinalizedReplicas {
 
   public int countOpenReplicas() {
     return writers.size() - sealNanosByWriter.size();
+  }
+
+  /** Each open replica can keep a page for its partial last chunk, which no eviction frees. */
+  long getOpenReplicaLimit() {
+    return Math.max(MIN_OPEN_REPLICA_LIMIT, cacheBytes / PagePool.PAGE_BYTES);
   }
 
   /** Returns the bytes in whole chunks that the log holds and no file does. */

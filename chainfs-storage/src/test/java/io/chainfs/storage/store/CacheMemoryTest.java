@@ -1,10 +1,14 @@
 package io.chainfs.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.cache.PagePool;
 import io.chainfs.storage.replica.Replica;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -12,6 +16,26 @@ class CacheMemoryTest {
   private static final int CACHE_BYTES = 8 << 20;
 
   private final StoreFixture fixture = new StoreFixture(1, 1);
+
+  @Test
+  void openReplicasAreLimitedToThePagesOfTheCache() throws ChainFsException {
+    int pageCount = 2500;
+    fixture.settings.put("storage.cache.size", pageCount * PagePool.PAGE_BYTES + "B");
+    fixture.settings.put("storage.journal.max.size", "1GiB");
+    fixture.startStore();
+    for (long replicaId = 1; replicaId <= pageCount; replicaId++) {
+      fixture.createReplica(replicaId, 300, false);
+    }
+
+    assertThatThrownBy(() -> fixture.createReplica(pageCount + 1, 300, false))
+        .isInstanceOfSatisfying(
+            ChainFsException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.NO_SPACE))
+        .hasMessageContaining("storage.cache.size");
+
+    fixture.simulation.await(fixture.store.deleteReplica(1));
+    fixture.createReplica(pageCount + 1, 300, false);
+    fixture.assertIntact(pageCount + 1, 300);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {8200, 16_400, 24_600})
