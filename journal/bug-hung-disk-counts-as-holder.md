@@ -22,4 +22,11 @@
 - **Fix.** `MemberConfirmation.confirmLength` is false for such a node, and the writer rebuilds the block.
 - **Test.** `HungMemberScenarioTest` fails without the fix.
 - **Cost.** That chain change waits for a copy.
-- **Unchanged.** The node still confirms a close. All three members have synced the bytes, and the seal queues the block for repair. A refusal would prevent closes on three nodes.
+
+## Closes and lease recoveries
+
+- **Found by** a review of the code, and shown in the simulator. With no spare node running, the close of an idle log returned 40 s after a member's disks had hung. A lease recovery kept a member whose reads hung, although a spare was free.
+- **Cause.** The check at a close, also that of `CloseRebuilder`, accepted a length from memory. `ChainPlanner` kept every holder that answered.
+- **Fix.** Both checks use `MemberConfirmation.queryStoredLength`, which is false for a hung disk. The planner keeps such a holder only for lack of another node. It must then sync a new stamp, so a close on three nodes succeeds if the member's journal works.
+- **Tests.** In `HungDiskCloseScenarioTest`, both cases of `closeWaitsForAReplacementOfAMemberThatCannotSync` and `leaseRecoveryReplacesAMemberWhoseReadsHang` failed without the fix.
+- **Cost.** Such a close or recovery rebuilds the block. Without a third host that can sync, the close stalls like a flush.

@@ -148,6 +148,12 @@ final class ClusterLeader implements Leader {
   }
 
   @Override
+  public CompletableFuture<Boolean> queryStoredLength(
+      BlockRecord block, ReplicaRecord member, long length) {
+    return memberConfirmation.queryStoredLength(block, member, length);
+  }
+
+  @Override
   public CompletableFuture<Boolean> confirmLength(
       BlockRecord block, ReplicaRecord member, long length) {
     return memberConfirmation.confirmLength(block, member, length);

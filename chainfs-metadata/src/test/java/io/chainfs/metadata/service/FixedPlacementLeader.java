@@ -55,6 +55,12 @@ final class FixedPlacementLeader implements Leader {
   }
 
   @Override
+  public CompletableFuture<Boolean> queryStoredLength(
+      BlockRecord block, ReplicaRecord member, long length) {
+    return confirmLength(block, member, length);
+  }
+
+  @Override
   public CompletableFuture<Boolean> confirmLength(
       BlockRecord block, ReplicaRecord member, long length) {
     return CompletableFuture.completedFuture(true);

@@ -51,13 +51,20 @@ public final class MemberConfirmation {
     return confirmed;
   }
 
-  /** Like {@link #queryLength}, but a hung disk, or a failed or late probe, gives false. */
+  /**
+   * Like {@link #queryLength}, but a node with a hung disk, which answers from memory, gives false.
+   */
+  public CompletableFuture<Boolean> queryStoredLength(
+      BlockRecord block, ReplicaRecord member, long length) {
+    return registry.getNode(member).hasHungDisk()
+        ? CompletableFuture.completedFuture(false)
+        : queryLength(block, member, length);
+  }
+
+  /** Like {@link #queryStoredLength}, but a failed or late probe gives false. */
   public CompletableFuture<Boolean> confirmLength(
       BlockRecord block, ReplicaRecord member, long length) {
-    if (registry.getNode(member).hasHungDisk()) {
-      return CompletableFuture.completedFuture(false);
-    }
-    CompletableFuture<Boolean> confirmed = queryLength(block, member, length);
+    CompletableFuture<Boolean> confirmed = queryStoredLength(block, member, length);
     suspicions
         .checkRunning(registry.getNode(member))
         .thenAccept(

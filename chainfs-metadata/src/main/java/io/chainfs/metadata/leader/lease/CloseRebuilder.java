@@ -65,7 +65,7 @@ public final class CloseRebuilder {
     for (ReplicaRecord member : members) {
       queries.add(
           confirmation
-              .queryLength(block, member, length)
+              .queryStoredLength(block, member, length)
               .thenAccept(
                   confirmed -> {
                     if (!confirmed) {

@@ -282,7 +282,7 @@ public final class ChainPlanner {
   private static List<Node> listSurvivors(Constraints constraints) {
     List<Node> survivors = new ArrayList<>();
     constraints.holders().stream()
-        .filter(constraints::isUnsuspected)
+        .filter(holder -> constraints.isUnsuspected(holder) && !holder.hasHungDisk())
         .forEach(holder -> addMember(survivors, holder));
     return survivors;
   }

@@ -51,6 +51,10 @@ public interface Leader extends StateListener {
   CompletableFuture<Boolean> confirmLength(BlockRecord block, ReplicaRecord member, long length);
 
   /** Like {@link #confirmLength}, but also waits for a member whose probe is late. */
+  CompletableFuture<Boolean> queryStoredLength(
+      BlockRecord block, ReplicaRecord member, long length);
+
+  /** Like {@link #queryStoredLength}, but also accepts a member with a hung disk. */
   CompletableFuture<Boolean> queryLength(BlockRecord block, ReplicaRecord member, long length);
 
   /**

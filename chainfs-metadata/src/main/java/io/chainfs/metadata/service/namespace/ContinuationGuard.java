@@ -155,7 +155,11 @@ final class ContinuationGuard {
       return completedFuture(command.build());
     }
     long length = request.getBlock().getLength();
-    return awaitLengths(block, length, Limits.REPLICA_COUNT)
+    List<CompletableFuture<Boolean>> answers =
+        Blocks.getValidReplicas(block).stream()
+            .map(member -> leader.queryStoredLength(block, member, length))
+            .toList();
+    return awaitConfirmations(answers, Limits.REPLICA_COUNT)
         .thenApply(
             confirmed -> {
               if (!confirmed) {
