@@ -4,4 +4,12 @@
 - **Cause.** The record of a dead decommissioned node is removed, and it was the only place with the flag.
 - **Fix.** From feature level 4 on, the removal leaves a tombstone, which the next registration of the storage ID turns back into the flag. `NodeCommands.removeNode` is the only removal.
 - **Test.** `HolderStateScenarioTest.decommissionedNodeGetsNoBlocksAfterAnOutage` fails without the fix.
-- **Cost.** A new key range, with one key per retired node. Records that were removed before finalization have no tombstone.
+- **Cost.** A new key range, with one key per retired node. Records that a leader of 0.3.0 removed have no tombstone.
+
+## Before finalization
+
+- **Found by** a review of the code. Below feature level 4 the node still returned as healthy.
+- **Cause.** `NodeRemover` removed the record although the level has no tombstones.
+- **Fix.** It keeps the record until level 4. `admin upgrade` omits a decommissioned node that is down, which would otherwise prevent the finalization.
+- **Test.** `NodeRetirementTest.decommissionOutlastsAnOutageBeforeFinalization` failed without the fix. `finalizationDoesNotQueryAStoppedDecommissionedNode` covers the omission.
+- **Cost.** `admin nodes` lists such a node until the finalization.

@@ -2,8 +2,11 @@ package io.chainfs.metadata.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.CommitRequest;
@@ -12,8 +15,11 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.ServerLevel;
 import io.chainfs.protocol.message.SetMaintenanceRequest;
+import io.chainfs.protocol.message.UpgradeRequest;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,6 +107,45 @@ class NodeRetirementTest {
     sendCancellations.run();
 
     assertThat(cluster.listNodes(NodeState.NODE_HEALTHY)).doesNotContain(retired, maintained);
+  }
+
+  @Test
+  void decommissionOutlastsAnOutageBeforeFinalization() {
+    LeaderFixture unfinalized = createUnfinalizedClusterWithRetiredNode();
+    FakeStorageNode retired = unfinalized.nodes.get(0);
+    unfinalized.changeLeader();
+
+    retired.start();
+    unfinalized.runForSeconds(5);
+
+    assertThat(unfinalized.listNodes(NodeState.NODE_DECOMMISSIONED)).containsExactly(retired);
+  }
+
+  @Test
+  void finalizationDoesNotQueryAStoppedDecommissionedNode() {
+    LeaderFixture unfinalized = createUnfinalizedClusterWithRetiredNode();
+    unfinalized.nodes.get(1).process.crash();
+    unfinalized.runForSeconds(5);
+
+    assertThat(
+            unfinalized
+                .call(GroupMethods.UPGRADE, UpgradeRequest.getDefaultInstance())
+                .getServersList())
+        .map(ServerLevel::getAddress)
+        .contains(unfinalized.nodes.get(1).address)
+        .doesNotContain(unfinalized.nodes.get(0).address);
+  }
+
+  private static LeaderFixture createUnfinalizedClusterWithRetiredNode() {
+    LeaderFixture unfinalized =
+        new LeaderFixture(4, Map.of(), new FeatureSet(new VersionRange(2, 3), Map.of()));
+    FakeStorageNode retired = unfinalized.nodes.get(0);
+    unfinalized.call(
+        AdminMethods.DECOMMISSION_NODE,
+        DecommissionNodeRequest.newBuilder().setNode(retired.address).build());
+    retired.process.crash();
+    unfinalized.simulation.runFor(LeaderFixture.REPAIR_DELAY.multipliedBy(2));
+    return unfinalized;
   }
 
   private void startMaintenance(FakeStorageNode node) {

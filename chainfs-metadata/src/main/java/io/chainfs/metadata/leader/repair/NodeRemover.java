@@ -10,12 +10,14 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.RemoveNodeCommand;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
+import io.chainfs.metadata.state.node.NodeCommands;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Removes the records of dead nodes that are replaced or decommissioned. If such a node returns, it
- * registers as a new one, and inventory comparison quarantines its replicas.
+ * registers as a new one, and inventory comparison quarantines its replicas. A decommissioned node
+ * keeps its record until the feature level has tombstones.
  */
 final class NodeRemover {
   private static final int MAX_DELETIONS_PER_COMMAND = 1024;
@@ -46,7 +48,9 @@ final class NodeRemover {
 
   private boolean isRemovable(Node node) {
     return node.isDead()
-        && (node.getRecord().getReplaced() || node.getRecord().getDecommissioning())
+        && (node.getRecord().getDecommissioning()
+            ? runtime.getView().getSummary().getFormatVersion() >= NodeCommands.TOMBSTONE_LEVEL
+            : node.getRecord().getReplaced())
         && runtime.getView().getReplicaCount(node.getStorageId()) == 0
         && requireNonNull(runtime.getView().getNode(node.getStorageId()))
                 .getQuarantinedReplicaCount()

@@ -87,6 +87,7 @@ public final class UpgradeHandler {
     }
     for (String address :
         context.getView().getNodes().stream()
+            .filter(node -> !isStoppedAfterDecommission(node))
             .map(NodeRecord::getAddress)
             .distinct()
             .sorted()
@@ -101,6 +102,13 @@ public final class UpgradeHandler {
     }
     return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> calls.stream().map(CompletableFuture::join).toList());
+  }
+
+  private boolean isStoppedAfterDecommission(NodeRecord node) {
+    return node.getDecommissioning()
+        && node.hasUnreachableSinceMillis()
+        && node.getQuarantinedReplicaCount() == 0
+        && context.getView().getReplicaCount(node.getStorageId()) == 0;
   }
 
   private static CompletableFuture<ServerLevel> describeServer(

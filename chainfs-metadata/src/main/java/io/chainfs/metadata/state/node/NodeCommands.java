@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Registration with its rollback check, and the other commands on node records. */
 public final class NodeCommands {
+  /** The feature level from which a decommission outlasts the removal of its node. */
+  public static final int TOMBSTONE_LEVEL = 4;
+
   private static final long BOOT_SEQUENCE_INCREMENT = 1L << 32;
   private static final int RETAINED_BOOT_COUNT = 8;
   private static final int MAX_NODES = 65_536;
@@ -103,7 +106,7 @@ public final class NodeCommands {
               .formatted(storageId, replicaCount, deletionBacklog));
     }
     if (nodes.requireNode(storageId).getDecommissioning()
-        && tables.counters.getSummary().getFormatVersion() >= 4) {
+        && tables.counters.getSummary().getFormatVersion() >= TOMBSTONE_LEVEL) {
       nodes.addTombstone(storageId);
     }
     nodes.removeNode(storageId);
