@@ -12,4 +12,12 @@
 - **Cause.** `MaintenanceCheck` accepts an unreachable node, and `NodeScanner` did not assess the blocks of a node in maintenance.
 - **Fix.** It scans such a node if at least three are in maintenance. A new leader does the same.
 - **Test.** `PlacementRepairTest.blockIsCopiedIfItsLastHolderEntersMaintenanceWhileUnreachable` fails without the fix.
-- **Cost.** A scan of the node's replica index, not measured. `admin maintenance --wait` does not wait for the copies.
+- **Cost.** A scan of the node's replica index, not measured.
+
+## `--wait` returned before the copies
+
+- **Found by** a review of the code, and shown on real processes. `admin maintenance --wait` returned while all three holders of a block were in maintenance.
+- **Cause.** It waited only for the node's streams.
+- **Fix.** It also repeats `MaintenanceCheck` until no readable block of the node lacks an available holder outside maintenance, and prints that block.
+- **Test.** `MaintenanceWaitIT` failed without the fix.
+- **Cost.** Two protocol fields, and a scan of the node's replica index per poll, not measured. A leader of 0.3.0 makes no such check.

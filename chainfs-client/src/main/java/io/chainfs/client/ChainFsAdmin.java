@@ -36,6 +36,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Operators' calls, which return protocol messages. Thread-safe, and valid while its client is. */
@@ -66,6 +67,16 @@ public final class ChainFsAdmin {
       }
       request.setStartAfterStorageId(nodes.get(nodes.size() - 1).getStorageId());
     }
+  }
+
+  /**
+   * Describes a block that becomes unreadable if this node and all nodes in maintenance stop. A
+   * leader of 0.3.0 reports none.
+   */
+  public Optional<String> findStopConflict(long storageId) throws IOException {
+    ListNodesRequest request = ListNodesRequest.newBuilder().setCheckedStorageId(storageId).build();
+    return Optional.of(callLeader(AdminMethods.LIST_NODES, request).getStopConflict())
+        .filter(conflict -> !conflict.isEmpty());
   }
 
   public List<OpenFileInfo> listOpenFiles(boolean onlyRecovering) throws IOException {

@@ -3,6 +3,7 @@ package io.chainfs.cli.admin;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.client.ChainFsAdmin;
+import io.chainfs.config.TerminalText;
 import io.chainfs.config.Units;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeState;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -51,7 +53,10 @@ final class MaintenanceCommand extends ClientCommand {
       description = "The time after which the maintenance ends by itself. Default: 1h.")
   Duration duration = Duration.ofHours(1);
 
-  @Option(names = "--wait", description = "Return only when the node has no streams.")
+  @Option(
+      names = "--wait",
+      description =
+          "Return only when the node has no streams, and its blocks have a holder outside maintenance.")
   boolean awaitCompletion;
 
   @Option(names = "--cancel", description = "Return the node to service.")
@@ -72,15 +77,30 @@ final class MaintenanceCommand extends ClientCommand {
     }
     NodeInfo node = admin.setMaintenance(nodeName, cancel ? Duration.ZERO : duration);
     if (awaitCompletion && !cancel && node.getState() == NodeState.NODE_MAINTENANCE) {
-      node =
+      node = awaitSafeStop(admin, node);
+    }
+    output.printReport(node, NodesCommand.createTable(List.of(node))::print);
+  }
+
+  private NodeInfo awaitSafeStop(ChainFsAdmin admin, NodeInfo initial) throws IOException {
+    String reportedConflict = "";
+    while (true) {
+      NodeInfo node =
           NodePolling.awaitNode(
               admin,
-              node,
+              initial,
               getErrorWriter(),
               current ->
                   current.getState() == NodeState.NODE_MAINTENANCE
                       && current.getLoad().getStreamCount() == 0);
+      Optional<String> conflict = admin.findStopConflict(node.getStorageId());
+      if (conflict.isEmpty()) {
+        return node;
+      }
+      if (!conflict.get().equals(reportedConflict)) {
+        reportedConflict = conflict.get();
+        getErrorWriter().println(TerminalText.escape("waiting for a copy of " + reportedConflict));
+      }
     }
-    output.printReport(node, NodesCommand.createTable(List.of(node))::print);
   }
 }

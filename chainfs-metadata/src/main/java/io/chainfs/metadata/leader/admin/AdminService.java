@@ -86,7 +86,12 @@ public final class AdminService {
 
   public void registerHandlers() {
     registerQuery(AdminMethods.GET_CLUSTER_SUMMARY, (peer, request) -> reporter.summarizeCluster());
-    registerQuery(AdminMethods.LIST_NODES, (peer, request) -> listNodes(request));
+    registerAsyncQuery(
+        AdminMethods.LIST_NODES,
+        (peer, request) ->
+            request.hasCheckedStorageId()
+                ? checkStop(request.getCheckedStorageId())
+                : CompletableFuture.completedFuture(listNodes(request)));
     runtime
         .getContext()
         .register(AdminMethods.ROTATE_TOKEN_KEY, (peer, request) -> rotateTokenKey());
@@ -310,6 +315,15 @@ public final class AdminService {
                   .formatted(name, nodes.size()));
     }
     return nodes.get(0);
+  }
+
+  private CompletableFuture<ListNodesResponse> checkStop(long storageId) throws ChainFsException {
+    return new MaintenanceCheck(
+            runtime, registry, nodeClient, resolveNode(Long.toString(storageId)))
+        .findConflict()
+        .thenApply(
+            conflict ->
+                ListNodesResponse.newBuilder().setStopConflict(conflict.orElse("")).build());
   }
 
   private ListNodesResponse listNodes(ListNodesRequest request) {

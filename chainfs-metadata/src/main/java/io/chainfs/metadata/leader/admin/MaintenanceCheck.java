@@ -16,6 +16,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,6 +41,20 @@ final class MaintenanceCheck {
     if (!node.isReachable()) {
       return completedFuture(null);
     }
+    return findConflict()
+        .thenCompose(
+            conflict ->
+                conflict.isEmpty()
+                    ? completedFuture(null)
+                    : CompletableFuture.failedFuture(
+                        new ChainFsException(
+                            ErrorCode.BLOCK_UNAVAILABLE,
+                            "cannot start the maintenance of %s: it has the last available replica of %s; return one to service, or wait for the repair"
+                                .formatted(node, conflict.get()))));
+  }
+
+  /** Describes a readable block of the node that has no other available holder. */
+  CompletableFuture<Optional<String>> findConflict() {
     boolean sealedBlocksRedundant =
         runtime.getView().getRepairCount(0) + runtime.getView().getRepairCount(1) == 0
             && registry.getNodes().stream()
@@ -48,7 +63,7 @@ final class MaintenanceCheck {
   }
 
   /** The repair index has no open blocks. */
-  private CompletableFuture<Void> checkOpenBlocks() {
+  private CompletableFuture<Optional<String>> checkOpenBlocks() {
     List<Long> blockIds =
         runtime.getView().getOpenFiles().values().stream()
             .flatMap(file -> file.getBlockIdsList().stream())
@@ -56,25 +71,25 @@ final class MaintenanceCheck {
     return runtime.loadBlocks(blockIds).thenCompose(loaded -> checkBlocks(blockIds));
   }
 
-  private CompletableFuture<Void> scanReplicas(long startAfterReplicaId) {
+  private CompletableFuture<Optional<String>> scanReplicas(long startAfterReplicaId) {
     return runtime
         .loadBlocksOfNode(node.getStorageId(), startAfterReplicaId, REPLICAS_PER_STEP)
         .thenCompose(loaded -> checkPage(startAfterReplicaId));
   }
 
-  private CompletableFuture<Void> checkPage(long startAfterReplicaId) {
+  private CompletableFuture<Optional<String>> checkPage(long startAfterReplicaId) {
     List<ReplicaView.IndexedReplica> page =
         runtime.getView().listReplicas(node.getStorageId(), startAfterReplicaId, REPLICAS_PER_STEP);
     return checkBlocks(page.stream().map(ReplicaView.IndexedReplica::blockId).toList())
         .thenCompose(
-            checked ->
-                page.size() < REPLICAS_PER_STEP
-                    ? completedFuture(null)
+            conflict ->
+                conflict.isPresent() || page.size() < REPLICAS_PER_STEP
+                    ? completedFuture(conflict)
                     : scanReplicas(page.get(page.size() - 1).replicaId()));
   }
 
   /** Asks the other holders of each block that has none whose inventory is compared. */
-  private CompletableFuture<Void> checkBlocks(List<Long> blockIds) {
+  private CompletableFuture<Optional<String>> checkBlocks(List<Long> blockIds) {
     ReplicaCheck check = new ReplicaCheck(registry, nodeClient);
     List<Long> unconfirmedBlockIds = new ArrayList<>();
     for (long blockId : blockIds) {
@@ -86,24 +101,24 @@ final class MaintenanceCheck {
     }
     return check
         .queryNodes()
-        .thenCompose(confirmedIds -> requireOtherHolders(unconfirmedBlockIds, confirmedIds));
+        .thenApply(confirmedIds -> describeConflict(unconfirmedBlockIds, confirmedIds));
   }
 
-  private CompletableFuture<Void> requireOtherHolders(List<Long> blockIds, Set<Long> confirmedIds) {
+  private Optional<String> describeConflict(List<Long> blockIds, Set<Long> confirmedIds) {
     StateView view = runtime.getView();
     for (long blockId : blockIds) {
       BlockRecord block = view.getBlock(blockId);
       if (block != null && isLastHolder(block, confirmedIds)) {
         List<Node> holders =
             Blocks.getValidReplicas(block).stream().map(registry::getNode).toList();
-        return CompletableFuture.failedFuture(
-            new ChainFsException(
-                ErrorCode.BLOCK_UNAVAILABLE,
-                "cannot start the maintenance of %s: it has the last available replica of blockId=%d of %s, whose holders are %s; return one to service, or wait for the repair"
-                    .formatted(node, blockId, view.getPath(block.getFileId()), holders)));
+        if (holders.stream().anyMatch(Node::isReachable)) {
+          return Optional.of(
+              "blockId=%d of %s, whose holders are %s"
+                  .formatted(blockId, view.getPath(block.getFileId()), holders));
+        }
       }
     }
-    return completedFuture(null);
+    return Optional.empty();
   }
 
   private boolean isLastHolder(BlockRecord block, Set<Long> confirmedIds) {
