@@ -26,4 +26,10 @@ It also ran if a length was unavailable; `getUsage` now waits for that length by
 
 ## Cost
 
-Any user can learn the length and block locations of an open file from its ID.
+A user who may get a directory's usage can learn the length and block locations of each open file below it.
+
+## The first version answered every user
+
+A review of the code found that the query needed no permission at all, so that even a root with mode 0711 hid no open file's length.
+It now needs the access to get the usage of one ancestor. `PermissionsTest.lengthBehindADeniedPathNeedsAccessToTheUsageOfAnAncestor` failed without that.
+Such a query resolves the path once more; not timed.

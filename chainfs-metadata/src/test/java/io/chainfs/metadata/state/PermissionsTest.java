@@ -240,6 +240,20 @@ class PermissionsTest {
         .hasMessageEndingWith("fileId=" + request.getFileId());
   }
 
+  @Test
+  void lengthBehindADeniedPathNeedsAccessToTheUsageOfAnAncestor() throws ChainFsException {
+    fixture.applyCommand(Commands.createDirectories("/home/logs"));
+    long fileId = fixture.createFile("/home/logs/file").getHandle().getFileId();
+    fixture.applyCommand(Commands.setAttributes("/home/logs", "owner", "guests", 0750));
+    fixture.applyCommand(Commands.setAttributes("/", "chainfs", "chainfs", 0711));
+    LocateBlocksRequest.Builder request =
+        LocateBlocksRequest.newBuilder().setFileId(fileId).setLengthOnly(true);
+
+    assertThat(fixture.locateBlocks(MEMBER, request).getFile().getFileId()).isEqualTo(fileId);
+    assertThatThrownBy(() -> fixture.locateBlocks(OTHER, request))
+        .hasMessageContaining("no such open file");
+  }
+
   private static Command.Builder renameAsOwner(String source, String destination) {
     return Commands.renamePath(source, destination, false).setCaller(OWNER);
   }

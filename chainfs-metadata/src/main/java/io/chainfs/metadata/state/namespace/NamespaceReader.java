@@ -98,7 +98,9 @@ public final class NamespaceReader {
     Arguments.checkRange("offset", request.getOffset(), 0, Long.MAX_VALUE);
     // A directory's usage includes the open files in subdirectories that the caller cannot enter.
     boolean anonymous = request.getLengthOnly() && isPathDenied(caller, request.getFileId());
-    if (anonymous && !tables.leases.isOpen(request.getFileId())) {
+    if (anonymous
+        && !(tables.leases.isOpen(request.getFileId())
+            && isInReadableUsage(caller, request.getFileId()))) {
       throw new ChainFsException(
           FILE_NOT_FOUND, "no such open file: fileId=" + request.getFileId());
     }
@@ -209,6 +211,14 @@ public final class NamespaceReader {
     } catch (ChainFsException e) {
       return e.getCode() == PERMISSION_DENIED;
     }
+  }
+
+  /** Returns whether the caller may get the usage of an ancestor of the file. */
+  private boolean isInReadableUsage(Caller caller, long fileId) throws ChainFsException {
+    return tables.namespace.resolveFileId(UNRESTRICTED_CALLER, fileId).entries().stream()
+        .map(DirectoryEntry::inode)
+        .takeWhile(inode -> Permissions.getMissingAccess(caller, inode, Permissions.EXECUTE) == 0)
+        .anyMatch(inode -> Permissions.getMissingAccess(caller, inode, Permissions.READ) == 0);
   }
 
   public ListTrashResponse listTrash(Caller caller, TrashSelection selection)
