@@ -23,3 +23,12 @@ so a rule would have ignored the age of existing files. The leader now adds an e
 `SpaceScenarioTest.retentionClockAdvancesWithoutAnyMutation` fails without it. `TrashTest.retentionExpiresOnlyClosedFilesUnderTheirNearestRule` now advances both clocks.
 
 **Cost.** One more field in each file's inode. Downtime now also delays expiry into the trash, and `retention set` no longer ends the lag of the slewed clock.
+
+## Open: files from before finalization
+
+A review of the code found that the first fault remains for a file that was last changed below level 4, also after finalization.
+`RetentionClockTest.fileClosedBeforeFinalizationWhileTheClockWasBehindKeepsItsFullAge` is an expected failure. The file's only stored time is the wrong one,
+so its inode equals that of an old file, and the format of level 3 cannot gain a field.
+
+Counting every such file's age from the finalization would be safe. It was rejected without being built: in each upgraded cluster nothing would expire
+for a whole retention period, so the logs would need up to twice their space and would stop at their quotas.

@@ -9,6 +9,7 @@ import io.chainfs.protocol.message.RetentionRule;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.protocol.message.SetRetentionRequest;
 import io.chainfs.protocol.message.TruncateRequest;
+import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +20,7 @@ class RetentionClockTest {
   private static final Duration JUMP = Duration.ofHours(2);
   private static final String PATH = "/logs/file";
 
-  private final StateFixture fixture = new StateFixture();
+  private StateFixture fixture = new StateFixture();
   private long fileId;
 
   RetentionClockTest() {
@@ -92,6 +93,20 @@ class RetentionClockTest {
     fixture.timeMillis += JUMP.toMillis();
 
     assertExpiryAfter(MAX_AGE.plusMinutes(futureMinutes));
+  }
+
+  @Test
+  @ExpectedFailure("the expiry of a file from before finalization")
+  void fileClosedBeforeFinalizationWhileTheClockWasBehindKeepsItsFullAge() {
+    fixture = new StateFixture(3);
+    advanceTime(Duration.ofDays(1));
+    setRetention(/* skipTrash= */ true);
+    fixture.timeMillis -= JUMP.toMillis();
+    writeFile();
+    fixture.formatVersion = MetadataState.FORMAT_VERSION;
+    fixture.timeMillis += JUMP.toMillis();
+
+    assertThat(tryExpiry()).as("the expiry of a file from before finalization").isFalse();
   }
 
   private void assertExpiryAfter(Duration delay) {
