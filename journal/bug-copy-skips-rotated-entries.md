@@ -8,7 +8,7 @@
 
 **The same mistake elsewhere.** `chmod -R` and `chown -R` make that comparison too.
 
-**Test.** `FileCommandsIT.wholeWalkReportsRotatedEntries` covers the walk. The tester's script showed status 0 before the fix, and 1 with it.
+**Test.** `FileCommandsIT.wholeWalkReportsRotatedEntries` covers the walk, and fails without the comparison of either a file or a directory. The tester's script showed status 0 before the fix, and 1 with it.
 
 **Cost.** `chmod -R` and `chown -R` make one more call per file; not timed.
 

@@ -14,7 +14,7 @@ The log was then unreadable and its lease recovery stayed pending, although ever
 **Failed attempt.** Rebuilding from all invalid members, without that report, also rebuilt blocks that were only unavailable.
 `ReturningDiskScenarioTest` and `PipelineCommitTest` failed.
 
-**Tests.** The recovery cases of `DamagedOpenBlockScenarioTest` failed without the fix. Another case checks that a member that lost its last write decides nothing.
+**Tests.** The recovery cases of `DamagedOpenBlockScenarioTest` failed without the fix, and `idleWriterRebuildsTheBlockFromTheIntactChunks` fails without the rebuild. Another case checks that a member that lost its last write decides nothing.
 
 **Limits.** Damage can shorten a replica, so a damaged member without a witness proves no length. If the writer is gone and all three hosts have
 rebooted, or the metadata was restored, recovery stays pending. Readers wait for the rebuild or the recovery.

@@ -11,5 +11,5 @@
 - **Found by** a review of the code. Below feature level 4 the node still returned as healthy.
 - **Cause.** `NodeRemover` removed the record although the level has no tombstones.
 - **Fix.** It keeps the record until level 4. `admin upgrade` omits a decommissioned node that is down, which would otherwise prevent the finalization.
-- **Test.** `NodeRetirementTest.decommissionOutlastsAnOutageBeforeFinalization` failed without the fix. `finalizationDoesNotQueryAStoppedDecommissionedNode` covers the omission.
+- **Test.** `NodeRetirementTest.decommissionOutlastsAnOutageBeforeFinalization` failed without the fix. `finalizationDoesNotQueryAStoppedDecommissionedNode` fails without the omission.
 - **Cost.** `admin nodes` lists such a node until the finalization.

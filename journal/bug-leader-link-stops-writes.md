@@ -16,6 +16,7 @@ While it can call fewer than three hosts, `StorageCallRelay` now passes its leng
 They keep the leader's authority, and only the node's own answer counts. Each costs a probe of the members and one more hop; a follower of 0.3.0 relays nothing.
 `writerOfThePreviousReleaseClosesIfEachMemberMissesAnotherNode` and `leaseRecoveryEndsIfEachMemberMissesAnotherNode` fail without the relay.
 The relay alone did not fix the tester's close: heartbeats still arrived, so only the 20 s timeout of a copy started a probe. `CloseRebuilder` now probes an unconfirmed member at once.
+`writerOfThePreviousReleaseClosesBeforeTheLeaderHasDetectedThePartition` fails without that probe.
 Repair, inventories, and the delivery of seals and deletions still need the link.
 
 **Test.** `LeaderLinkScenarioTest.followerThatReachesTheNodeTakesOverOnce` failed without the fix.

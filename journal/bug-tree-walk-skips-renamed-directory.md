@@ -21,7 +21,7 @@ while its directory still exists.
 
 ## Test
 
-`walkOfACopyReportsADirectoryThatIsRenamed` and `walkFailsIfItsRootIsRenamed` of `FileCommandsIT`.
+`walkOfACopyReportsADirectoryThatIsRenamed` and `walkFailsIfItsRootIsRenamed` of `FileCommandsIT` fail with the fix reverted.
 
 ## Cost
 

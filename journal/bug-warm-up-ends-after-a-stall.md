@@ -6,6 +6,6 @@
 
 **Fix.** The warm-up's writer recovers its file and tries again with a new one, up to eight attempts in all.
 
-**Test.** There is no deterministic one. With repeated pauses of 0.8 s by SIGSTOP, 6 of 8 runs failed before the fix, all with "did not confirm continuedLength=1", and none of 6 with it. The tester's own message was not reproduced.
+**Test.** All three cases of `WarmUpWriterTest.roundOutlastsSevenRefusals`, which has a scripted leader, fail without the retry. With repeated pauses of 0.8 s by SIGSTOP, 6 of 8 runs failed before the fix, all with "did not confirm continuedLength=1", and none of 6 with it. The tester's own message was not reproduced.
 
 **Cost.** None without a stall.
