@@ -2,12 +2,17 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.protocol.Checksums;
+import io.chainfs.protocol.StorageMethods;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.replica.Replica;
-import io.chainfs.testing.ExpectedFailure;
+import io.chainfs.storage.replica.StoredReplica;
+import io.netty.buffer.Unpooled;
+import java.io.EOFException;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +51,6 @@ class DamagedOpenBlockScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("lease recovery after the reboot of all members.*to be done")
   void leaseRecoveryCombinesTheIntactChunksAfterAllMembersReboot() {
     file.writeAndFlush(100);
     file.getClient().crash();
@@ -87,18 +91,131 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     chain.forEach(StorageHost::start);
     simulation.runUntil(() -> chain.stream().allMatch(StorageHost::isReady));
     damageReplica(shortened);
+    Runnable removeInterceptor =
+        network.addInterceptor(
+            frame -> {
+              if (frame.isSuccessfulResponse(StorageMethods.GET_REPLICA_LENGTH)
+                  && !frame.getSource().equals(shortened.getName())) {
+                frame.drop();
+              }
+            });
+
+    CompletableFuture<?> recovery = file.startLeaseRecovery();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(recovery).isNotDone();
+
+    removeInterceptor.run();
+    simulation.await(recovery);
+    assertThat(file.verifyReplicas()).isEqualTo(200_100);
+  }
+
+  @Test
+  void replicasWithoutLoggedBytesKeepTheirLengthAcrossReboots() {
+    file.closeAndVerify();
+    int length = 192 * Checksums.CHUNK_BYTES;
+    ScenarioFile bulk = new ScenarioFile(cluster, "bulk", 0, length);
+    simulation.await(bulk.startWrite(length - Checksums.CHUNK_BYTES));
+    simulation.runFor(Duration.ofSeconds(1));
+    bulk.writeAndFlush(Checksums.CHUNK_BYTES);
+    simulation.runFor(Duration.ofSeconds(20));
+    bulk.getClient().crash();
+    chain.forEach(this::damageReplica);
+    rebootMembers();
+    rebootMembers();
+
+    simulation.await(bulk.startLeaseRecovery());
+    assertThat(bulk.verifyReplicas()).isEqualTo(length);
+  }
+
+  @Test
+  void membersThatDiscardedTheirLoggedBytesDecideNoLength() {
+    file.getClient().crash();
+    chain.forEach(this::damageReplica);
+    for (StorageHost host : chain) {
+      ((StoredReplica) host.listReplicas().get(0)).onCompactionError(new EOFException());
+    }
+    // This traffic causes checkpoints, which omit the discarded bytes.
+    ScenarioFile other = new ScenarioFile(cluster, "other");
+    flushRepeatedly(List.of(other), Duration.ofSeconds(10));
+    rebootMembers();
+    rebootMembers();
+    assertThat(chain).allMatch(host -> host.listReplicas().get(0).getLength() < 200_000);
 
     CompletableFuture<?> recovery = file.startLeaseRecovery();
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(recovery).isNotDone();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaseRecoveryCombinesTheIntactChunksAfterARestore(boolean rebooted) {
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    file.writeAndFlush(100);
+    file.getClient().crash();
+    chain.forEach(this::damageReplica);
+    if (rebooted) {
+      rebootMembers();
+    }
+    cluster.restoreMetadata(backup);
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(200_100);
+  }
+
+  @Test
+  void unfinishedCopyInTheQuarantineDecidesNoLength() throws IOException {
+    file.getClient().crash();
+    chain.forEach(this::damageReplica);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    // A new member of a rebuild has its stamp before its bytes.
+    Replica member = chain.get(0).listReplicas().get(0);
+    Replica copy =
+        chain
+            .get(0)
+            .getStore()
+            .createReplica(member.getReplicaId() + 100, member.getBlockId(), member.getStamp() + 1);
+    copy.append(Unpooled.wrappedBuffer(file.getContent(1000)), 0, 1000, false);
+    simulation.await(copy.sync());
+    cluster.restoreMetadata(backup);
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(200_000);
+  }
+
+  @Test
+  void memberWhoseFileDisappearsAfterItsStartIsNotAwaited() {
+    file.getClient().crash();
+    rebootMembers();
+    StorageHost host = chain.get(0);
+    host.getDataDisks().get(0).removeFile(findOpenFileName(host));
+    Replica replica = host.listReplicas().get(0);
+    host.getStore().scrubReplica(replica.getReplicaId());
+    simulation.runUntil(() -> !replica.isAvailable());
+
+    CompletableFuture<?> recovery = file.startLeaseRecovery();
+    simulation.tryRunUntil(recovery::isDone, REPAIR_DURATION);
+    assertThat(recovery).isCompleted();
+    assertThat(file.verifyReplicas()).isEqualTo(200_000);
+  }
+
+  private static String findOpenFileName(StorageHost host) {
+    return host.getDataDisks().get(0).listFiles().stream()
+        .filter(name -> name.endsWith(".open"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void rebootMembers() {
+    simulation.runFor(Duration.ofMillis(100));
+    chain.forEach(StorageHost::losePower);
+    chain.forEach(StorageHost::start);
+    simulation.runUntil(() -> chain.stream().allMatch(StorageHost::isReady));
+  }
+
   private void damageReplica(StorageHost host) {
     SimulatedDisk disk = host.getDataDisks().get(0);
-    String fileName =
-        disk.listFiles().stream().filter(name -> name.endsWith(".open")).findFirst().orElseThrow();
-    disk.flipBit(fileName, chain.indexOf(host) * Checksums.CHUNK_BYTES);
-    Replica replica = host.listReplicas().get(0);
+    disk.flipBit(findOpenFileName(host), chain.indexOf(host) * Checksums.CHUNK_BYTES);
+    Replica replica = host.getStore().listOpenReplicas().get(0);
     host.getStore().scrubReplica(replica.getReplicaId());
     simulation.runUntil(replica::isDamaged);
   }

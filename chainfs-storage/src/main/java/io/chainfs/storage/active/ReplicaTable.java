@@ -135,7 +135,8 @@ public final class ReplicaTable {
       return replica.getLength() < committedLength
           || (!replica.isSealed() && replica.getStamp() < committedStamp);
     }
-    return (replica != null && replica.isDamaged()) || store.isReplicaMissing(replicaId);
+    return (replica != null && (replica.isDamaged() || replica.isFileMissing()))
+        || store.isReplicaMissing(replicaId);
   }
 
   /** Returns the replica if it is damaged, even if it is withheld. */

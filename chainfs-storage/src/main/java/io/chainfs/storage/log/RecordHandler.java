@@ -37,6 +37,14 @@ public interface RecordHandler {
 
   void markDamaged(long instanceId);
 
+  /**
+   * Records that a damaged replica has not been truncated. The encoding is a damage record for the
+   * complement of {@code instanceId}, which earlier releases ignore and omit from checkpoints.
+   */
+  default void markLengthIntact(long instanceId) {
+    markDamaged(~instanceId);
+  }
+
   void deleteReplica(long instanceId);
 
   /**

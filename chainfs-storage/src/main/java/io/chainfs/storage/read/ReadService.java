@@ -102,12 +102,15 @@ public final class ReadService {
   private ReplicaLength describeLoss(GetReplicaLengthRequest request) {
     ReplicaLength.Builder response = ReplicaLength.newBuilder().setLost(true);
     Replica damaged = replicas.findDamaged(request.getReplicaId(), request.getBlockId());
-    if (damaged != null && damaged.isSealed()) {
-      response.setDamagedLength(damaged.getLength());
-    } else if (damaged != null
-        && damaged.getStamp() >= request.getStamp()
-        && replicas.hasCertainLength(damaged)) {
-      response.setDamagedLength(damaged.getDurableLength());
+    if (damaged == null || (!damaged.isSealed() && damaged.getStamp() < request.getStamp())) {
+      return response.build();
+    }
+    long length = damaged.isSealed() ? damaged.getLength() : damaged.getDurableLength();
+    if (damaged.isSealed() || replicas.hasCertainLength(damaged)) {
+      response.setDamagedLength(length);
+    }
+    if (response.hasDamagedLength() || damaged.hasProvableLength()) {
+      response.setDamagedReplica(ReplicaTable.createReport(damaged).toBuilder().setLength(length));
     }
     return response.build();
   }

@@ -125,9 +125,10 @@ public final class Reconciler {
 
   private void reconcileLoggedBytes(
       ReplayedReplica replica, JournalState journalState, Set<Integer> segmentNumbers) {
+    replica.content.truncated |= state.mayBeTruncated(replica.name.instanceId());
     if (!segmentNumbers.containsAll(replica.content.extents.listSegmentNumbers())) {
       if (getHealth(replica.name) == Health.DAMAGED) {
-        replica.content.truncateToFile(); // It was given up, and its segments were recycled.
+        replica.content.discardDamagedSuffix(); // It was given up, and its segments were recycled.
       } else {
         markUnavailable(replica, "a log segment is missing");
       }
@@ -138,7 +139,8 @@ public final class Reconciler {
     }
     if (journalState == JournalState.LOST && !replica.name.isSealed()) {
       markDamaged(replica, "log records are lost");
-      replica.content.truncateToFile(); // No verification may take the remainder for the whole.
+      // No verification may take the remainder for the whole.
+      replica.content.discardDamagedSuffix();
     }
   }
 

@@ -100,7 +100,7 @@ public final class ReplayedState implements ReplayHandler {
           int overlapBytes = content.buffer.getEnd() - blockOffset;
           if (overlapBytes < 0) {
             markDamaged(instanceId);
-            content.truncateToFile();
+            content.discardDamagedSuffix();
           } else if (address != NO_ADDRESS) {
             addRecord(content, address, blockOffset + data.readableBytes(), startsExtent);
           } else if (overlapBytes < data.readableBytes()) {
@@ -169,6 +169,11 @@ public final class ReplayedState implements ReplayHandler {
   @Override
   public void markDamaged(long instanceId) {
     damagedInstanceIds.add(instanceId);
+  }
+
+  /** Returns whether damage is recorded without {@link #markLengthIntact}. */
+  boolean mayBeTruncated(long instanceId) {
+    return damagedInstanceIds.contains(instanceId) && !damagedInstanceIds.contains(~instanceId);
   }
 
   @Override

@@ -40,6 +40,12 @@ public interface Replica {
    */
   boolean isDamaged();
 
+  /** Returns false if damage may have reduced the length, which then lacks acknowledged bytes. */
+  boolean hasProvableLength();
+
+  /** Returns whether the last failed read found its directory mounted, but a file absent. */
+  boolean isFileMissing();
+
   /**
    * Returns false for a damaged replica, and for one that an I/O error or a missing file keeps from
    * being read or written. The latter keeps all its bytes, and returns once they are verified.

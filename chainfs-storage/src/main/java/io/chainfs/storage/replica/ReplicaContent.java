@@ -27,6 +27,9 @@ public final class ReplicaContent {
 
   long stamp;
 
+  /** Whether recorded bytes may have been discarded because of damage. */
+  boolean truncated;
+
   ReplicaContent(ByteBufAllocator allocator, long stamp) {
     this.stamp = stamp;
     buffer = new ReplicaBuffer(allocator);
@@ -37,6 +40,12 @@ public final class ReplicaContent {
     extents.removeFirstExtents(extents.getExtentCount());
     recordedLength = fileLength;
     buffer.reset(fileLength);
+  }
+
+  /** Like {@link #truncateToFile}, for bytes that are stored nowhere else on this node. */
+  void discardDamagedSuffix() {
+    truncated = true;
+    truncateToFile();
   }
 
   Consumer<RecordHandler> captureRecords(ReplicaFileName name) {

@@ -244,6 +244,7 @@ public final class ReplicaRead implements Disk.Task {
       replica.markDamaged(error.toString());
       code = ErrorCode.CHECKSUM_MISMATCH;
     } else if (!(error instanceof ResourceExhaustedException)) {
+      replica.setFileMissing(error instanceof NoSuchFileException);
       replica.markUnavailable(error.toString());
       code = ErrorCode.DISK_FAILED;
     }

@@ -256,6 +256,7 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
    */
   public void abandon(ChainFsException cause) {
     failWaiters(cause);
+    content.truncated = true;
     retire();
   }
 

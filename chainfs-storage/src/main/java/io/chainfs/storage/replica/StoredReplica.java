@@ -63,6 +63,7 @@ public final class StoredReplica implements Replica {
 
   private Health health;
   private boolean deleted;
+  private boolean fileMissing;
 
   StoredReplica(Owner owner, VolumePartition partition, ReplicaFileName name, Health health) {
     this.owner = owner;
@@ -160,6 +161,15 @@ public final class StoredReplica implements Replica {
   }
 
   @Override
+  public boolean hasProvableLength() {
+    // Earlier releases recorded no truncation, but a truncated replica always ends with its file.
+    return writer == null
+        || isSealed()
+        || writer.getUnwrittenBytes() > 0
+        || !writer.getContent().truncated;
+  }
+
+  @Override
   public boolean isAvailable() {
     return health == Health.INTACT && (writer != null || !partition.getVolume().isFailed());
   }
@@ -174,6 +184,15 @@ public final class StoredReplica implements Replica {
       writer.setSuspended(true);
     }
     lowerHealth(Health.UNAVAILABLE, reason);
+  }
+
+  @Override
+  public boolean isFileMissing() {
+    return fileMissing;
+  }
+
+  void setFileMissing(boolean fileMissing) {
+    this.fileMissing = fileMissing;
   }
 
   private void lowerHealth(Health newHealth, String reason) {
@@ -195,6 +214,7 @@ public final class StoredReplica implements Replica {
   /** Requires that all durable bytes have been verified. */
   void markIntact() {
     health = Health.INTACT;
+    fileMissing = false;
     LOG.info("replicaId={} of blockId={} is verified intact", getReplicaId(), getBlockId());
     if (writer != null) {
       writer.setSuspended(false);

@@ -36,22 +36,23 @@ public final class UnavailableReplicas {
   void addAtStart(StoredReplica replica) {
     unavailableSinceStart.add(replica);
     replicas.add(replica);
-    if (!replica.isDamaged() || hasProvableLength(replica)) {
+    if (!replica.isDamaged() || replica.hasProvableLength()) {
       verifier.add(replica);
     }
   }
 
-  /** An open replica that ends with its file may have given up acknowledged bytes in the log. */
-  private static boolean hasProvableLength(StoredReplica replica) {
-    ReplicaWriter writer = replica.getWriter();
-    return writer == null || replica.isSealed() || writer.getUnwrittenBytes() > 0;
+  private static void recordDamage(RecordHandler records, StoredReplica replica) {
+    records.markDamaged(replica.getName().instanceId());
+    if (!replica.isSealed() && replica.hasProvableLength()) {
+      records.markLengthIntact(replica.getName().instanceId());
+    }
   }
 
   public void add(StoredReplica replica) {
     replicas.add(replica);
     if (replica.isDamaged()) {
       verifier.remove(replica);
-      log.markDamaged(replica.getName().instanceId());
+      recordDamage(log, replica);
     } else {
       verifier.add(replica);
     }
@@ -106,6 +107,6 @@ public final class UnavailableReplicas {
   void writeRecords(RecordHandler records) {
     replicas.stream()
         .filter(StoredReplica::isDamaged)
-        .forEach(replica -> records.markDamaged(replica.getName().instanceId()));
+        .forEach(replica -> recordDamage(records, replica));
   }
 }

@@ -16,6 +16,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FenceReplicaRequest;
 import io.chainfs.protocol.message.ReplicaLength;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -94,8 +95,8 @@ final class BlockFence {
   /** The members that have proved the loss of their replicas. */
   private final Set<ReplicaRecord> lostReplicas = new HashSet<>();
 
-  /** The certain lengths of those that are damaged. */
-  private final Map<ReplicaRecord, Long> damagedLengths = new LinkedHashMap<>();
+  /** The answers of those that are damaged, but know their length. */
+  private final Map<ReplicaRecord, FencedReplica> damagedAnswers = new LinkedHashMap<>();
 
   private final Set<ReplicaRecord> queriedReplicas = new HashSet<>();
 
@@ -156,7 +157,7 @@ final class BlockFence {
   /** Returns whether the history that a restore discarded may have replaced every member. */
   private boolean needsQuarantine() {
     return isRestored()
-        && listAnswers().stream().noneMatch(FencedReplica::isCommitted)
+        && listFenceAnswers().stream().noneMatch(FencedReplica::isCommitted)
         && listAwaitedMembers().stream().allMatch(this::isOnRetiredNode);
   }
 
@@ -205,7 +206,7 @@ final class BlockFence {
   private List<ReplicaRecord> listAwaitedMembers() {
     BlockRecord current = getCurrentBlock();
     List<ReplicaRecord> answeredReplicas =
-        listAnswers().stream().map(FencedReplica::replica).toList();
+        listFenceAnswers().stream().map(FencedReplica::replica).toList();
     return queries.listPossibleHolders(current).stream()
         .filter(replica -> !answeredReplicas.contains(replica) && !lostReplicas.contains(replica))
         .toList();
@@ -225,15 +226,26 @@ final class BlockFence {
               answer -> {
                 queriedReplicas.remove(replica);
                 answer
-                    .filter(
-                        loss ->
-                            loss.hasDamagedLength() && loss.getDamagedLength() >= block.getLength())
-                    .ifPresent(loss -> damagedLengths.put(replica, loss.getDamagedLength()));
+                    .filter(ReplicaLength::hasDamagedReplica)
+                    .map(loss -> createDamagedAnswer(replica, loss))
+                    .filter(damaged -> damaged.length() >= block.getLength())
+                    .ifPresent(damaged -> damagedAnswers.put(replica, damaged));
                 if (answer.filter(this::addsNoBytes).isPresent()) {
                   lostReplicas.add(replica);
                 }
               });
     }
+  }
+
+  private FencedReplica createDamagedAnswer(ReplicaRecord replica, ReplicaLength loss) {
+    return new FencedReplica(
+        context.registry().getNode(replica),
+        replica,
+        loss.getDamagedReplica().getLength(),
+        /* restarted= */ !loss.hasDamagedLength(),
+        loss.getDamagedReplica().getSealed(),
+        loss.getDamagedReplica().getStamp(),
+        /* provisional= */ false);
   }
 
   private boolean addsNoBytes(ReplicaLength answer) {
@@ -330,13 +342,31 @@ final class BlockFence {
 
   /**
    * Returns whether only damaged members give a length. They ack nothing, so they need no fence.
-   * After a restore they may belong to a pipeline that the discarded history has replaced.
    */
   boolean usesDamagedMembers() {
-    return !damagedLengths.isEmpty()
+    return !damagedAnswers.isEmpty()
         && queriedReplicas.isEmpty()
-        && !isRestored()
-        && members.stream().allMatch(member -> member.answer == null);
+        && (isRestored() ? lacksQuarantinedSuccessor() : listFenceAnswers().isEmpty());
+  }
+
+  /**
+   * The discarded history may have replaced the damaged members. An open replica in the quarantine
+   * that is shorter than each of them is an unfinished copy.
+   */
+  private boolean lacksQuarantinedSuccessor() {
+    return needsQuarantine()
+        && context.quarantine().listUnsearchedNodes(getCurrentBlock()).isEmpty()
+        && listFenceAnswers().stream()
+            .filter(
+                answer ->
+                    !answer.sealed() && answer.length() < getMinLength(damagedAnswers.values()))
+            .map(FencedReplica::replica)
+            .toList()
+            .containsAll(context.quarantine().findLongestReplicas(getCurrentBlock()));
+  }
+
+  private static long getMinLength(Collection<FencedReplica> answers) {
+    return answers.stream().mapToLong(FencedReplica::length).min().orElseThrow();
   }
 
   /** Returns the members that may hold intact chunks. Each checks its stamp when it is read. */
@@ -346,15 +376,23 @@ final class BlockFence {
         .toList();
   }
 
-  /** All get the shortest certain length, because later bytes may have no intact copy. */
+  /**
+   * The shortest certain length suffices, and later bytes may have no intact copy. After a restore,
+   * a certain member may have left the chain before the last flush.
+   */
   private List<FencedReplica> listDamagedAnswers() {
-    long length = Collections.min(damagedLengths.values());
-    return damagedLengths.keySet().stream()
+    List<FencedReplica> certainAnswers =
+        damagedAnswers.values().stream().filter(answer -> !answer.restarted()).toList();
+    if (certainAnswers.isEmpty() || isRestored()) {
+      return List.copyOf(damagedAnswers.values());
+    }
+    long length = getMinLength(certainAnswers);
+    return certainAnswers.stream()
         .map(
-            replica ->
+            answer ->
                 new FencedReplica(
-                    context.registry().getNode(replica),
-                    replica,
+                    answer.node(),
+                    answer.replica(),
                     length,
                     /* restarted= */ false,
                     /* sealed= */ false,
@@ -365,9 +403,10 @@ final class BlockFence {
 
   /** Returns the answers in chain order, or else those of the damaged members. */
   List<FencedReplica> listAnswers() {
-    if (usesDamagedMembers()) {
-      return listDamagedAnswers();
-    }
+    return usesDamagedMembers() ? listDamagedAnswers() : listFenceAnswers();
+  }
+
+  private List<FencedReplica> listFenceAnswers() {
     return members.stream().map(member -> member.answer).filter(Objects::nonNull).toList();
   }
 
