@@ -177,8 +177,15 @@ public final class BlockTable {
         counters.getFeatureLevel() >= COPY_QUARANTINE_LEVEL
             ? block.getBlockId() <= floor
             : replicaRestored;
+    // The discarded history may have sealed the block at this replica's length.
+    boolean possiblyIntact =
+        counters.getFeatureLevel() >= COPY_QUARANTINE_LEVEL
+            && replicaRestored
+            && replica.getState() == ReplicaState.REPLICA_INVALID
+            && !replica.getAbsent();
     if ((replicaRestored && !block.getSealed())
-        || (contentRestored && blockRemoved && counters.isRestoreReversible())) {
+        || ((possiblyIntact || (contentRestored && blockRemoved))
+            && counters.isRestoreReversible())) {
       quarantine.addReplica(
           replica.getStorageId(),
           ReplicaReport.newBuilder()

@@ -1,0 +1,73 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.metadata.kv.InMemoryKeyValueStore;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A wrong restore seals replicas at another length than the history that then returns. */
+class UndoneRestoreScenarioTest {
+  @ParameterizedTest
+  @CsvSource({"3,false", "3,true", "6,false", "6,true"})
+  void continuedBlockIsRepairedFromReplicasThatWereSealedLonger(
+      int runningNodeCount, boolean restarted) {
+    Scenario scenario = new Scenario() {};
+    Simulation simulation = scenario.simulation;
+    SimulatedCluster cluster = scenario.cluster;
+    ScenarioFile file = scenario.file;
+    file.writeAndFlush(1000);
+    List<StorageHost> chain = file.locateChain();
+    InMemoryKeyValueStore wrongBackup = cluster.backUpMetadata();
+    long blockId = chain.get(0).listReplicas().get(0).getBlockId();
+    // All members store the next bytes, but the writer gets no ack for them from this chain.
+    Runnable removeInterceptor =
+        scenario.network.addInterceptor(
+            frame -> {
+              if (frame.isRequest(StorageMethods.UPDATE_REPLICAS)) {
+                frame.drop();
+              }
+            });
+    scenario.interceptOnce(
+        Scenario.matchDataPacketTo(chain.get(2)),
+        frame -> scenario.network.partition(file.getClient().getName(), chain.get(0).getName()));
+    file.writeAndFlush(500);
+    simulation.await(file.startClose());
+    assertThat(cluster.awaitLeader().readState().getBlock(blockId).getLength()).isEqualTo(1000);
+    InMemoryKeyValueStore rightBackup = cluster.backUpMetadata();
+    cluster.restoreMetadata(wrongBackup);
+    removeInterceptor.run();
+    simulation.await(file.startLeaseRecovery());
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(chain)
+        .map(host -> host.listReplicas().get(0))
+        .allMatch(replica -> replica.isSealed() && replica.getLength() == 1500);
+    InMemoryKeyValueStore recoveredBackup = cluster.backUpMetadata();
+    cluster.getStorageHosts().stream()
+        .filter(host -> !chain.contains(host))
+        .skip(runningNodeCount - chain.size())
+        .forEach(StorageHost::crash);
+    if (restarted) {
+      chain.forEach(StorageHost::restart);
+    }
+
+    cluster.restoreMetadata(rightBackup);
+
+    for (int second = 0; second < 10; second++) {
+      assertThat(file.verifyContent()).isEqualTo(1500);
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(file.verifyReplicas()).isEqualTo(1500);
+
+    // The replaced replicas are the only ones of the other history's block.
+    cluster.restoreMetadata(recoveredBackup);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(file.verifyReplicas()).isEqualTo(1500);
+  }
+}
