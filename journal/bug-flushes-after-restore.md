@@ -37,4 +37,4 @@ acknowledge flushes. No message connects the two sides, so neither can change it
 before the first listing after a restore.
 
 **Cost.** Every writer that is open during a restore gets `LEASE_LOST`, also if the source lacks nothing. The first answer comes
-at least 1 s later. With three or more silent hosts, it waits for an operator. A log with a member that is down is closed after 30 s.
+at least 1 s later. With three or more silent hosts, it waits for an operator. So does [a log with a member that is down](bug-restore-shows-fenced-bytes.md), unless a sealed member answers.

@@ -12,11 +12,15 @@ pipeline or recovery, so a seal outranks it. It is replaced and quarantined with
 already raised, and nodes of 0.3.0 answer with the request's stamp. `BlockFence` now first sends the block's own stamp, which every release accepts without
 a change, and refuses if the replica has a higher one. It raises a stamp only once the length is chosen, and never that of an outranked replica.
 
-**Limit.** If both sealed members stay away for 30 s and the longer one is certain, no evidence of the discarded recovery is left, and its length wins.
+**Third fix.** A review of the code found that the longer member still won if both sealed ones stayed away for 30 s. Without a sealed answer, the recovery now waits for each
+member until it answers, is decommissioned or is declared lost. A deletion does not wait with it, because a node that has registered since the restore runs no earlier stream.
+`bytesOfAFencedWriterStayInvisibleHoweverLateTheSealedMembersReturn` and `recoveryWithoutASealWaitsUntilASilentMemberIsGivenUp` failed before.
+
+**Limit.** Until that recovery ends, a reader can get the longer member's unflushed bytes, as from any open block. The restored state has no record of the earlier recovery.
 
 **Also checked.** [The export](bug-export-stale-seal.md).
 
 **Tests.** In `RestoreScenarioTest`, `bytesOfAFencedWriterAreQuarantined` and `replicaOfAFencedWriterIsReplacedOnItsOwnNode` failed before.
 So did the three `bytesOfAFencedWriterStayInvisible` tests before the second fix.
 
-**Cost.** One copy of the block, and a second call to each open member of a restored block. Moving its file to the trash can wait 30 s for a member that is down.
+**Cost.** One copy of the block, and a second call to each open member of a restored block. A file with a member that is gone stays open, but readable, until an operator says so.

@@ -20,5 +20,12 @@ A member on a known old disk takes no declaration, so it needs none. Declaration
 **Tests.** In `RestoreScenarioTest`, `decommissionOfAFormerMemberStartsTheRecoveryFromTheQuarantine` and
 `logWhosePreparedBlockWasDroppedAfterTheBackupIsRecovered` failed before.
 
-**Cost.** If a prepared block moved entirely to nodes that register only after the recovery, its bytes stay in the quarantine. They are newer than the backup,
+**A flushed successor.** Found by a review of the code. A backup that is taken while the previous block's seal is in flight shows a block with flushed bytes as only prepared.
+If that block had moved to nodes that registered late, the recovery dropped it. So every absent block now needs the declarations, which
+`logWhosePreparedBlockWasDroppedAfterTheBackupIsRecovered` asserts. It failed before; the late registration itself was not reproduced.
+
+**A first block.** A file that was deleted or truncated to 0 after the backup stayed open even after the declarations, because only later blocks could be dropped.
+It is now closed at length 0. `logWhoseFirstBlockIsGoneIsClosedAfterTheDeclarations` failed before.
+
+**Cost.** Each of these files needs an operator, and feature level 4 for the declarations.
 unless it was taken while the previous block's seal was in flight.

@@ -193,6 +193,10 @@ class RestoreScenarioTest extends Scenario {
   @Test
   void logWhosePreparedBlockWasDroppedAfterTheBackupIsRecovered() {
     restoreLogWithDroppedBlock(/* laterByteCount= */ 1, /* openBlockCount= */ 2);
+    assertThat(readState().getOpenFiles()).hasSize(1);
+
+    declareLost(cluster.getStorageHosts());
+    simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(readState().getOpenFiles()).isEmpty();
     file.verifyReplicas();
@@ -244,6 +248,69 @@ class RestoreScenarioTest extends Scenario {
     assertThat(readFile()).isEqualTo(file.getContent(BLOCK_BYTES));
   }
 
+  @Test
+  void logWhoseFirstBlockIsGoneIsClosedAfterTheDeclarations() {
+    file.writeAndFlush(1000);
+    List<StorageHost> chain = file.locateChain();
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    deleteFile();
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.restoreMetadata(backup);
+
+    for (StorageHost member : chain) {
+      simulation.runFor(Duration.ofMinutes(1));
+      assertThat(readState().getOpenFiles()).hasSize(1);
+      declareLost(List.of(member));
+    }
+
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(readState().getOpenFiles()).as("open files after the declarations").isEmpty();
+    assertThat(readFile()).isEmpty();
+  }
+
+  @Test
+  void bytesOfAFencedWriterStayInvisibleHoweverLateTheSealedMembersReturn() {
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    List<StorageHost> chain = extendHeadAfterLeaseRecovery();
+    chain.forEach(StorageHost::crash);
+    cluster.restoreMetadata(backup);
+    chain.get(0).start();
+    simulation.runFor(Duration.ofMinutes(2));
+
+    chain.subList(1, 3).forEach(StorageHost::start);
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(readFile().length).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryWithoutASealWaitsUntilASilentMemberIsGivenUp(boolean decommissioned) {
+    file.writeAndFlush(1000);
+    StorageHost silentMember = file.locateChain().get(1);
+    silentMember.crash();
+    file.getClient().crash();
+    cluster.restoreMetadata(cluster.backUpMetadata());
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(readState().getOpenFiles()).hasSize(1);
+    file.verifyContent();
+
+    if (decommissioned) {
+      decommissionNode(silentMember);
+    } else {
+      declareLost(List.of(silentMember));
+    }
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(1000);
+  }
+
+  private void declareLost(List<StorageHost> hosts) {
+    hosts.forEach(
+        host -> simulation.await(cluster.getDefaultClient().declareLost(host.getAddress())));
+  }
+
   private void restoreLogWithDroppedBlock(int laterByteCount, int openBlockCount) {
     file.writeAndFlush(BLOCK_BYTES - laterByteCount);
     simulation.runFor(Duration.ofSeconds(1));
@@ -291,6 +358,8 @@ class RestoreScenarioTest extends Scenario {
     file.locateChain().forEach(StorageHost::crash);
     cluster.restoreMetadata(wrongBackup);
     chain.get(2).start();
+    simulation.runFor(Duration.ofSeconds(5));
+    declareLost(chain.subList(0, 2));
     simulation.await(file.startLeaseRecovery());
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(readFile()).hasSize(1000);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
-import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.state.block.Blocks;
@@ -168,21 +167,15 @@ final class BlockFence {
 
   /**
    * Returns whether no node holds this block of the restored state. The discarded history has then
-   * dropped it, at a close, recovery or truncation. A file's first open block, or one with a
-   * recorded length, may have held flushed bytes, so it also needs an operator's declarations.
+   * dropped it, or moved it to nodes that are newer than that state and have not registered. Any
+   * open block may have held flushed bytes, so it also needs an operator's declarations.
    */
-  private boolean isDroppedSuccessor() {
-    OpenFile file = requireNonNull(runtime.getView().getOpenFiles().get(block.getFileId()));
-    boolean onlyPrepared =
-        file.getBlockIds(0) != block.getBlockId()
-            && Math.max(block.getLength(), block.getVisibleLength()) == 0;
-    return (onlyPrepared || RecoveryCommands.areMembersDeclaredLost(getCurrentBlock()))
-        && isAbsentSuccessor();
+  private boolean isDropped() {
+    return RecoveryCommands.areMembersDeclaredLost(getCurrentBlock()) && isAbsent();
   }
 
-  private boolean isAbsentSuccessor() {
-    return block.getBlockIndex() > 0
-        && needsQuarantine()
+  private boolean isAbsent() {
+    return needsQuarantine()
         && getCurrentBlock().getReplicasList().stream()
             .allMatch(replica -> replica.getAbsent() || isOnRetiredNode(replica))
         && context.quarantine().listUnsearchedNodes(getCurrentBlock()).isEmpty()
@@ -256,16 +249,16 @@ final class BlockFence {
 
   /**
    * An ack needs all members, so one that is fenced, has restarted or has lost its replica stops
-   * the chain.
+   * the chain. So does one that has registered since a restore, as each provisional answer shows.
    */
   boolean isChainStopped() {
     return members.isEmpty()
         || members.stream().anyMatch(Member::hasRefused)
-        || listAnswers().stream().anyMatch(answer -> !answer.provisional() || answer.restarted());
+        || !listAnswers().isEmpty();
   }
 
   boolean isDecided() {
-    return (hasSufficientAnswers() && listUnfencedHolders().isEmpty()) || isDroppedSuccessor();
+    return (hasSufficientAnswers() && listUnfencedHolders().isEmpty()) || isDropped();
   }
 
   /** Returns the members with a provisional answer that no seal outranks. */
@@ -313,22 +306,34 @@ final class BlockFence {
                         member.answer != null || (!member.serving && member.node.isServing())));
   }
 
-  /** Replacing a node that is merely late would copy and quarantine all its open replicas. */
+  /**
+   * Only a silent member may show that the discarded history has sealed the block, so no timeout
+   * ends the wait for a seal. After one, replacing a node that is merely late would still copy and
+   * quarantine all its open replicas.
+   */
   private boolean awaitsRestoredMembers() {
+    List<Member> silentMembers = listSilentRestoredMembers();
+    if (listAnswers().stream().noneMatch(FencedReplica::sealed)) {
+      return !silentMembers.isEmpty();
+    }
     long nowMillis = runtime.getTimeMillis();
-    return isRestored()
-        && streamUnanswered()
-            .anyMatch(
-                member ->
-                    !member.hasRefused()
-                        && !member.node.isDead()
-                        && !isOnRetiredNode(member.replica)
-                        && !Blocks.isDeclaredLost(member.replica))
+    return silentMembers.stream().anyMatch(member -> !member.node.isDead())
         && members.stream()
             .noneMatch(
                 member ->
                     member.answer != null
                         && nowMillis - member.answerMillis >= RESTORE_GRACE_MILLIS);
+  }
+
+  private List<Member> listSilentRestoredMembers() {
+    return streamUnanswered()
+        .filter(
+            member ->
+                isRestored()
+                    && !member.hasRefused()
+                    && !isOnRetiredNode(member.replica)
+                    && !Blocks.isDeclaredLost(member.replica))
+        .toList();
   }
 
   private boolean hasRevalidatedMember() {
@@ -455,6 +460,14 @@ final class BlockFence {
     if (awaitsConfirmation()) {
       return queries.describeWait(block, awaitedMembers);
     }
+    if (!listAnswers().isEmpty() && awaitsRestoredMembers()) {
+      return "blockId=%d may have been sealed since the restored state, and needs an answer from %s; start those nodes, or run 'chainfs admin decommission' for those that are gone"
+          .formatted(
+              block.getBlockId(),
+              listSilentRestoredMembers().stream()
+                  .map(member -> describeMember(member.replica))
+                  .collect(Collectors.joining(" and ")));
+    }
     if (!listAnswers().isEmpty()) {
       return "blockId=%d is fenced".formatted(block.getBlockId());
     }
@@ -465,7 +478,7 @@ final class BlockFence {
           .formatted(
               block.getBlockId(), unsearchedNodes.size(), unsearchedNodes.get(0).getAddress());
     }
-    if (isAbsentSuccessor()) {
+    if (isAbsent()) {
       return "no node holds blockId=%d of the restored state; start all storage nodes, and then run 'chainfs admin declare-lost NODE' for each of %s to end the file before that block"
           .formatted(
               block.getBlockId(),
