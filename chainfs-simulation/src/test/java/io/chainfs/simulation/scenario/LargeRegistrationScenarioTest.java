@@ -29,6 +29,7 @@ class LargeRegistrationScenarioTest extends Scenario {
         new ClusterOptions()
             .setStorageNodeCount(3)
             .set("storage.journal.size", "32MiB")
+            .set("storage.cache.size", "2GiB")
             .set("inventory.interval", "1d"));
   }
 
