@@ -171,6 +171,7 @@ public final class FileWriteQueue {
       try {
         for (ReplicaWrite write : writes) {
           write.run(volume, directory, storageId);
+          volume.getLatencyMeter().recordProgress(sample);
         }
       } catch (ResourceExhaustedException error) {
         exhaustion = error;

@@ -1,6 +1,7 @@
 package io.chainfs.storage.volume;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.DirectoryUnavailableException;
@@ -139,6 +140,11 @@ public final class Volume {
 
   /** Returns for how long a write has been blocked, or 0. */
   long getBlockedNanos() {
+    // The time per file hides a hang in a task with many files.
+    long stalledNanos = latencyMeter.getStalledNanos();
+    if (stalledNanos / 1000 > Limits.HUNG_DISK_MICROS) {
+      return stalledNanos;
+    }
     long runningNanos = latencyMeter.getRunningNanos();
     return runningNanos > BLOCKED_WRITE_DURATION.toNanos() ? runningNanos : 0;
   }

@@ -9,7 +9,22 @@ public final class WriteLatencyMeter {
   /** A volume that is avoided gets no new samples, so it is tried again after this time. */
   private static final Duration SAMPLE_RETENTION = Duration.ofSeconds(30);
 
-  public record Sample(long startNanos, int fileCount) {}
+  /** One running task. */
+  public static final class Sample {
+    private final long startNanos;
+    private final int fileCount;
+    private long progressNanos;
+
+    private Sample(long startNanos, int fileCount) {
+      this.startNanos = startNanos;
+      this.fileCount = fileCount;
+      progressNanos = startNanos;
+    }
+
+    public long startNanos() {
+      return startNanos;
+    }
+  }
 
   private final LongSupplier clock;
   private final ArrayDeque<Sample> runningSamples = new ArrayDeque<>();
@@ -23,6 +38,11 @@ public final class WriteLatencyMeter {
   public synchronized Sample startSample(int fileCount) {
     runningSamples.add(new Sample(clock.getAsLong(), fileCount));
     return runningSamples.getLast();
+  }
+
+  /** Records that the task has finished one of its files. */
+  public synchronized void recordProgress(Sample sample) {
+    sample.progressNanos = clock.getAsLong();
   }
 
   public synchronized void finishSample(Sample sample) {
@@ -39,6 +59,15 @@ public final class WriteLatencyMeter {
   /** Returns the age of the oldest running task, or 0. */
   synchronized long getOldestTaskNanos() {
     return runningSamples.isEmpty() ? 0 : clock.getAsLong() - runningSamples.getFirst().startNanos;
+  }
+
+  /** Returns the longest time since a running task has finished a file, or 0. */
+  synchronized long getStalledNanos() {
+    long nowNanos = clock.getAsLong();
+    return runningSamples.stream()
+        .mapToLong(sample -> nowNanos - sample.progressNanos)
+        .max()
+        .orElse(0);
   }
 
   /** Returns the expected duration of one file's write and sync. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.replica.Replica;
@@ -219,6 +220,22 @@ class VolumeFaultTest {
     faultyDisk.setUndeletableFiles(other -> false);
     fixture.runBackgroundWork();
     assertThat(StoreFixture.listReplicaFiles(faultyDisk)).isEmpty();
+  }
+
+  @Test
+  void hungRewriteOfManyFilesIsReportedAfterThirtySeconds() throws Exception {
+    StoreFixture node = new StoreFixture(1, 1).startStore();
+    List<Replica> logs = new ArrayList<>();
+    for (long replicaId = 1; replicaId <= 200; replicaId++) {
+      logs.add(node.createReplica(replicaId, 300, false));
+    }
+    node.getDataDisk().setWritesBlocked(true);
+    logs.forEach(log -> log.seal(300));
+
+    node.simulation.runFor(Duration.ofSeconds(25));
+    assertThat(node.collectLoad().getSyncLatencyMicros()).isLessThan(Limits.HUNG_DISK_MICROS);
+    node.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(node.collectLoad().getSyncLatencyMicros()).isGreaterThan(Limits.HUNG_DISK_MICROS);
   }
 
   @Test
