@@ -11,6 +11,7 @@ import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.PurgeQuarantineRequest;
 import io.chainfs.protocol.message.PurgeQuarantineResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,21 @@ class HungDiskTest {
     cluster.simulation.runFor(LeaderFixture.REPAIR_DELAY.multipliedBy(2));
     assertThat(cluster.getSummary().getRepairBacklog()).isEqualTo(1);
     assertThat(target.copyRequests).isEmpty();
+  }
+
+  @Test
+  void runningRepairCopyMovesToAnotherTarget() {
+    cluster.addNodes(1, node -> node.copyDuration = Duration.ofDays(1));
+    FakeStorageNode target = cluster.nodes.get(3);
+    holders.get(0).process.crash();
+    cluster.simulation.runUntil(
+        () -> !target.copyRequests.isEmpty(), LeaderFixture.REPAIR_DELAY.multipliedBy(2));
+    cluster.addNodes(1, node -> {});
+
+    reportHungDisk(target);
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.getHolders("/file")).contains(cluster.nodes.get(4));
   }
 
   @Test

@@ -25,8 +25,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Sends commands to storage nodes. A call fails as soon as its node is found unreachable, so a long
- * timeout does not make the caller wait for a frozen node.
+ * Sends commands to storage nodes. A call fails as soon as its node is found unreachable or reports
+ * a hung disk, so a long timeout does not make the caller wait for a frozen node.
  */
 public final class NodeClient implements NodeRegistry.Listener {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
@@ -111,6 +111,8 @@ public final class NodeClient implements NodeRegistry.Listener {
   public void onNodeUpdated(Node node) {
     if (!node.isReachable()) {
       failCalls(node, "is unreachable");
+    } else if (node.hasHungDisk()) {
+      failCalls(node, "has a hung disk");
     }
   }
 
