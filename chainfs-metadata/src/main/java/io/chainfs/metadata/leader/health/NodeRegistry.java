@@ -118,7 +118,13 @@ public final class NodeRegistry {
 
   /** Returns whether this leader cannot call a running node that no other can replace. */
   public boolean needsRelay(Node node) {
-    return node.isRunningButUnreachable() && !canFormChain(Node::isServing);
+    return node.isRunningButUnreachable()
+        && !canFormChain(
+            other ->
+                other.isServing()
+                    && !isVacated(other)
+                    && !other.hasHungDisk()
+                    && other.hasSpace(defaultBlockSize));
   }
 
   /** Returns whether a decommissioning node is empty. It may be stopped, so it gets no replica. */
