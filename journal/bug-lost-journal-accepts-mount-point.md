@@ -2,10 +2,11 @@
 
 Found by a review of the code.
 
-- **How it showed:** a wrong declaration left a marker in a mount point, and the disk returned. A later start with a replaced journal and without that mount used the mount point.
-- **Cause:** the list of volumes is lost with the journal, so `MountCheck` accepted every marker with the node's storage ID.
-- **Fix:** beside an empty journal directory, a data directory that was once declared needs a new declaration.
-- **Failed attempt:** the same rule beside a damaged journal broke `StoreCrashTest.damagedFileNeverYieldsShortOrWrongReplica`, which requires a start without an operator. That case is open (`damagedJournalAcceptsNoPreviouslyDeclaredMountPoint` is expected to fail).
-- **Test:** `MountPointTest.declarationOfTheJournalCoversNoMarkerInAMountPoint` failed without the fix.
-- **Cost:** after the loss of a journal, one more `touch` for each data disk that was ever replaced.
-- **Open** (`lostJournalAcceptsNoMountPointOfTheFirstFormat` is expected to fail): a mount point that was formatted without a declaration is still accepted in such a start. Its files equal those of an intact data directory, which the documented replacement of a journal does not declare.
+- **How it showed:** a wrong declaration or a first format left a marker in a mount point, and the disk was mounted over it. A later start without that mount used the mount point, if the journal was replaced, damaged or outdated. A damaged journal in a mount point was accepted too.
+- **Cause:** the list of volumes is lost with the journal, and `MountCheck` then accepted every marker with the node's storage ID. An outdated journal accepted every newer marker.
+- **Fix:** a marker counts only if the journal lists it. Without an intact log of shard 0, every data directory other than the journal's own needs a declaration. A damaged journal gets the same check against the markers as an outdated one.
+- **Failed attempt:** demanding a declaration only from directories that were once declared, and only beside an empty journal directory. The files of a first format equal those of an intact data directory.
+- **Rejected:** trusting a directory outside the root file system. A bare mount point is outside it in a container, or below a separate `/var`.
+- **Tests:** in `MountPointTest`, `declarationOfTheJournalCoversNoMarkerInAMountPoint`, `lostJournalAcceptsNoMountPointOfTheFirstFormat`, `damagedJournalAcceptsNoPreviouslyDeclaredMountPoint`, `damagedJournalInAMountPointNeedsADeclaration` and `olderJournalAcceptsNoMarkerThatItDoesNotList` failed without the fix. Tests that lose or damage a journal now declare the data directories, and keep their assertions.
+- **Cost:** a node with a damaged journal and a separate data directory no longer starts without an operator. Replacing a journal disk takes one `replaced` per data directory, which 0.3.0 did not need. Such a directory then counts as once declared.
+- **Limit** (from reading): an outdated journal that returns still accepts the markers that it lists. The leader's record of separate mounts covers that case.

@@ -136,6 +136,9 @@ class ReturningDiskIT {
     killNodes();
     for (Path mountPoint : unmountDisks(disk)) {
       Files.createFile(mountPoint.resolve("replaced"));
+      if (disk.equals("journal")) {
+        Files.createFile(mountPoint.resolveSibling("data").resolve("replaced"));
+      }
     }
     cluster.start();
     assertThatThrownBy(() -> file.verifyContent(reader)).isInstanceOf(IOException.class);

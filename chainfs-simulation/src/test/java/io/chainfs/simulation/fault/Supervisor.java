@@ -89,7 +89,10 @@ final class Supervisor {
         boolean refused =
             !host.hasOpenedStore()
                 || host.getExitCause().get().getCode() == ErrorCode.STORAGE_ID_IN_USE;
-        if (!host.hasUnmountedDisk() && refused && wipeCandidates.remove(host)) {
+        if (!host.hasUnmountedDisk()
+            && host.getExitCause().get().getMessage().contains("If all data disks are mounted")) {
+          host.getDataDisks().forEach(SimulatedDisk::declareReplaced);
+        } else if (!host.hasUnmountedDisk() && refused && wipeCandidates.remove(host)) {
           host.wipe();
         } else if (!host.hasUnmountedDisk()
             && host.getExitCause().get().getMessage().contains("'replaced'")) {

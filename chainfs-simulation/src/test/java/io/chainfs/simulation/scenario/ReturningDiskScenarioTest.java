@@ -134,6 +134,8 @@ class ReturningDiskScenarioTest extends Scenario {
     hosts.forEach(StorageHost::crash);
     List<SimulatedDisk> disks = listDisks(diskIndex);
     List<SimulatedDisk.Snapshot> intactDisks = declareReplaced(disks);
+    // A lost journal needs a declaration in the data directory too.
+    listDisks(1).forEach(SimulatedDisk::declareReplaced);
     restartHosts();
     CompletableFuture<?> recovery = file.startLeaseRecovery();
     simulation.runFor(OUTAGE_DURATION);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -60,6 +61,9 @@ record MountCheck(
         checkSupersededJournal();
       }
     }
+    if (replay.getLossReason().isPresent()) {
+      requireDeclaredDataDirectories(replay.getLossReason().get());
+    }
     VolumePaths paths = new VolumePaths(journal.fileNames());
     KnownDirectories.checkVolumes(
         state.getVolumeIds(),
@@ -75,6 +79,26 @@ record MountCheck(
         removedVolumeIds,
         volumeId -> paths.mayHaveMountPoint(volumeId, scans));
     return storageId;
+  }
+
+  /**
+   * Only the journal records which markers are current, and a mount point may hold an earlier one.
+   * The journal's own directory is checked against the markers instead.
+   */
+  private void requireDeclaredDataDirectories(String lossReason) throws ChainFsException {
+    String replacementFiles =
+        scans.stream()
+            .filter(scan -> !scan.isDeclaredReplaced() && !isJournalDirectory(scan))
+            .map(scan -> scan.getDisk().getName() + "/" + KnownDirectories.REPLACEMENT_FILE_NAME)
+            .collect(Collectors.joining(" "));
+    if (!replacementFiles.isEmpty()) {
+      throw new ChainFsException(
+          ErrorCode.DISK_FAILED,
+          ("the journal in %s is lost (%s), so a data directory cannot be distinguished from its"
+                  + " bare mount point. Mount its disk. If all data disks are mounted, run"
+                  + " 'touch %s', which keeps their replicas")
+              .formatted(journalName, lossReason, replacementFiles));
+    }
   }
 
   Result createResult() {
@@ -135,17 +159,15 @@ record MountCheck(
   }
 
   private boolean isMounted(VolumeScan scan) {
+    if (isJournalDirectory(scan)) {
+      return true;
+    }
     if (!scan.hasMarker()) {
       // A directory with the node's other files has lost only its marker.
-      return scan.hasReplicaFiles() || isJournalDirectory(scan);
+      return scan.hasReplicaFiles();
     }
-    if (replay.getLossReason().isPresent()) {
-      // A declared directory may be a mount point, but a damaged journal needs no operator.
-      return journal.hasJournalFiles() || !scan.hasUsedDeclaration() || isJournalDirectory(scan);
-    }
-    return isNewerThanJournal(scan)
-        || (state.getReplacedVolumeIds().contains(scan.getMarker().volumeId())
-            && !scan.hasUsedDeclaration());
+    return state.getReplacedVolumeIds().contains(scan.getMarker().volumeId())
+        && !scan.hasUsedDeclaration();
   }
 
   private void checkSupersededJournal() throws ChainFsException {
@@ -155,7 +177,7 @@ record MountCheck(
       }
     }
     boolean mayBeHidden = scans.stream().anyMatch(scan -> scan.getMarker().mayHideJournal());
-    if ((journal.hasUsedDeclaration() || mayBeHidden) && replay.getLossReason().isEmpty()) {
+    if (journal.hasUsedDeclaration() || mayBeHidden) {
       throw createSupersededJournalError("it may have been created in a bare mount point");
     }
   }
@@ -163,8 +185,8 @@ record MountCheck(
   private ChainFsException createSupersededJournalError(String reason) {
     return new ChainFsException(
         ErrorCode.DISK_FAILED,
-        ("the journal in %s is older than the data directories, and %s. Mount its disk or correct"
-                + " storage.journal.directory. To use this journal, run 'touch %s/%s'")
+        ("the journal in %s is damaged or older than the data directories, and %s. Mount its disk or"
+                + " correct storage.journal.directory. To use this journal, run 'touch %s/%s'")
             .formatted(journalName, reason, journalName, KnownDirectories.REPLACEMENT_FILE_NAME));
   }
 }

@@ -53,7 +53,7 @@ class MissingDirectoryTest {
     long storageId = fixture.store.getStorageId();
     SimulatedDisk disk = journal ? fixture.journalDisk : fixture.getDataDisk();
     disk.wipe();
-    disk.declareReplaced();
+    fixture.declareReplacement(disk);
 
     fixture.openStore();
     assertThat(fixture.store.getStorageId()).isEqualTo(storageId);

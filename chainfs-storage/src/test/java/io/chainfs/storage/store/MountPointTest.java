@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.log.LogLayout;
-import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,7 +94,7 @@ class MountPointTest {
   @Test
   void declarationOfTheJournalCoversNoDataDirectory() {
     fixture.journalDisk.wipe();
-    fixture.journalDisk.declareReplaced();
+    fixture.declareReplacement(fixture.journalDisk);
     dataDisk.wipe();
     assertNeedsDeclaration(dataDisk);
   }
@@ -144,6 +143,7 @@ class MountPointTest {
     for (int index = 0; index < mounted.size(); index++) {
       fixture.dataDisks.get(index).rollBack(mounted.get(index));
     }
+    fixture.declareDataDisks();
     fixture.startStore();
     fixture.assertIntact(1, REPLICA_BYTES);
   }
@@ -210,6 +210,7 @@ class MountPointTest {
     runStore();
 
     fixture.journalDisk.rollBack(mountPoint);
+    fixture.declareDataDisks();
     assertNeedsDeclaration(fixture.journalDisk);
   }
 
@@ -229,7 +230,6 @@ class MountPointTest {
   }
 
   @Test
-  @ExpectedFailure("start in the bare mount point")
   void lostJournalAcceptsNoMountPointOfTheFirstFormat() {
     SimulatedDisk.Snapshot mountPoint = dataDisk.takeSnapshot();
     mountNewDisk(dataDisk);
@@ -243,7 +243,6 @@ class MountPointTest {
   }
 
   @Test
-  @ExpectedFailure("start in the bare mount point")
   void damagedJournalAcceptsNoPreviouslyDeclaredMountPoint() {
     SimulatedDisk.Snapshot mounted = dataDisk.takeSnapshot();
     SimulatedDisk.Snapshot mountPoint = replaceDisk(dataDisk);
@@ -256,6 +255,51 @@ class MountPointTest {
     var opening = fixture.startOpening();
     fixture.simulation.runUntil(opening::isDone);
     assertThat(opening).as("start in the bare mount point").isCompletedExceptionally();
+  }
+
+  @Test
+  void damagedJournalInAMountPointNeedsADeclaration() {
+    SimulatedDisk.Snapshot mounted = fixture.journalDisk.takeSnapshot();
+    SimulatedDisk.Snapshot mountPoint = replaceDisk(fixture.journalDisk);
+    fixture.journalDisk.rollBack(mounted);
+    runStore();
+
+    fixture.journalDisk.rollBack(mountPoint);
+    fixture.journalDisk.flipBit(LogLayout.getCheckpointName(0), 0);
+    fixture.declareDataDisks();
+    assertNeedsDeclaration(fixture.journalDisk);
+  }
+
+  @Test
+  void olderJournalAcceptsNoMarkerThatItDoesNotList() {
+    SimulatedDisk.Snapshot olderJournal = fixture.journalDisk.takeSnapshot();
+    SimulatedDisk.Snapshot mounted = dataDisk.takeSnapshot();
+    SimulatedDisk.Snapshot mountPoint = replaceDisk(dataDisk);
+    dataDisk.rollBack(mounted);
+    runStore();
+
+    fixture.journalDisk.rollBack(olderJournal);
+    dataDisk.rollBack(mountPoint);
+    assertNeedsDeclaration(dataDisk);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dataDirectoriesThatAreDeclaredBesideALostJournalKeepTheirReplicas(boolean damaged) {
+    if (damaged) {
+      fixture.journalDisk.flipBit(LogLayout.getCheckpointName(0), 0);
+    } else {
+      fixture.journalDisk.wipe();
+      fixture.journalDisk.declareReplaced();
+    }
+    for (SimulatedDisk disk : fixture.dataDisks) {
+      assertThat(awaitRefusal()).contains("is lost", "touch " + disk.getName() + "/replaced");
+      disk.declareReplaced();
+    }
+    runStore();
+
+    fixture.startStore();
+    fixture.assertIntact(1, REPLICA_BYTES);
   }
 
   @Test
@@ -304,7 +348,7 @@ class MountPointTest {
 
   private SimulatedDisk.Snapshot replaceDisk(SimulatedDisk disk) {
     disk.wipe();
-    disk.declareReplaced();
+    fixture.declareReplacement(disk);
     runStore();
     runStore();
     return disk.takeSnapshot();
@@ -312,7 +356,7 @@ class MountPointTest {
 
   private void mountNewDisk(SimulatedDisk disk) {
     disk.mountEmptyFileSystem();
-    disk.declareReplaced();
+    fixture.declareReplacement(disk);
     runStore();
     runStore();
   }

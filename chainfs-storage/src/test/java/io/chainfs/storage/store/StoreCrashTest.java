@@ -75,7 +75,7 @@ class StoreCrashTest {
       model.awaitOperations();
     }
     crashRepeatedly(fixture);
-    fixture.openStore();
+    fixture.openStoreWithDeclarationsOnRequest();
     assertThat(fixture.store.isJournalLost()).isFalse();
     assertThat(fixture.store.getDurableSequence()).isGreaterThanOrEqualTo(sequence);
     model.verifyRecovery(false);
@@ -179,7 +179,7 @@ class StoreCrashTest {
             disk.declareReplaced();
           }
           crashRepeatedly(fixture);
-          fixture.openStore();
+          fixture.openStoreWithDeclarationsOnRequest();
           model.verifyRecovery(true);
         });
   }

@@ -201,6 +201,7 @@ class StoreFaultTest {
       }
       default -> fixture.flipBitOfLoggedBytes(1, 9000);
     }
+    fixture.declareDataDisks();
     fixture.openStore();
     fixture.restartAfterPowerLoss();
 

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -81,10 +82,37 @@ public final class StoreFixture implements ReplicaStore.Listener {
         meters);
   }
 
+  /** Follows the manual: a new journal disk needs a declaration in each data directory too. */
+  void declareReplacement(SimulatedDisk disk) {
+    disk.declareReplaced();
+    if (disk.equals(journalDisk)) {
+      declareDataDisks();
+    }
+  }
+
+  void declareDataDisks() {
+    dataDisks.forEach(SimulatedDisk::declareReplaced);
+  }
+
   void openStore() {
     stores = simulation.await(startOpening());
     store = stores.get(0);
     stores.forEach(shard -> shard.setListener(this));
+  }
+
+  /** Declares the data disks only if the start is refused for a lost journal. */
+  void openStoreWithDeclarationsOnRequest() {
+    try {
+      openStore();
+    } catch (CompletionException refusal) {
+      if (!refusal.getMessage().contains("If all data disks are mounted")) {
+        throw refusal;
+      }
+      crashProcess(SimulatedDisk::killProcess);
+      declareDataDisks();
+      openStore();
+      assertThat(store.isJournalLost()).isTrue();
+    }
   }
 
   void registerStore() {

@@ -66,7 +66,7 @@ class UnavailableReplicaTest {
     SimulatedDisk disk = journal ? fixture.journalDisk : fixture.getDataDisk();
     SimulatedDisk.Snapshot intact = disk.takeSnapshot();
     disk.wipe();
-    disk.declareReplaced();
+    fixture.declareReplacement(disk);
     fixture.startStore();
     fixture.createReplica(2, 600_000, false);
     fixture.runBackgroundWork();
