@@ -1,10 +1,16 @@
 package io.chainfs.metadata.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.protocol.MembershipMethods;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.RegisterNodeRequest;
+import io.chainfs.testing.ExpectedFailure;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stopped node has no directories on record, as after a registration below feature level 4. */
 class UnrecordedDirectoriesTest {
+  private static final long START_TIME_NANOS = 1000;
+
   private final LeaderFixture fixture = new LeaderFixture(3);
   private final RegisterNodeRequest newNode =
       createRequest(13, "new:1", "first").addDirectories("/data").build();
@@ -80,17 +88,83 @@ class UnrecordedDirectoriesTest {
     registerNode(request.setDeclaredReplacement(true));
   }
 
-  private void reportDirectoryAndStop(String directory) {
+  @Test
+  void nodeWhoseUnrecordedReplacementHasAnotherAddressNeedsADeclaration() {
+    fixture.call(MembershipMethods.HEARTBEAT, createHeartbeat().addDirectories("/data").build());
+    registerNode(createRequest(10, "earlier:1", "first"));
+    fixture.runForSeconds(60);
+    RegisterNodeRequest.Builder request =
+        createRequest(10, "earlier:1", "first").setBootId(2).addDirectories("/data");
+
+    assertRefused(fixture, request);
+    registerNode(request.setDeclaredReplacement(true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heartbeatRecordsTheEvidenceAgainstMountPoints(boolean staleDeclaration) {
     fixture.call(
         MembershipMethods.HEARTBEAT,
-        fixture
-            .nodes
-            .get(0)
-            .createHeartbeat()
-            .setStorageId(11)
-            .setBootId(1)
-            .addDirectories(directory)
+        createHeartbeat()
+            .addDirectories("/data")
+            .addMountedDirectories("/data")
+            .setStartTimeNanos(START_TIME_NANOS)
             .build());
+    fixture.runForSeconds(60);
+
+    assertRefused(fixture, createMountPointRequest(staleDeclaration));
+  }
+
+  @Test
+  @ExpectedFailure("refusal of the bare mount point")
+  void copiedOriginalIsRefusedBeforeFinalization() {
+    assertRefused(createUnfinalizedCluster(), createMountPointRequest(false));
+  }
+
+  @Test
+  @ExpectedFailure("refusal of the bare mount point")
+  void staleDeclarationIsRefusedBeforeFinalization() {
+    assertRefused(createUnfinalizedCluster(), createMountPointRequest(true));
+  }
+
+  private static LeaderFixture createUnfinalizedCluster() {
+    LeaderFixture cluster =
+        new LeaderFixture(
+            3,
+            Map.of(),
+            new FeatureSet(new VersionRange(3, 3), FeatureSet.CURRENT.commandLevels()));
+    cluster.call(
+        MembershipMethods.REGISTER_NODE,
+        createRequest(11, "old:1", "first")
+            .addDirectories("/data")
+            .addMountedDirectories("/data")
+            .setStartTimeNanos(START_TIME_NANOS)
+            .build());
+    cluster.runForSeconds(60);
+    return cluster;
+  }
+
+  /** The mount point of storage ID 11 has a stale declaration, or the original of its files. */
+  private static RegisterNodeRequest.Builder createMountPointRequest(boolean staleDeclaration) {
+    return createRequest(staleDeclaration ? 12 : 11, "old:1", "first")
+        .setBootId(2)
+        .addDirectories("/data")
+        .setDeclaredReplacement(staleDeclaration)
+        .setDeclarationTimeNanos(staleDeclaration ? START_TIME_NANOS - 1 : 0);
+  }
+
+  private static void assertRefused(LeaderFixture cluster, RegisterNodeRequest.Builder request) {
+    assertThat(catchThrowable(() -> cluster.call(MembershipMethods.REGISTER_NODE, request.build())))
+        .as("refusal of the bare mount point")
+        .hasMessageContaining("Mount its disks");
+  }
+
+  private HeartbeatRequest.Builder createHeartbeat() {
+    return fixture.nodes.get(0).createHeartbeat().setStorageId(11).setBootId(1);
+  }
+
+  private void reportDirectoryAndStop(String directory) {
+    fixture.call(MembershipMethods.HEARTBEAT, createHeartbeat().addDirectories(directory).build());
     fixture.runForSeconds(60);
   }
 

@@ -7,6 +7,7 @@ import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,36 @@ class MountPointScenarioTest extends Scenario {
     host.getDisks().forEach(SimulatedDisk::declareReplaced);
     assertAccepted(host);
     assertAccepted(host);
+  }
+
+  @Test
+  void declarationsThatWereHiddenBeneathARunningNodeAreStale() {
+    host.getDisks().forEach(disk -> disk.setUnmounted(true));
+    simulation.runUntil(() -> !host.isReady());
+    SimulatedDisk mountPoint = new SimulatedDisk("mount-point", 1);
+    mountPoint.setClock(simulation::nanoTime);
+    mountPoint.declareReplaced();
+    host.getDisks().forEach(disk -> disk.setUnmounted(false));
+    simulation.runFor(REPAIR_DURATION);
+    assertThat(host.isReady()).isTrue();
+
+    host.rollBack(host.getDisks().stream().map(disk -> mountPoint.takeSnapshot()).toList());
+    assertRefused(host, "Mount its disks");
+    host.getDisks().forEach(SimulatedDisk::declareReplaced);
+    assertAccepted(host);
+  }
+
+  @Test
+  @ExpectedFailure("refusal of the bare mount points")
+  void copiedOriginalsOutsideTheRootFileSystemAreRefused() {
+    host.crash();
+    host.getDisks().forEach(SimulatedDisk::mountCopy);
+    List<SimulatedDisk.Snapshot> originals = host.takeSnapshot();
+    assertAccepted(host);
+
+    host.rollBack(originals);
+    restartHost(host);
+    assertThat(host.getExitCause()).as("refusal of the bare mount points").isPresent();
   }
 
   @ParameterizedTest

@@ -226,6 +226,8 @@ final class Membership {
             .setLoad(lastLoad)
             .setDraining(draining)
             .addAllDirectories(store.listDirectories())
+            .addAllMountedDirectories(store.listMountedDirectories())
+            .setStartTimeNanos(store.getStartNanos())
             .addAllDamagedReplicaIds(mergeIds(reports, HeartbeatRequest::getDamagedReplicaIdsList))
             .addAllIdleOpenBlockIds(mergeIds(reports, HeartbeatRequest::getIdleOpenBlockIdsList))
             .build();

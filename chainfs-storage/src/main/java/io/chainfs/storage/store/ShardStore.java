@@ -210,6 +210,12 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
         : CompletableFuture.completedFuture(null);
   }
 
+  private void recordJournalReturn() {
+    if (stopCause == null) {
+      startTime.recordReturn(loop, logVolume.getDisk());
+    }
+  }
+
   /** Starts the background work, after every shard has committed its restored state. */
   CompletableFuture<Void> start(List<ShardStore> stores) {
     if (stopCause != null) {
@@ -217,6 +223,9 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
       return CompletableFuture.failedFuture(stopCause);
     }
     started = true;
+    if (journalMonitor != null) {
+      logVolume.addRestoreListener(loop, this::recordJournalReturn);
+    }
     partitions.start();
     unavailableReplicas.setVerificationEnabled(true);
     runMaintenance();

@@ -277,6 +277,7 @@ public final class VolumeSet {
                       }
                       restoreNanos = loop.nanoTime();
                       volume.restore();
+                      recordReturn();
                       commitReplacement(registry);
                     }
                   }));
@@ -330,6 +331,12 @@ public final class VolumeSet {
       successor.updateMarker().thenRun(() -> successor.commitReplacement(target));
     }
 
+    private void recordReturn() {
+      if (registry != null && replacedVolumeIds.isEmpty()) {
+        startTime.recordReturn(loop, volume.getDisk());
+      }
+    }
+
     /** The declaration stays until the log knows the new volume, so a crash needs no operator. */
     private void commitReplacement(Registry target) {
       if (replacedVolumeIds.isEmpty() || volume.isFailed()) {
@@ -349,6 +356,7 @@ public final class VolumeSet {
                 if (error == null) {
                   LOG.info("Data directory {} has been replaced", volume.getDisk().getName());
                   replacedVolumeIds.clear();
+                  recordReturn();
                   publishVolumes();
                 } else {
                   volume.fail(error);

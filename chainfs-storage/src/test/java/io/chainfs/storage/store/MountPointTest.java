@@ -214,6 +214,55 @@ class MountPointTest {
     assertNeedsDeclaration(fixture.journalDisk);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void declarationThatWasHiddenBeneathARunningNodeIsStale(boolean journal) {
+    SimulatedDisk disk = journal ? fixture.journalDisk : dataDisk;
+    fixture.startStore().runBackgroundWork();
+    SimulatedDisk.Snapshot mountPoint = unmountAndDeclare(disk);
+    disk.setUnmounted(false);
+    fixture.runBackgroundWork();
+    fixture.losePower();
+
+    disk.rollBack(mountPoint);
+    fixture.dataDisks.stream()
+        .filter(other -> !other.equals(disk))
+        .forEach(SimulatedDisk::declareReplaced);
+    assertNeedsDeclaration(disk);
+  }
+
+  @Test
+  void declarationThatPrecededTheMountOfAReplacementIsStale() {
+    fixture.startStore().runBackgroundWork();
+    SimulatedDisk.Snapshot mountPoint = unmountAndDeclare(dataDisk);
+    dataDisk.mountEmptyFileSystem();
+    dataDisk.setUnmounted(false);
+    dataDisk.declareReplaced();
+    fixture.runBackgroundWork();
+    assertThat(dataDisk.listFiles()).contains("declared");
+
+    unmountDisk(dataDisk);
+    dataDisk.rollBack(mountPoint);
+    dataDisk.setUnmounted(false);
+    fixture.simulation.runFor(Duration.ofMinutes(1));
+    assertThat(dataDisk.listFiles()).containsExactly("replaced");
+    fixture.losePower();
+    assertNeedsDeclaration(dataDisk);
+  }
+
+  @Test
+  void replacementOfOneDiskKeepsTheDeclarationOfAnotherValid() {
+    fixture.startStore().runBackgroundWork();
+    fixture.dataDisks.forEach(this::unmountDisk);
+    fixture.dataDisks.forEach(SimulatedDisk::mountEmptyFileSystem);
+    fixture.declareDataDisks();
+    for (SimulatedDisk disk : fixture.dataDisks) {
+      disk.setUnmounted(false);
+      fixture.runBackgroundWork();
+      assertThat(disk.listFiles()).contains("declared");
+    }
+  }
+
   @Test
   void declarationOfTheJournalCoversNoMarkerInAMountPoint() {
     SimulatedDisk.Snapshot mounted = dataDisk.takeSnapshot();
@@ -338,6 +387,21 @@ class MountPointTest {
     SimulatedDisk.Snapshot mountPoint = disk.takeSnapshot();
     disk.rollBack(mounted);
     return mountPoint;
+  }
+
+  private void unmountDisk(SimulatedDisk disk) {
+    disk.setUnmounted(true);
+    fixture.collectLoad();
+    fixture.simulation.runFor(Duration.ofMillis(1500));
+  }
+
+  /** Returns the files of the bare mount point. */
+  private SimulatedDisk.Snapshot unmountAndDeclare(SimulatedDisk disk) {
+    unmountDisk(disk);
+    SimulatedDisk mountPoint = new SimulatedDisk(disk.getName(), 1);
+    mountPoint.setClock(fixture.simulation::nanoTime);
+    mountPoint.declareReplaced();
+    return mountPoint.takeSnapshot();
   }
 
   private SimulatedDisk addDisk() {

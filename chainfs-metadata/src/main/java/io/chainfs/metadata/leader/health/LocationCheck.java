@@ -64,7 +64,10 @@ record LocationCheck(LeaderContext context, NodeRegistry registry, LivenessMonit
     Node returning = registry.findNode(request.getStorageId());
     return context.getView().getSummary().getFormatVersion() >= 4
         && (returning == null
-            || (returning.record.getReplaced() && returning.record.getDirectoriesCount() == 0))
+            || (returning.record.getDirectoriesCount() == 0
+                // A successor at another address did not mark the record as replaced.
+                && (returning.record.getReplaced()
+                    || !node.getAddress().equals(request.getAddress()))))
         && node.record.getPredecessorStorageIdsCount() == 0
         // A restored record may be older than the returning node.
         && node.record.getBootId() != 0

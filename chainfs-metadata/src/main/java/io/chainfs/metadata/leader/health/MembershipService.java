@@ -211,9 +211,15 @@ public final class MembershipService {
             (node.isSlow() || node.isLeaving()) && registry.canFormChain(this::isSpare));
   }
 
-  /** Completes a record from below feature level 4. After a failure, the next heartbeat retries. */
+  /**
+   * Completes a record from below feature level 4, or advances its start time. After a failure, the
+   * next heartbeat retries.
+   */
   private void recordDirectories(Node node, HeartbeatRequest request) {
-    if (node.record.getDirectoriesCount() > 0 || request.getDirectoriesCount() == 0) {
+    boolean current =
+        node.record.getDirectoriesCount() > 0
+            && node.record.getStartTimeNanos() >= request.getStartTimeNanos();
+    if (current || request.getDirectoriesCount() == 0) {
       return;
     }
     Command.Builder command =
@@ -222,7 +228,9 @@ public final class MembershipService {
                 RecordDirectoriesCommand.newBuilder()
                     .setStorageId(request.getStorageId())
                     .setBootId(request.getBootId())
-                    .addAllDirectories(request.getDirectoriesList()));
+                    .addAllDirectories(request.getDirectoriesList())
+                    .addAllMountedDirectories(request.getMountedDirectoriesList())
+                    .setStartTimeNanos(request.getStartTimeNanos()));
     if (FeatureSet.CURRENT.getLevel(runtime.getView().getSummary())
         >= FeatureSet.CURRENT.getRequiredLevel(command.build())) {
       runtime.propose(command, RequestClass.MEMBERSHIP);

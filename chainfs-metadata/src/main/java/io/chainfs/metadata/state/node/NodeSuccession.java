@@ -32,6 +32,9 @@ public final class NodeSuccession {
           node.toBuilder()
               .clearDirectories()
               .addAllDirectories(command.getDirectoriesList())
+              .clearMountedDirectories()
+              .addAllMountedDirectories(command.getMountedDirectoriesList())
+              .setStartTimeNanos(Math.max(node.getStartTimeNanos(), command.getStartTimeNanos()))
               .build());
     }
   }
