@@ -336,8 +336,7 @@ final class StoreRecovery {
         .thenCompose(
             unused ->
                 runForEach(shards, shard -> shard.runStep(() -> shard.getStore().start(stores))))
-        .thenCompose(
-            unused -> runForEach(declared, disk -> call(disk, KnownDirectories::removeDeclaration)))
+        .thenCompose(unused -> runForEach(declared, this::removeDeclaration))
         .thenCompose(unused -> stores.get(0).recordStart())
         .thenCompose(
             unused ->
@@ -347,6 +346,16 @@ final class StoreRecovery {
                         new VolumePaths(journal.fileNames())
                             .createFiles(directory, pathsByVolumeId)))
         .thenApply(unused -> List.copyOf(stores));
+  }
+
+  /** A data directory that had a marker was not formatted on this declaration. */
+  private CompletableFuture<?> removeDeclaration(Disk disk) {
+    boolean wasFormatted =
+        !disk.getName().equals(journalDisk.getName())
+            && scans.stream().anyMatch(scan -> scan.getDisk().equals(disk) && scan.hasMarker());
+    return call(
+        disk,
+        wasFormatted ? KnownDirectories::deleteDeclaration : KnownDirectories::removeDeclaration);
   }
 
   private CompletableFuture<List<ReplicaStore>> releaseResources(Throwable error) {

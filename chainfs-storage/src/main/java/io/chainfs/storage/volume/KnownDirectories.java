@@ -166,6 +166,13 @@ public final class KnownDirectories {
                 idList));
   }
 
+  /** Like {@link #removeDeclaration}, but leaves no used declaration. */
+  public static Directory deleteDeclaration(Directory directory) throws IOException {
+    directory.delete(REPLACEMENT_FILE_NAME);
+    directory.sync();
+    return directory;
+  }
+
   /** Blocks until the operator's file is durably renamed, if it exists. */
   public static Directory removeDeclaration(Directory directory) throws IOException {
     try {
