@@ -19,6 +19,7 @@ final class UnknownLengthStatus extends LocatedFileStatus {
   /** The inherited length, which only {@code toString} shows. */
   static final long UNKNOWN_LENGTH = -1;
 
+  private static final String SHELL_COMMAND_CLASS = "org.apache.hadoop.fs.shell.Command";
   private static final long serialVersionUID = 1;
 
   private record Source(ChainFsClient client, io.chainfs.client.FileStatus status) {}
@@ -54,8 +55,20 @@ final class UnknownLengthStatus extends LocatedFileStatus {
     try {
       return resolveStatus();
     } catch (IOException e) {
+      // The shell handles only an IOException. Other callers do not expect one from a getter.
+      if (StackWalker.getInstance()
+          .walk(
+              frames ->
+                  frames.anyMatch(frame -> frame.getClassName().equals(SHELL_COMMAND_CLASS)))) {
+        UnknownLengthStatus.<RuntimeException>throwUndeclared(e);
+      }
       throw new UncheckedIOException(e.getMessage(), e);
     }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <E extends Exception> void throwUndeclared(Exception error) throws E {
+    throw (E) error;
   }
 
   private LocatedFileStatus resolveStatus() throws IOException {

@@ -7,7 +7,6 @@ import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
 import io.chainfs.config.Settings;
 import io.chainfs.gateway.GatewayServer;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.netty.PortReservations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -100,7 +99,6 @@ class UnknownLengthIT {
 
   /** The shell returns 1 for an {@code IOException}, and -1 for a "Fatal internal error". */
   @Test
-  @ExpectedFailure("exitCode=-1")
   void shellReportsAnUnknownLengthAsAnOrdinaryError() throws Exception {
     configuration.set("chainfs." + READ_TIMEOUT, "2s");
     killStorageNodes();
