@@ -3,6 +3,7 @@ package io.chainfs.hadoop;
 import io.chainfs.protocol.ChainFsException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.concurrent.CompletionException;
 import org.apache.hadoop.fs.ClusterStorageCapacityExceededException;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
@@ -39,6 +40,11 @@ final class HadoopErrors {
     } catch (ChainFsException e) {
       throw translateError(e);
     }
+  }
+
+  static Throwable translateFailure(Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    return cause instanceof ChainFsException coded ? translateError(coded) : error;
   }
 
   static IOException translateError(ChainFsException error) {

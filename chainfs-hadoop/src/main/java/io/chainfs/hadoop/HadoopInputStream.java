@@ -81,7 +81,11 @@ final class HadoopInputStream extends FSInputStream
       int predecessorIndex = reads.size() - MAX_CONCURRENT_RANGE_COUNT;
       BufferFill<ByteBuffer> read = new BufferFill<>();
       Runnable start =
-          () -> read.startSource(() -> readRange(range, target.duplicate()), () -> target);
+          () ->
+              read.startSource(
+                  () -> readRange(range, target.duplicate()),
+                  () -> target,
+                  HadoopErrors::translateFailure);
       if (predecessorIndex < 0) {
         start.run();
       } else {

@@ -3,6 +3,8 @@ package io.chainfs.hadoop;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
@@ -14,9 +16,11 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.hadoop.HadoopIllegalArgumentException;
@@ -37,6 +41,7 @@ import org.apache.hadoop.fs.QuotaUsage;
 import org.apache.hadoop.fs.Trash;
 import org.apache.hadoop.fs.contract.ContractTestUtils;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.util.functional.FutureIO;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -189,6 +194,28 @@ class ChainFileSystemIT {
     }
 
     assertThat(Arrays.mismatch(target.array(), new byte[content.length])).isEqualTo(-1);
+  }
+
+  @Test
+  void vectoredReadFailsLikeAPositionedRead() throws IOException {
+    try (FileSystem reader = FileSystem.newInstance(configuration)) {
+      ContractTestUtils.createFile(reader, path, false, new byte[1]);
+      FSDataInputStream input = reader.open(path);
+      fileSystem.delete(path, false);
+      // Replicas are deleted in the background.
+      Throwable expectedError =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(() -> catchThrowable(() -> input.readFully(0, new byte[1])), Objects::nonNull);
+      FileRange range = FileRange.createFileRange(0, 1);
+
+      input.readVectored(List.of(range), ByteBuffer::allocate);
+
+      assertThat(expectedError).isInstanceOf(FileNotFoundException.class);
+      assertThatThrownBy(() -> FutureIO.awaitFuture(range.getData()))
+          .isInstanceOf(FileNotFoundException.class)
+          .hasMessage(expectedError.getMessage());
+    }
   }
 
   @Test

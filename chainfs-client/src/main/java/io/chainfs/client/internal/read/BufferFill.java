@@ -3,6 +3,7 @@ package io.chainfs.client.internal.read;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,10 @@ public final class BufferFill<T> extends CompletableFuture<T> {
   }
 
   /** Starts a read that fills the buffer and that ends before this future does. */
-  public void startSource(Supplier<CompletableFuture<Void>> read, Supplier<T> result) {
+  public void startSource(
+      Supplier<CompletableFuture<Void>> read,
+      Supplier<T> result,
+      UnaryOperator<Throwable> errorTranslator) {
     CompletableFuture<Void> started;
     synchronized (copyLock) {
       if (ended) {
@@ -39,7 +43,7 @@ public final class BufferFill<T> extends CompletableFuture<T> {
           if (error == null) {
             complete(result.get());
           } else if (!started.isCancelled()) {
-            completeExceptionally(error);
+            completeExceptionally(errorTranslator.apply(error));
           }
         });
   }
