@@ -26,7 +26,13 @@ first of several, and need not be ChainFS. A copy between two local paths shows 
 So the connector makes `OpenFileCopyListing` the default of `distcp.copy.listing.class`. It runs DistCp's own listing, and gives ChainFS's open files an
 unbounded chunk length. A first attempt failed with `-blocksperchunk`, whose committer also needs the listed length to match.
 DistCp's defect remains for a closed file that is changed after the listing, as on HDFS, and where that class does not apply: with another listing class,
-a `webhdfs://` or `viewfs://` source, or a DistCp jar that the connector's class loader cannot see.
+a `webhdfs://` source, or a DistCp jar that the connector's class loader cannot see.
+
+The class first skipped `viewfs://` sources, as two cases of `GrowingSourceIT` showed. It now resolves each of their files to its mount, with one more status call.
+
+A `webhdfs://` source stays open, with the expected failure `distCpCopiesAGrowingLogFromTheGateway`. No ChainFS code need run in that DistCp, and the gateway cannot tell
+its `GETFILESTATUS` from one that must include the latest flush. With the connector's jar present, Hadoop's client still drops the field `open`.
+Unbounded chunks for every WebHDFS file would give most of them to one map task, also in copies from HDFS, so that was not built.
 
 ## Test
 

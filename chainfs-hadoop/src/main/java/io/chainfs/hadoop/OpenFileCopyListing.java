@@ -1,5 +1,6 @@
 package io.chainfs.hadoop;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -7,8 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.fs.viewfs.ViewFileSystem;
 import org.apache.hadoop.io.SequenceFile;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.security.Credentials;
@@ -39,14 +42,14 @@ public final class OpenFileCopyListing extends CopyListing {
     } else {
       new FileBasedCopyListing(getConf(), getCredentials()).doBuildListing(listingFile, context);
     }
-    Map<URI, BaseChainFileSystem> sources = new HashMap<>();
+    Map<URI, FileSystem> sources = new HashMap<>();
     for (URI root :
         context.getSourcePaths().stream()
             .map(OpenFileCopyListing::getRootUri)
             .distinct()
             .toList()) {
-      if (BaseChainFileSystem.SCHEME.equals(root.getScheme())
-          && new Path(root).getFileSystem(getConf()) instanceof BaseChainFileSystem source) {
+      FileSystem source = new Path(root).getFileSystem(getConf());
+      if (source instanceof BaseChainFileSystem || source instanceof ViewFileSystem) {
         sources.put(root, source);
       }
     }
@@ -65,8 +68,8 @@ public final class OpenFileCopyListing extends CopyListing {
     return getConf().getLong(DistCpConstants.CONF_LABEL_TOTAL_NUMBER_OF_RECORDS, 0);
   }
 
-  private void rewriteListing(
-      Path listingFile, Map<URI, BaseChainFileSystem> sources, boolean chunked) throws IOException {
+  private void rewriteListing(Path listingFile, Map<URI, FileSystem> sources, boolean chunked)
+      throws IOException {
     Path originalFile = listingFile.suffix("_original");
     if (!listingFile.getFileSystem(getConf()).rename(listingFile, originalFile)) {
       throw new IOException("cannot rename " + listingFile + " to " + originalFile);
@@ -83,11 +86,11 @@ public final class OpenFileCopyListing extends CopyListing {
       Text relativePath = new Text();
       CopyListingFileStatus status = new CopyListingFileStatus();
       while (reader.next(relativePath, status)) {
-        BaseChainFileSystem source = sources.get(getRootUri(status.getPath()));
+        FileSystem source = sources.get(getRootUri(status.getPath()));
         if (source == null
             || status.isDirectory()
             || status.isSplit()
-            || source.isClosedAtLength(status.getPath(), status.getLen())) {
+            || !isGrowingFile(source, status)) {
           writer.append(relativePath, status);
           writer.sync();
         } else {
@@ -101,6 +104,23 @@ public final class OpenFileCopyListing extends CopyListing {
         writer.append(entry.getKey(), entry.getValue());
         writer.sync();
       }
+    }
+  }
+
+  private boolean isGrowingFile(FileSystem source, CopyListingFileStatus status)
+      throws IOException {
+    Path path = status.getPath();
+    if (source instanceof BaseChainFileSystem chainFs) {
+      return !chainFs.isClosedAtLength(path, status.getLen());
+    }
+    try {
+      Path target = source.resolvePath(path);
+      return BaseChainFileSystem.SCHEME.equals(target.toUri().getScheme())
+          && target.getFileSystem(getConf()) instanceof BaseChainFileSystem chainFs
+          && !chainFs.isClosedAtLength(target, status.getLen());
+    } catch (FileNotFoundException e) {
+      // A rotated log may be back at path when its task starts.
+      return true;
     }
   }
 

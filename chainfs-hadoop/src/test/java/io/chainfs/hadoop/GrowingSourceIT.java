@@ -2,9 +2,14 @@ package io.chainfs.hadoop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.config.Settings;
+import io.chainfs.gateway.GatewayServer;
+import io.chainfs.testing.ExpectedFailure;
+import io.chainfs.transport.netty.PortReservations;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
@@ -27,17 +32,38 @@ class GrowingSourceIT {
       strings = {
         "-blocksperchunk 1 SOURCE",
         "-update -delete -pp -strategy dynamic SOURCE",
-        "-update -f LIST"
+        "-update -f LIST",
+        "viewfs://mounts/mount/logs",
+        "-blocksperchunk 1 viewfs://mounts/mount/logs"
       })
   void distCpCopiesAGrowingLogWithOptions(String arguments, @TempDir File directory)
       throws Exception {
     assertGrowingLogIsCopied(directory, arguments);
   }
 
+  @Test
+  @ExpectedFailure("a successful DistCp creates the copy")
+  void distCpCopiesAGrowingLogFromTheGateway(@TempDir File directory) throws Exception {
+    try (PortReservations ports = new PortReservations()) {
+      String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
+      try (GatewayServer unused =
+          GatewayServer.start(
+              SharedCluster.CLUSTER.getUri().toString(), address, Settings.of(Map.of()))) {
+        assertGrowingLogIsCopied(
+            directory,
+            "-update -skipcrccheck webhdfs://%s/growing/%s/logs"
+                .formatted(address, directory.getName()));
+      }
+    }
+  }
+
   private static void assertGrowingLogIsCopied(File directory, String arguments) throws Exception {
     Configuration configuration = SharedCluster.createConfiguration();
     String root = FileSystem.getDefaultUri(configuration) + "/growing/" + directory.getName();
     FileSystem.setDefaultUri(configuration, "file:///");
+    configuration.set("fs.viewfs.mounttable.mounts.link./mount", root);
+    configuration.setBoolean("fs.viewfs.impl.disable.cache", true);
+    configuration.setBoolean("fs.viewfs.enable.inner.cache", false);
     configuration.set("hadoop.tmp.dir", directory.getPath());
     configuration.set("mapreduce.jobtracker.staging.root.dir", directory + "/staging");
     configuration.set("mapreduce.client.completion.pollinterval", "200");
