@@ -23,6 +23,9 @@ unresolved file is a flagged lower bound. `getStatus` ends at `client.read.timeo
 `findFlushedUsage` joined in the same way, and kept the listed length of a deleted file. It now reads again, or falls back to a walk. The
 walk reported reserved and trash bytes as 0, and takes them from the totals now.
 
+A review of the code found it in the gateway, which joined the status that ended its wait for a length to the older page. `LISTSTATUS` and `LISTSTATUS_BATCH`
+now read the page again if that file was closed or modified meanwhile. `ReplacedFileIT.listingShowsNoHalfOfAConcat` failed without that.
+
 ## Test
 
 `listingShowsNoHalfOfAConcat` and `listingReturnsWhileEachListedFileIsDeleted` of `StatusScenarioTest` failed without the fix.

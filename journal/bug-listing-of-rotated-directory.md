@@ -6,6 +6,8 @@
 
 **Fix.** A page carries that ID, and `ChainFsClient.listNextPage` fails if it has changed. The Java client, the gateway, Hadoop, Flink, the usage walk and the command line all use it.
 A leader of 0.3.0 sends no ID, so nothing is compared. `LISTSTATUS_BATCH` has no state between requests and cannot compare it either.
+That breaks no promise: each request is one operation, and its answer is a state that existed during it. The protocol's only cursor is the last name,
+so a gateway cannot tell a continuation from a new request, for which the new directory is the only correct answer.
 
 **The same mistake elsewhere.** Hadoop's glob kept the matches that it had found before a directory or an ancestor left its path. It now discards them, which is the result for the moment after that rename.
 

@@ -11,6 +11,8 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads whose file leaves its path while they wait for the storage nodes. */
 class ReplacedFileIT extends GatewayTestBase {
@@ -64,6 +66,32 @@ class ReplacedFileIT extends GatewayTestBase {
     assertThat(response.contains("]}}"))
         .as("a complete listing of the old directory has its last entry")
         .isEqualTo(response.contains("\"last\""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LISTSTATUS", "LISTSTATUS_BATCH"})
+  void listingShowsNoHalfOfAConcat(String operation) throws Exception {
+    String directory = "/concat-" + operation;
+    writeText(directory + "/source", "abc");
+    ChainFsOutputStream log = client.create(directory + "/target");
+    log.write(1);
+    log.flush();
+    log.abort();
+    Socket listing = startBlockedRead(directory + "?op=" + operation);
+
+    gateway.sendSignal("STOP");
+    try {
+      CLUSTER.getCluster().start();
+      client.recoverLease(directory + "/target");
+      client.concat(directory + "/target", List.of(directory + "/source"));
+    } finally {
+      gateway.sendSignal("CONT");
+    }
+
+    String response = readResponse(listing);
+    assertThat(response)
+        .startsWith("HTTP/1.1 200")
+        .contains(response.contains("\"source\"") ? "\"length\":1," : "\"length\":4,");
   }
 
   private static Socket startBlockedRead(String target) throws Exception {

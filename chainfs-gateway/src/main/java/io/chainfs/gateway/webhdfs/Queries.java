@@ -171,19 +171,35 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
     long startNanos = System.nanoTime();
     while (true) {
       DirectoryPage page = client.listNextPage(path, cursor, LengthMode.FLUSHED);
-      try {
-        List<FileStatus> entries = new ArrayList<>();
-        for (FileStatus entry : page.entries()) {
-          entries.add(resolveLength(entry));
-        }
+      List<FileStatus> entries = resolveLengths(page.entries());
+      if (entries != null) {
         return new DirectoryPage(
             entries, page.hasMore(), page.nextStartAfter(), page.directoryId());
-      } catch (PathNotFoundException e) {
-        // A file left its path while its length was unknown. The page without it may never have
-        // existed.
-        FileReads.checkRetryTimeout(exchange, startNanos);
       }
+      FileReads.checkRetryTimeout(exchange, startNanos);
     }
+  }
+
+  /**
+   * Returns null if a file was moved, closed or edited while its length was unknown, because its
+   * new status and the other entries may never have existed together.
+   */
+  private @Nullable List<FileStatus> resolveLengths(List<FileStatus> listedEntries)
+      throws IOException {
+    List<FileStatus> entries = new ArrayList<>();
+    try {
+      for (FileStatus listed : listedEntries) {
+        FileStatus resolved = resolveLength(listed);
+        if (resolved.open() != listed.open()
+            || !resolved.modificationTime().equals(listed.modificationTime())) {
+          return null;
+        }
+        entries.add(resolved);
+      }
+    } catch (PathNotFoundException e) {
+      return null;
+    }
+    return entries;
   }
 
   private static List<ObjectNode> convertEntries(FileStatus listed, DirectoryPage page) {
