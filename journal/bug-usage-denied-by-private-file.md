@@ -18,7 +18,8 @@ Without that access, a length query for an open file is answered without the nam
 
 A status or listing needs the access anyway. The fallback that walks the tree still needs access to all of it. It runs above 16,384 open files, or if open files change during four attempts.
 It also ran if a length was unavailable; `getUsage` now waits for that length by file ID, and fails as unavailable.
-`du` does not wait, so it still walks then, reports the private directory and prints a lower bound.
+`du` does not wait, so it walks then. It reported the private directory, exited 1 and omitted its closed files.
+It now reports a denial only for a path that it prints, and raises its lower bound to the sealed total.
 
 ## Test
 

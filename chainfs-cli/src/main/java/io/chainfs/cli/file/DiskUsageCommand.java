@@ -33,6 +33,12 @@ public final class DiskUsageCommand extends ClientCommand {
       length += addedLength;
       fileCount += addedFileCount;
     }
+
+    /** {@code sealedUsage} also covers the subdirectories that the user cannot list. */
+    void raiseTo(DirectoryUsage sealedUsage) {
+      length = Math.max(length, sealedUsage.length());
+      fileCount = Math.max(fileCount, sealedUsage.fileCount());
+    }
   }
 
   @Parameters(arity = "0..*", paramLabel = "PATH", defaultValue = "/", description = "Default: /.")
@@ -97,9 +103,15 @@ public final class DiskUsageCommand extends ClientCommand {
               entry ->
                   addLengths(
                       total, path.resolve(entry.getName()), entry, printedDepth - 1, printer));
+          if (printedDepth <= 0 && incompleteCount > previousIncompleteCount) {
+            total.raiseTo(path.client().getUsage(path.path()));
+          }
         }
       } catch (PermissionDeniedException e) {
-        reportError(e);
+        // A total needs access only to its own directory.
+        if (printedDepth >= 0) {
+          reportError(e);
+        }
         incompleteCount++;
       }
     } else {

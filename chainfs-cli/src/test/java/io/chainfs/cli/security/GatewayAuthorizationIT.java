@@ -148,6 +148,7 @@ class GatewayAuthorizationIT extends SecureClusterTestBase {
     String directory = createDirectory(0755);
     ChainFsClient owner = connectClient(Role.USER, "ingest", "logs");
     owner.createDirectories(directory + "/private", 0700);
+    writeFile(owner, directory + "/private/closed", 0600, new byte[5]);
     OutputStream log = owner.create(directory + "/private/log");
     log.write(1);
     log.flush();
@@ -166,6 +167,15 @@ class GatewayAuthorizationIT extends SecureClusterTestBase {
       assertThatThrownBy(() -> monitor.getUsage(directory, LengthMode.FLUSHED))
           .isInstanceOf(UnavailableException.class);
     }
+    assertThat(
+            new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()))
+                .expectSuccess(
+                    "du",
+                    "-s",
+                    directory,
+                    "--set",
+                    "tls.directory=" + issueCertificate(Role.USER, "shell")))
+        .startsWith(">=5 ");
   }
 
   private static GatewayProcess startGateway(String name) throws IOException {
