@@ -15,4 +15,13 @@
 **After an independent model tester's attempt.** A log that moved from an unlisted directory into a listed one was in no listing, and the status was 0. `WholeTreeWalk` now lists
 the modified directories again. It visits entries with an unknown file ID, or reports them if their path was already visited. Reporting every modified directory would have failed
 each copy of a tree that gains files. `wholeWalkFindsAnEntryThatMovesIntoAListedDirectory` covers both cases. It costs one call and one status in memory per directory, and
-two longs per entry. There are no snapshots, so an entry that moves during both passes can still be missed.
+two longs per entry.
+
+**After a review of the code and another tester's attempt.** An entry that moved during both passes was still missed with status 0, as was one whose new directory was then renamed. The walk now repeats from the root
+until two passes see the same directories with the same modification times. A tree that gains files never gets there, so the walk ends after eight passes. It then fails
+if it has visited fewer entries that predate it than `GetUsage` counted at its start. Three cases of `wholeWalkFindsADirectoryThatMovesRepeatedly`,
+`wholeWalkReportsADirectoryThatMovesDuringEveryPass` and `wholeWalkReportsAnEntryWhoseNewDirectoryIsRenamed` failed without that.
+
+A quiet tree is listed twice and a busy one eight times; not timed. In a tree that changes during every pass, a deletion before the first listing looks like a move, and is an error too.
+An entry that evades all eight passes stays unreported if an older entry from outside the tree takes its place in the count:
+`wholeWalkReportsAMovingDirectoryDespiteArrivals` is an expected failure. An exact answer needs a snapshot, or a failure of every copy of a tree that keeps gaining files.

@@ -17,6 +17,7 @@ import io.chainfs.client.LengthMode;
 import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.LeaseLostException;
 import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -385,6 +387,102 @@ class FileCommandsIT {
             });
 
     assertThat(events).hasSize(6).last().asString().contains(expectedEvent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5})
+  void wholeWalkFindsADirectoryThatMovesRepeatedly(int moveCount) throws IOException {
+    assertThat(walkMovingTree(moveCount, 0))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(0, moveCount).mapToObj(Integer::toString).toList());
+  }
+
+  @Test
+  void wholeWalkReportsADirectoryThatMovesDuringEveryPass() throws IOException {
+    assertThat(walkMovingTree(40, 0)).last().asString().contains("changed during every listing");
+  }
+
+  @Test
+  @ExpectedFailure("changed during every listing")
+  void wholeWalkReportsAMovingDirectoryDespiteArrivals() throws IOException {
+    assertThat(walkMovingTree(40, 40)).last().asString().contains("changed during every listing");
+  }
+
+  @Test
+  void wholeWalkAcceptsATreeThatGainsEntriesDuringEveryPass() throws IOException {
+    for (int index = 0; index < 40; index++) {
+      client.createDirectories((index == 0 ? "/gaining/" : "/incoming/") + index);
+    }
+    List<IOException> errors = new ArrayList<>();
+
+    new RemotePath(client, "/gaining")
+        .visitWholeTree(
+            errors::add,
+            status -> {
+              if (status.path().startsWith("/gaining/")) {
+                int nextIndex = Integer.parseInt(status.getName()) + 1;
+                client.rename("/incoming/" + nextIndex, "/gaining/" + nextIndex);
+              }
+            });
+
+    assertThat(errors).isEmpty();
+  }
+
+  @Test
+  void wholeWalkReportsAnEntryWhoseNewDirectoryIsRenamed() throws IOException {
+    client.createDirectories("/new-parent/archive");
+    writeFile("/new-parent/current/log", "content");
+    List<IOException> errors = new ArrayList<>();
+
+    new RemotePath(client, "/new-parent")
+        .visitWholeTree(
+            errors::add,
+            status -> {
+              if (status.getName().equals("current")) {
+                client.rename("/new-parent/current/log", "/new-parent/archive/log");
+                client.rename("/new-parent/archive", "/new-parent/archive.1");
+              }
+            });
+
+    assertThat(errors).singleElement().asString().contains("/new-parent/archive.1/log");
+  }
+
+  /**
+   * Returns the visited file names and the errors. The visit of each file moves the directory with
+   * the remaining files between b and d, just before its listing, and the next file to a or c.
+   */
+  private List<String> walkMovingTree(int moveCount, int arrivalCount) throws IOException {
+    String root = "/moving-" + moveCount + "-" + arrivalCount;
+    for (int index = 0; index < arrivalCount; index++) {
+      client.createDirectories(root + "-outside/" + index);
+    }
+    client.createDirectories(root + "/a");
+    client.createDirectories(root + "/b");
+    for (int index = 0; index <= moveCount; index++) {
+      writeFile(root + (index == 0 ? "/c/" : "/d/files/") + index, "");
+    }
+    List<String> events = new ArrayList<>();
+    new RemotePath(client, root)
+        .visitWholeTree(
+            error -> events.add(error.getMessage()),
+            status -> {
+              if (status.directory()) {
+                return;
+              }
+              events.add(status.getName());
+              int nextIndex = Integer.parseInt(status.getName()) + 1;
+              if (nextIndex == 1 && arrivalCount > 0) {
+                client.rename(root + "-outside", root + "/arrivals");
+              }
+              if (nextIndex <= moveCount) {
+                boolean backward = nextIndex % 2 == 1;
+                String source = root + (backward ? "/d/files" : "/b/files");
+                client.rename(
+                    source + "/" + nextIndex, root + (backward ? "/a/" : "/c/") + nextIndex);
+                client.rename(source, root + (backward ? "/b/files" : "/d/files"));
+              }
+            });
+    return events;
   }
 
   @Test

@@ -7,9 +7,19 @@ import java.util.List;
  *
  * @param nextStartAfter the {@code startAfter} argument that selects the next page
  * @param directoryId the file ID of the directory, or 0 from a server before release 0.4.0
+ * @param lastFileId no file of the cluster had a higher ID when the page was read
  */
 public record DirectoryPage(
-    List<FileStatus> entries, boolean hasMore, String nextStartAfter, long directoryId) {
+    List<FileStatus> entries,
+    boolean hasMore,
+    String nextStartAfter,
+    long directoryId,
+    long lastFileId) {
+  public DirectoryPage(
+      List<FileStatus> entries, boolean hasMore, String nextStartAfter, long directoryId) {
+    this(entries, hasMore, nextStartAfter, directoryId, Long.MAX_VALUE);
+  }
+
   public DirectoryPage(List<FileStatus> entries, boolean hasMore, String nextStartAfter) {
     this(entries, hasMore, nextStartAfter, 0);
   }

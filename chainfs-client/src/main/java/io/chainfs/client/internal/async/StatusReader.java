@@ -274,7 +274,8 @@ final class StatusReader {
             .toList(),
         page.getHasMore(),
         files.isEmpty() ? request.getStartAfter() : files.get(files.size() - 1).getPath(),
-        page.getDirectoryId());
+        page.getDirectoryId(),
+        page.hasLastFileId() ? page.getLastFileId() : Long.MAX_VALUE);
   }
 
   private static FileStatus createStatus(
