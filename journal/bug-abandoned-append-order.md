@@ -51,4 +51,15 @@ A review of the code found that it opened its file before it read the body. That
 so a slow client delays no other change. `largeAppendTakesNoLeaseAfterALaterWriter` failed without it. A spool can now reach 32 MiB.
 A close that is still in the network, or behind more than 16 MiB, comes too late: the request is then an interrupted append with an empty prefix.
 
+## A close behind more than the spool (open)
+
+The gateway then stores a prefix, possibly after the client's later changes. `appendThatAProxyHasBufferedDoesNotFollowALaterChange` shows it as an expected failure, with 40 MiB in a proxy.
+A direct connection did not: after 576 MiB of uploads on it, the socket buffers of a paused gateway held 4 to 7 MiB in seven rounds on loopback.
+That kernel lets them grow to 36 MiB, which a link with a long round trip may reach; none was tested.
+
+Until the close arrives, the gateway receives the same bytes as from a connected client. Only a spool of the whole body would avoid the prefix. That was not built,
+because an `APPEND` larger than `java.io.tmpdir` would then fail, and a proxy that delays the close of a complete request defeats it too.
+
+## Streams
+
 Streams still do not wait for `PendingAppends`. An abandoned append stores nothing in either order, and waiting would only let it take the lease first.

@@ -6,10 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.testing.StreamClient;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -22,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +117,34 @@ class AbandonedRequestIT extends GatewayTestBase {
     gateway.sendSignal("CONT");
 
     assertUnchanged(List.of("/hidden-close"));
+  }
+
+  @Test
+  @ExpectedFailure("length of /buffered")
+  void appendThatAProxyHasBufferedDoesNotFollowALaterChange() throws Exception {
+    writeText("/buffered", "kept-partial");
+    byte[] bufferedBytes;
+    try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket sender = new Socket(proxy.getInetAddress(), proxy.getLocalPort());
+        Socket receiver = proxy.accept()) {
+      FutureTask<byte[]> reception = new FutureTask<>(receiver.getInputStream()::readAllBytes);
+      new Thread(reception).start();
+      sender.getOutputStream().write(new byte[40 << 20]);
+      sender.shutdownOutput();
+      bufferedBytes = reception.get();
+    }
+    client.truncate("/buffered", 4);
+
+    try (Socket upstream =
+        sendRawRequest(
+            CHANGES.get(3).formatted("/buffered"),
+            "Host: localhost\r\nContent-Length: " + (48 << 20))) {
+      upstream.getOutputStream().write(bufferedBytes);
+      upstream.shutdownOutput();
+      upstream.getInputStream().readAllBytes();
+    }
+
+    assertUnchanged(List.of("/buffered"));
   }
 
   @Test
