@@ -6,7 +6,7 @@
 
 **Cause.** `LoopCalls.call` and `submit` started the operation before they registered it as pending. An `Error` in between failed only the other calls.
 
-**Fix.** Both register the call first. A terminated loop's rejection unregisters it again, which has no test.
+**Fix.** Both register the call first. A terminated loop's rejection unregisters it again (`TerminatedLoopTest`).
 
 **Test.** `LoopCallsTest.errorBeforeTheSubmissionReturnsFailsTheCall` failed without the fix.
 

@@ -31,6 +31,7 @@ public final class ChainFsOutputStream extends OutputStream {
 
   ChainFsOutputStream(FileWriter writer) {
     this.writer = writer;
+    LoopMonitor.watchOperation(writer.getEventLoop(), writer.whenClosed(), writer::failWithoutLoop);
   }
 
   @Override

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.chainfs.client.error.Errors;
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -82,7 +81,9 @@ final class LoopCalls {
   }
 
   static <T> CompletableFuture<T> submit(EventLoop loop, Supplier<CompletableFuture<T>> operation) {
-    return start(loop, operation).trackedResult();
+    CompletableFuture<T> result = start(loop, operation).trackedResult();
+    LoopMonitor.watchOperation(loop, result, result::completeExceptionally);
+    return result;
   }
 
   private static <T> StartedCall<T> start(
@@ -94,8 +95,7 @@ final class LoopCalls {
     try {
       started.completeAsync(() -> countWaiter(loop, operation.get()), loop);
     } catch (RejectedExecutionException e) {
-      started.completeExceptionally(e);
-      throw e;
+      started.completeExceptionally(Errors.createTerminationError(e));
     }
     return call;
   }
@@ -169,8 +169,7 @@ final class LoopCalls {
     try {
       loop.execute(() -> {});
     } catch (RejectedExecutionException e) {
-      throw new ChainFsException(
-          ErrorCode.INTERNAL, "the client's event loop has terminated, probably out of memory", e);
+      throw Errors.createTerminationError(e);
     }
   }
 

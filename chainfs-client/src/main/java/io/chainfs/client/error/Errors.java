@@ -1,10 +1,19 @@
 package io.chainfs.client.error;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.util.concurrent.RejectedExecutionException;
 
 /** Converts the failures of futures to the exceptions of the public API. */
 public final class Errors {
   private Errors() {}
+
+  public static ChainFsException createTerminationError(RejectedExecutionException cause) {
+    return new ChainFsException(
+        ErrorCode.INTERNAL,
+        "the client's event loop has terminated, probably out of memory",
+        cause);
+  }
 
   /** Returns a new exception, so that its stack trace shows the caller. */
   public static ChainFsException createTypedException(Throwable error) {

@@ -11,8 +11,10 @@ import io.chainfs.protocol.message.WriterStatistics;
 import io.chainfs.transport.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -200,7 +202,34 @@ public final class FileWriter {
         failure = cause;
       }
     }
-    loop.execute(() -> blocks.fail(cause));
+    executeOnLoop(() -> blocks.fail(cause));
+  }
+
+  /** Fails all pending and later calls. The loop must have terminated. */
+  public void failWithoutLoop(ChainFsException error) {
+    List<PendingFlush> flushes;
+    CompletableFuture<Void> signal;
+    synchronized (buffer) {
+      if (closeResult.isDone()) {
+        return;
+      }
+      failure = error;
+      flushes = List.copyOf(pendingFlushes);
+      signal = writableSignal;
+    }
+    for (PendingFlush flush : flushes) {
+      if (flush.waiter == null) {
+        failFlush(flush, error);
+      } else {
+        flush.failure = error;
+        flush.waiter.wakeThread();
+      }
+    }
+    wakeups.wakeAllThreads();
+    if (signal != null) {
+      signal.complete(null);
+    }
+    closeResult.completeExceptionally(error);
   }
 
   /** Returns the file's length, including bytes that are not flushed. */
@@ -311,7 +340,20 @@ public final class FileWriter {
 
   private void scheduleSubmit() {
     if (!submitScheduled.getAndSet(true)) {
-      loop.execute(submitTask);
+      try {
+        executeOnLoop(submitTask);
+      } catch (OutOfMemoryError e) {
+        submitScheduled.set(false);
+        throw e;
+      }
+    }
+  }
+
+  private void executeOnLoop(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException e) {
+      failWithoutLoop(Errors.createTerminationError(e));
     }
   }
 

@@ -34,6 +34,13 @@ public final class WakeupQueue {
       thread.set(Thread.currentThread());
     }
 
+    /** Returns false if the wait has ended already. */
+    boolean wakeThread() {
+      Thread waitingThread = thread.getAndSet(null);
+      LockSupport.unpark(waitingThread);
+      return waitingThread != null;
+    }
+
     /** Returns whether the wait has ended. */
     @Override
     public boolean getAsBoolean() {
@@ -91,6 +98,11 @@ public final class WakeupQueue {
     }
   }
 
+  /** Wakes the queued threads after the loop has terminated. */
+  void wakeAllThreads() {
+    wakeThreads(CAPACITY);
+  }
+
   private void wakeFirstThread() {
     firstWakeupScheduled = false;
     wakeThreads(1);
@@ -111,9 +123,7 @@ public final class WakeupQueue {
       if (waiter == null) {
         return;
       }
-      Thread thread = waiter.thread.getAndSet(null);
-      if (thread != null) {
-        LockSupport.unpark(thread);
+      if (waiter.wakeThread()) {
         wokenCount++;
       }
     }

@@ -1,0 +1,57 @@
+package io.chainfs.client;
+
+import io.chainfs.client.error.Errors;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.transport.EventLoop;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** Fails the operations of a terminated event loop, whose timeouts can no longer expire. */
+final class LoopMonitor {
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final Map<Object, Operation> operations = new ConcurrentHashMap<>();
+
+  private record Operation(EventLoop loop, Consumer<ChainFsException> failureHandler) {}
+
+  static {
+    Thread thread = new Thread(LoopMonitor::runChecks, "chainfs-client-monitor");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private LoopMonitor() {}
+
+  /**
+   * Calls {@code failureHandler}, which must complete {@code result}, if {@code loop} ends first.
+   */
+  @SuppressWarnings("CollectionUndefinedEquality")
+  static void watchOperation(
+      EventLoop loop, CompletableFuture<?> result, Consumer<ChainFsException> failureHandler) {
+    operations.put(result, new Operation(loop, failureHandler));
+    result.whenComplete((value, error) -> operations.remove(result));
+  }
+
+  private static void runChecks() {
+    while (true) {
+      LockSupport.parkNanos(INTERVAL_NANOS);
+      try {
+        operations.values().forEach(LoopMonitor::checkOperation);
+      } catch (OutOfMemoryError e) {
+        // The next check repeats the work. An executor would cancel it instead.
+      }
+    }
+  }
+
+  private static void checkOperation(Operation operation) {
+    try {
+      operation.loop().execute(() -> {});
+    } catch (RejectedExecutionException e) {
+      operation.failureHandler().accept(Errors.createTerminationError(e));
+    }
+  }
+}

@@ -1,0 +1,8 @@
+# A flush waited for ever for a terminated event loop
+
+- **Found by** an independent model tester. After the application's heap had been full for 100 ms, 5 of 12 threads stayed in `flush`, and later calls threw `RejectedExecutionException`.
+- **Cause.** The `OutOfMemoryError` terminated an event loop, and the write timeout is a timer of that loop. Only `LoopCalls.await` checked for a termination. A blocking flush and the asynchronous calls bypass it.
+- **Fix.** One daemon thread, `LoopMonitor`, checks the loops of open output streams and asynchronous reads each second, and fails their calls. A rejected call fails with the same `ChainFsException`.
+- **Rejected.** A timed park in `flush` would add a kernel timer to every flush, and leave the futures pending.
+- **Test.** Both cases of `TerminatedLoopTest` failed without the fix.
+- **Cost.** One thread per JVM, and one empty task per open stream and second. The loop is not restarted.
