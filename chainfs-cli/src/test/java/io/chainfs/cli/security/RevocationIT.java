@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.chainfs.cli.certs.CertificateAuthority;
 import io.chainfs.cli.certs.CertificateRequest;
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.testing.GatewayProcess;
@@ -182,6 +183,39 @@ class RevocationIT extends SecureClusterTestBase {
                   Role.NODE, node.getName(), List.of(), List.of("127.0.0.1"), VALIDITY));
     }
     await().ignoreExceptions().untilAsserted(() -> reloadServer(oldClient, node));
+  }
+
+  @Test
+  void listOfASecondAuthorityDoesNotReplaceTheFirst() throws Exception {
+    LocalNode node = CLUSTER.getCluster().getNode("storage-2");
+    ChainFsAdmin admin = connectClient(Role.ADMIN, "operator").getAdmin();
+    Path revoked = copyDirectory(issueCertificate(Role.ADMIN, "former-operator"));
+    String firstList = Files.readString(revokeCertificate(revoked));
+    Path secondDirectory = temporaryDirectory.resolve("second");
+    CertificateAuthority second = CertificateAuthority.create(secondDirectory, VALIDITY);
+    Path user =
+        second.issueCertificate(
+            new CertificateRequest(Role.USER, "user", List.of(), List.of(), VALIDITY));
+    String secondList =
+        Files.readString(second.revokeCertificate(user.resolve(TlsContext.CERTIFICATE_FILE)));
+    Path caFile = getAuthorityDirectory().resolve("node/storage-2").resolve(TlsContext.CA_FILE);
+    Path listFile = caFile.resolveSibling(TlsContext.REVOCATION_FILE);
+    String firstCa = Files.readString(caFile);
+    try {
+      Files.writeString(caFile, firstCa + Files.readString(user.resolve(TlsContext.CA_FILE)));
+      reloadServer(admin, node);
+
+      Files.writeString(listFile, secondList);
+
+      assertThatThrownBy(() -> reloadServer(admin, node)).hasMessageContaining("concatenate");
+      assertThat(readResponse(new TlsClients(revoked), node.getHttpAddress())).isEmpty();
+      Files.writeString(listFile, firstList + secondList);
+      reloadServer(admin, node);
+    } finally {
+      Files.writeString(listFile, firstList);
+      Files.writeString(caFile, firstCa);
+    }
+    reloadServer(admin, node);
   }
 
   @Test

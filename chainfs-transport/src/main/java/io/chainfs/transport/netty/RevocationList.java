@@ -29,6 +29,7 @@ import javax.security.auth.x500.X500Principal;
  */
 final class RevocationList extends PKIXCertPathChecker {
   private final Set<String> certificateIds = new HashSet<>();
+  private final Set<X500Principal> issuers = new HashSet<>();
 
   /** An absent {@code file} revokes nothing. */
   RevocationList(Path file, List<X509Certificate> authorities)
@@ -55,6 +56,7 @@ final class RevocationList extends PKIXCertPathChecker {
               .orElseThrow(
                   () -> new SignatureException(file.getFileName() + " was issued by another CA"))
               .getPublicKey());
+      issuers.add(list.getIssuerX500Principal());
       for (X509CRLEntry entry :
           Objects.requireNonNullElse(list.getRevokedCertificates(), Set.<X509CRLEntry>of())) {
         certificateIds.add(formatId(list.getIssuerX500Principal(), entry.getSerialNumber()));
@@ -65,6 +67,8 @@ final class RevocationList extends PKIXCertPathChecker {
   private RevocationList(RevocationList first, RevocationList second) {
     certificateIds.addAll(first.certificateIds);
     certificateIds.addAll(second.certificateIds);
+    issuers.addAll(first.issuers);
+    issuers.addAll(second.issuers);
   }
 
   static String getCertificateId(X509Certificate certificate) {
@@ -77,6 +81,15 @@ final class RevocationList extends PKIXCertPathChecker {
 
   boolean isRevoked(String certificateId) {
     return certificateIds.contains(certificateId);
+  }
+
+  /**
+   * Returns whether other CAs' CRLs have displaced the one of {@code authority} in {@code
+   * previous}.
+   */
+  boolean displacesList(RevocationList previous, X509Certificate authority) {
+    X500Principal issuer = authority.getSubjectX500Principal();
+    return previous.issuers.contains(issuer) && !issuers.isEmpty() && !issuers.contains(issuer);
   }
 
   int getRevokedCount() {
