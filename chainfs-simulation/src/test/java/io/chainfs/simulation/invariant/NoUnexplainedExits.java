@@ -1,5 +1,6 @@
 package io.chainfs.simulation.invariant;
 
+import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.message.RegisterNodeRequest;
@@ -22,6 +23,11 @@ public final class NoUnexplainedExits implements HistoryListener {
   private final SimulatedCluster cluster;
   private final List<HostFault> faults = new ArrayList<>();
   private final Set<Long> declaredStorageIds = new HashSet<>();
+  private final Map<String, Long> lastStorageIdByHost = new HashMap<>();
+
+  /** The nodes that a rollback has brought back after their replacement. */
+  private final Set<Long> revertedStorageIds = new HashSet<>();
+
   private final Map<String, Set<Long>> storageIdsByHost = new HashMap<>();
 
   public NoUnexplainedExits(SimulatedCluster cluster) {
@@ -74,7 +80,8 @@ public final class NoUnexplainedExits implements HistoryListener {
                       || faults.remove(new HostFault(name, DiskFault.FAILED_SYNC));
               case STORAGE_ID_IN_USE ->
                   faults.contains(new HostFault(name, DiskFault.COPIED_STORE))
-                      || needsAnotherDeclaration(host, cause);
+                      || needsAnotherDeclaration(host, cause)
+                      || isRemovedAndDisplaced(host, cause);
               default -> false;
             };
     if (!explained) {
@@ -84,6 +91,13 @@ public final class NoUnexplainedExits implements HistoryListener {
   }
 
   private void recordIdentity(String hostName, RegisterNodeRequest request) {
+    Long lastStorageId = lastStorageIdByHost.put(hostName, request.getStorageId());
+    if (lastStorageId != null
+        && lastStorageId != request.getStorageId()
+        && !request.getClusterId().isEmpty()
+        && faults.contains(new HostFault(hostName, DiskFault.DAMAGED_STORE))) {
+      revertedStorageIds.add(request.getStorageId());
+    }
     if (request.getDeclaredReplacement()) {
       declaredStorageIds.add(request.getStorageId());
     }
@@ -94,10 +108,28 @@ public final class NoUnexplainedExits implements HistoryListener {
     }
   }
 
-  /** A declared node that returns after another has used its host may be in a bare mount point. */
+  /**
+   * A declared or reverted node that returns after another has used its host may be in a bare mount
+   * point.
+   */
   private boolean needsAnotherDeclaration(StorageHost host, ChainFsException cause) {
+    long storageId = host.getStore().getStorageId();
     return cause.getMessage().contains("'replaced'")
-        && declaredStorageIds.contains(host.getStore().getStorageId())
+        && (declaredStorageIds.contains(storageId) || revertedStorageIds.contains(storageId))
         && storageIdsByHost.get(host.getName()).size() > 1;
+  }
+
+  /** A decommission frees a location for a new node, which the old node's disks would hide. */
+  private boolean isRemovedAndDisplaced(StorageHost host, ChainFsException cause) {
+    return cause.getMessage().contains("'replaced'")
+        && !host.getStore().getClusterId().isEmpty()
+        && cluster.getMetadataHosts().stream()
+            .map(
+                member ->
+                    member.readState().getNodes().stream()
+                        .filter(node -> node.getAddress().equals(host.getAddress()))
+                        .map(NodeRecord::getStorageId)
+                        .toList())
+            .anyMatch(ids -> !ids.isEmpty() && !ids.contains(host.getStore().getStorageId()));
   }
 }
