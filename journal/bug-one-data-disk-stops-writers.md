@@ -17,8 +17,11 @@ change its volume. A sync that waited for a blocked disk never failed, and a blo
 
 **Test.** All five cases of `UnwritableDataDiskScenarioTest` failed without the fix.
 
-**Limits.** A continuation needs an acked byte in the block and a client of this release. Without those, a full disk still stalls such a writer.
-`blockWithoutAckedBytesMovesToTheOtherDisk` and `writerOfThePreviousReleaseMovesToTheOtherDisk` show this, and are expected to fail.
-The second emulates 0.3.0 by removing the request for a continuation.
+**Second fix.** A continuation needs an acked byte in the block and a client of this release. Without those, a full disk still stalled the writer.
+The node now copies such a file to another volume (`FileMove`), and the writer's next attempt succeeds. A start uses the longer of two files, so
+the copy is extended beyond a source that ends with a failed write. `blockWithoutAckedBytesMovesToTheOtherDisk` and
+`writerOfThePreviousReleaseMovesToTheOtherDisk` failed without it. The second emulates 0.3.0 by removing the request for a continuation.
+`FileMoveTest` interrupts the move with crashes, disk failures and deletions.
 
-**Cost.** A bulk stream's prepared block uses 65 IDs. Each such move ends a block early.
+**Cost.** A bulk stream's prepared block uses 65 IDs. Each such move ends a block early. A file is copied even if its writer leaves the node.
+After a crash during the copy, a second file can remain until a start after the replica's finalization.

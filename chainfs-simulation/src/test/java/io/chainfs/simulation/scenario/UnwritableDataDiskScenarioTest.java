@@ -8,7 +8,6 @@ import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.replica.Replica;
-import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +65,6 @@ class UnwritableDataDiskScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("flush completed while one data disk was full")
   void blockWithoutAckedBytesMovesToTheOtherDisk() {
     int blockBytes = 1 << 20;
     bulkFile = new ScenarioFile(cluster, "bulk", blockBytes, 2 * WRITE_BYTES);
@@ -92,7 +90,6 @@ class UnwritableDataDiskScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("flush completed while one data disk was full")
   void writerOfThePreviousReleaseMovesToTheOtherDisk() {
     // A bulk stream of 0.3.0 requests no continuation after a failure.
     network.addInterceptor(

@@ -4,6 +4,7 @@ import io.chainfs.storage.volume.Volume;
 import io.chainfs.storage.volume.VolumeSelector;
 import io.chainfs.storage.volume.VolumeSet;
 import io.chainfs.transport.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,6 +24,8 @@ public final class ReplicaIndex {
 
   /** Includes replaced volumes, whose damaged replicas remain until they are deleted. */
   private final Map<Volume, VolumePartition> partitions = new LinkedHashMap<>();
+
+  private boolean movingFile;
 
   public ReplicaIndex(
       EventLoop loop, VolumeSet volumes, Function<Volume, VolumePartition> partitionFactory) {
@@ -59,6 +62,29 @@ public final class ReplicaIndex {
             : Optional.empty();
     target.ifPresent(writer::moveTo);
     return target.isPresent();
+  }
+
+  /**
+   * Starts to move the file of an open replica from its full volume to one that accepts it and
+   * {@code addedBytes} more. Has no effect without such a volume, or during another move.
+   */
+  public void requestFileMove(ReplicaWriter writer, int addedBytes) {
+    Volume source = writer.getReplica().getPartition().getVolume();
+    if (!movingFile && writer.canMoveFile() && !source.isBlocked() && !source.isFailed()) {
+      choosePartition((long) writer.getLength() + addedBytes)
+          .filter(target -> target.getVolume() != source)
+          .ifPresent(target -> moveFile(writer, target));
+    }
+  }
+
+  private void moveFile(ReplicaWriter writer, VolumePartition target) {
+    movingFile = true;
+    new FileMove(loop, writer, target)
+        .start()
+        .whenComplete(
+            (unused, error) ->
+                loop.schedule(
+                    error == null ? Duration.ZERO : Volume.RETRY_DELAY, () -> movingFile = false));
   }
 
   public @Nullable StoredReplica get(long replicaId) {

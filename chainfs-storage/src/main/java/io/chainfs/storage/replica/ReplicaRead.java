@@ -36,6 +36,7 @@ public final class ReplicaRead implements Disk.Task {
   private final long storageId;
   private final StoredReplica replica;
   private final ReplicaFileName name;
+  private final VolumePartition partition;
   private final boolean finalized;
   private final Request request;
   private final int start;
@@ -64,6 +65,7 @@ public final class ReplicaRead implements Disk.Task {
     this.storageId = storageId;
     result = request.result;
     name = replica.getName();
+    partition = replica.getPartition();
     // The page cache would hide damage on the device from the scrubber.
     mode = request.workClass.verifiesDevice() ? Directory.Mode.READ_UNCACHED : Directory.Mode.READ;
     start = ReplicaFile.roundDownToChunk(request.offset);
@@ -234,8 +236,9 @@ public final class ReplicaRead implements Disk.Task {
 
   /** Fails the request. The buffers stay retained until {@link #complete}. */
   void handleError(IOException error) {
-    if (error instanceof NoSuchFileException && !name.isSealed() && replica.isSealed()) {
-      // The file was renamed to a name that this read could not know.
+    if (error instanceof NoSuchFileException
+        && ((!name.isSealed() && replica.isSealed()) || replica.getPartition() != partition)) {
+      // The file has a name or a volume that this read could not know.
       replica.startRead(request.offset, request.length, request.workClass, result);
       return;
     }

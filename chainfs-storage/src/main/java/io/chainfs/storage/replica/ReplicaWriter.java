@@ -370,7 +370,21 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
     return writing;
   }
 
-  /** A replica can change its volume until its file is created. */
+  boolean isRetired() {
+    return retired;
+  }
+
+  boolean canMoveFile() {
+    return hasFile && !retired && !writing && !replica.isSealed() && replica.isAvailable();
+  }
+
+  /** Holds back the file's writes and its deletion until {@link #finishWrite}. */
+  void startFileMove() {
+    writing = true;
+    replica.getPartition().getWriteQueue().remove(this);
+  }
+
+  /** Once its file is created, a replica needs a {@link FileMove} to change its volume. */
   public boolean canMove() {
     return !hasFile && !retired;
   }

@@ -81,7 +81,7 @@ final class PartitionSet {
 
   /**
    * Moves replicas without a file away from full or blocked volumes, and fails the syncs that wait
-   * for a blocked one.
+   * for a blocked one. A file leaves a full volume if a sync depends on it.
    */
   void runMaintenance() {
     volumes.checkBlockedWrites();
@@ -94,6 +94,11 @@ final class PartitionSet {
               .forEach(writer -> refuseSyncs(writer, partition.createRefusal()));
         } else if (partition.getWriteQueue().hasRewrites()) {
           listWriters(partition).forEach(writer -> index.tryMoveReplica(writer, 0));
+        }
+        if (partition.getUnloggedBytes() > 0) {
+          listWriters(partition).stream()
+              .filter(writer -> writer.getUnloggedBytes() > 0)
+              .forEach(writer -> index.requestFileMove(writer, 0));
         }
       }
     }

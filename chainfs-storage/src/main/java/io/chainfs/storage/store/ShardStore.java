@@ -486,6 +486,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     if (!partition.acceptsBytes(writer.mayUseReserve() ? 0 : byteCount)
         && !index.tryMoveReplica(writer, byteCount)) {
       partition.getVolume().refreshSpace(loop);
+      index.requestFileMove(writer, byteCount);
       throw partition.createRefusal();
     }
   }

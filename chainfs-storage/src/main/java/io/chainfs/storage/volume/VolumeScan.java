@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 
 /** What a data directory contains at start. Sealed files are listed, but not opened. */
 public final class VolumeScan {
+  /** Precedes the name of a replica file while it is copied from another volume. */
+  public static final String PARTIAL_COPY_PREFIX = "partial-";
+
   static final String LOCK_NAME = "volume.lock";
 
   private static final Logger LOG = LoggerFactory.getLogger(VolumeScan.class);
@@ -71,6 +74,8 @@ public final class VolumeScan {
           try (DiskFile file = directory.open(fileName, Directory.Mode.READ)) {
             openFiles.add(new OpenFile(name, file.getSize()));
           }
+        } else if (isPartialCopy(fileName)) {
+          directory.delete(fileName);
         }
       }
       declarationNanos = directory.getModificationNanos(KnownDirectories.REPLACEMENT_FILE_NAME);
@@ -85,6 +90,11 @@ public final class VolumeScan {
       fail(error);
     }
     return this;
+  }
+
+  private static boolean isPartialCopy(String fileName) {
+    return fileName.startsWith(PARTIAL_COPY_PREFIX)
+        && ReplicaFileName.parse(fileName.substring(PARTIAL_COPY_PREFIX.length())) != null;
   }
 
   private void fail(IOException error) {
