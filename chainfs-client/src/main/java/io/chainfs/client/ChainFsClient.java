@@ -131,8 +131,15 @@ public final class ChainFsClient implements Closeable {
 
   /** Takes the lease of a closed file and continues it in a new block. */
   public ChainFsOutputStream append(String path) throws IOException {
+    return startAppend(path).getOutput();
+  }
+
+  /** Like {@link #append}, for a caller that may have to abandon the stream. */
+  public AbandonableAppend startAppend(String path) throws IOException {
     PathArguments.checkEncoding(path);
-    return new ChainFsOutputStream(
+    return new AbandonableAppend(
+        loop,
+        client,
         LoopCalls.callCancelable(client, scope -> scope.append(path), FileWriter::close));
   }
 

@@ -7,6 +7,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.TemporaryPaths;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,11 @@ final class RenamedStagedFile implements StagedFile {
   @Override
   public ChainFsOutputStream getOutput() {
     return output;
+  }
+
+  @Override
+  public CompletableFuture<Long> finishContentAsync() {
+    return output.flushAsync();
   }
 
   @Override

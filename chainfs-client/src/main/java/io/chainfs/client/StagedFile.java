@@ -2,6 +2,7 @@ package io.chainfs.client;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A file that no reader sees until it is published. If its writer dies, it is freed when its lease
@@ -10,6 +11,11 @@ import java.io.IOException;
 public interface StagedFile extends Closeable {
   /** Returns the stream of the content. Closing it publishes nothing. */
   ChainFsOutputStream getOutput();
+
+  /** After the last write, completes once {@link #publish} need not wait for the content. */
+  default CompletableFuture<Long> finishContentAsync() {
+    return getOutput().closeAsync();
+  }
 
   /** Publishes the file with the mode, owner and group of the file that it replaces, if any. */
   default void publish() throws IOException {

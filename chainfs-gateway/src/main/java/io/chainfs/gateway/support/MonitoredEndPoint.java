@@ -41,6 +41,7 @@ public final class MonitoredEndPoint extends SocketChannelEndPoint {
   private ByteBuffer unreadBytes = BufferUtil.EMPTY_BUFFER;
   private boolean disconnected;
   private @Nullable Thread caller;
+  private CompletableFuture<Void> disconnectSignal = CompletableFuture.completedFuture(null);
 
   private volatile @Nullable Runnable inputConsumer;
 
@@ -150,6 +151,21 @@ public final class MonitoredEndPoint extends SocketChannelEndPoint {
         });
   }
 
+  /** Until {@code signal} is done, a disconnect completes it. The request must be fully read. */
+  public void signalDisconnect(CompletableFuture<Void> signal) {
+    synchronized (lock) {
+      if (signal.isDone()) {
+        return;
+      }
+      disconnectSignal = signal;
+      if (disconnected) {
+        recordDisconnect();
+        return;
+      }
+    }
+    super.needsFillInterest();
+  }
+
   public void checkConnected() throws IOException {
     synchronized (lock) {
       readAhead();
@@ -189,7 +205,7 @@ public final class MonitoredEndPoint extends SocketChannelEndPoint {
   public @Nullable Runnable onSelected() {
     Runnable task = super.onSelected();
     synchronized (lock) {
-      if (caller != null) {
+      if (caller != null || !disconnectSignal.isDone()) {
         readAhead();
         Runnable consumer = inputConsumer;
         if (!disconnected && unreadBytes.remaining() < READ_AHEAD_BYTES) {
@@ -244,6 +260,9 @@ public final class MonitoredEndPoint extends SocketChannelEndPoint {
         caller.interrupt();
       }
       disconnected = true;
+      if (!disconnectSignal.isDone()) {
+        disconnectSignal.completeAsync(() -> null, executor);
+      }
     }
   }
 }

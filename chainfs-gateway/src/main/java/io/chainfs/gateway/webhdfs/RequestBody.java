@@ -21,6 +21,7 @@ final class RequestBody {
   private final InputSpool spool;
   private final ChainFsOutputStream output;
   private final Executor executor;
+  private final CompletableFuture<Void> abandoned;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private boolean spooling;
 
@@ -29,7 +30,9 @@ final class RequestBody {
       MonitoredEndPoint socket,
       InputSpool spool,
       ChainFsOutputStream output,
-      Executor executor) {
+      Executor executor,
+      CompletableFuture<Void> abandoned) {
+    this.abandoned = abandoned;
     this.source = source;
     this.socket = socket;
     this.spool = spool;
@@ -42,14 +45,18 @@ final class RequestBody {
     return source.getLength() < 0 || source.getLength() > MonitoredEndPoint.SHORT_BODY_BYTES;
   }
 
-  /** {@code executor} blocks only on the file of {@code spool}. */
+  /**
+   * {@code executor} blocks only on the file of {@code spool}. A disconnect after the body
+   * completes {@code abandoned}.
+   */
   static CompletableFuture<Void> copyToFile(
       Content.Source source,
       MonitoredEndPoint socket,
       InputSpool spool,
       ChainFsOutputStream output,
-      Executor executor) {
-    RequestBody body = new RequestBody(source, socket, spool, output, executor);
+      Executor executor,
+      CompletableFuture<Void> abandoned) {
+    RequestBody body = new RequestBody(source, socket, spool, output, executor, abandoned);
     body.copyChunks();
     return body.result;
   }
@@ -72,6 +79,7 @@ final class RequestBody {
     if (Content.Chunk.isFailure(chunk)) {
       throw new IOException("the request body is incomplete", chunk.getFailure());
     }
+    boolean lastChunk = chunk.isLast();
     CompletableFuture<Boolean> written =
         writeChunk(chunk)
             .handle(
@@ -84,6 +92,9 @@ final class RequestBody {
                   }
                   return !result.isDone();
                 });
+    if (lastChunk && !result.isCompletedExceptionally()) {
+      socket.signalDisconnect(abandoned);
+    }
     if (written.isDone()) {
       return written.join();
     }

@@ -1,5 +1,6 @@
 package io.chainfs.gateway.webhdfs;
 
+import io.chainfs.client.AbandonableAppend;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
@@ -47,8 +48,12 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
     // A staged file is published after the whole body, so nothing needs to be spooled.
     InputSpool emptySpool = new InputSpool();
     emptySpool.sealInput();
+    CompletableFuture<Void> abandoned = new CompletableFuture<>();
+    abandoned.thenRun(file.getOutput()::abort);
     return Tasks.finishAsync(
-        copyBody(exchange.getRequest(), emptySpool, file.getOutput()),
+        copyBody(exchange.getRequest(), emptySpool, file.getOutput(), abandoned)
+            .thenCompose(copied -> file.finishContentAsync())
+            .whenComplete((length, error) -> abandoned.cancel(false)),
         () -> {
           exchange.getSocket().runWhileConnected(() -> file.publish(keepAttributes));
           exchange.getResponse().setStatus(HttpStatus.CREATED_201);
@@ -69,30 +74,44 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
     }
     InputSpool spool = new InputSpool();
     PrefetchingSource source = new PrefetchingSource(exchange.getRequest(), spool);
-    ChainFsOutputStream output;
+    AbandonableAppend append;
     try {
-      output = socket.callWhileConnected(source::prefetchChunks, () -> client.append(path));
+      append = socket.callWhileConnected(source::prefetchChunks, () -> client.startAppend(path));
     } catch (IOException | RuntimeException e) {
       try (source) {
         throw e;
       }
     }
     source.stopPrefetching();
+    ChainFsOutputStream output = append.getOutput();
+    long initialLength = output.getLength();
+    CompletableFuture<Void> abandoned = new CompletableFuture<>();
+    // Also completes if closed cancels abandoned. If the call fails, the lease expires.
+    CompletableFuture<?> recoveryStarted =
+        abandoned.thenCompose(unused -> append.abandonAsync()).exceptionally(error -> null);
     CompletableFuture<Void> transfer =
         Tasks.startAsync(
             () -> {
               socket.checkConnected();
-              return copyBody(source, spool, output);
+              return copyBody(source, spool, output, abandoned);
             },
             Runnable::run);
+    CompletableFuture<Long> closed =
+        transfer
+            .exceptionally(
+                error -> {
+                  // A close would store the buffered bytes whenever a stall ends.
+                  if (output.getLength() > initialLength) {
+                    abandoned.complete(null);
+                  }
+                  return null;
+                })
+            .thenCompose(unused -> output.closeAsync())
+            .whenComplete((length, error) -> abandoned.cancel(false));
     return Tasks.finishAsync(
-        transfer,
-        output::close,
-        () -> {
-          try (output) {
-            source.close();
-          }
-        },
+        recoveryStarted.thenCompose(unused -> transfer).thenCompose(unused -> closed),
+        () -> {},
+        source,
         executor);
   }
 
@@ -120,12 +139,16 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
   }
 
   private CompletableFuture<Void> copyBody(
-      Content.Source source, InputSpool spool, ChainFsOutputStream output) {
+      Content.Source source,
+      InputSpool spool,
+      ChainFsOutputStream output,
+      CompletableFuture<Void> abandoned) {
     return RequestBody.copyToFile(
         source,
         exchange.getSocket(),
         spool,
         output,
-        exchange.getRequest().getComponents().getExecutor());
+        exchange.getRequest().getComponents().getExecutor(),
+        abandoned);
   }
 }

@@ -313,6 +313,11 @@ public final class AsyncClient {
     return recoverLease(RecoverLeaseRequest.newBuilder().setPath(path), timeout);
   }
 
+  public CompletableFuture<LeaseRecoveryStatus> startOwnRecovery(FileWriter writer) {
+    return recoverLease(
+        RecoverLeaseRequest.newBuilder().setOwnLease(writer.getHandle()), Duration.ZERO);
+  }
+
   CompletableFuture<LeaseRecoveryStatus> recoverLease(
       RecoverLeaseRequest.Builder request, Duration timeout) {
     long deadlineNanos = loop.nanoTime() + timeout.toNanos();

@@ -4,6 +4,7 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.StartRecoveryCommand;
 import io.chainfs.metadata.service.runtime.RequestClass;
@@ -202,6 +203,14 @@ public final class LeaseRecoveryService {
           "RecoverLease request size is %d bytes; a path has at most %d"
               .formatted(request.getSerializedSize(), Limits.MAX_PATH_BYTES));
     }
+    if (request.hasOwnLease()) {
+      return runtime
+          .getContext()
+          .awaitReadBarrier(RequestClass.RECOVERY)
+          .thenCompose(confirmed -> expireOwnLease(peer, request.getOwnLease()))
+          .thenCompose(
+              result -> awaitRecovery(createHandle(result.getOpenFile()), request.getWaitMillis()));
+    }
     Command.Builder command =
         Command.newBuilder()
             .setCall(request.getCall())
@@ -214,6 +223,24 @@ public final class LeaseRecoveryService {
         .propose(command, RequestClass.RECOVERY)
         .thenCompose(
             result -> awaitRecovery(createHandle(result.getOpenFile()), request.getWaitMillis()));
+  }
+
+  /** The command checks only the epoch, whose holder never changes. */
+  private CompletableFuture<CommandResult> expireOwnLease(PeerIdentity peer, WriterHandle handle) {
+    OpenFile file = runtime.getView().getOpenFiles().get(handle.getFileId());
+    if (file == null
+        || file.getLeaseEpoch() != handle.getLeaseEpoch()
+        || !Permissions.mayUseLease(Permissions.createCaller(peer), file)) {
+      return CompletableFuture.failedFuture(
+          new ChainFsException(
+              ErrorCode.LEASE_LOST,
+              "the caller does not hold leaseEpoch=%d of fileId=%d"
+                  .formatted(handle.getLeaseEpoch(), handle.getFileId())));
+    }
+    return runtime.propose(
+        Command.newBuilder()
+            .setStartRecovery(StartRecoveryCommand.newBuilder().setHandle(createHandle(file))),
+        RequestClass.RECOVERY);
   }
 
   private CompletableFuture<RecoverLeaseResponse> awaitRecovery(
