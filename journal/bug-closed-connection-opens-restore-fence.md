@@ -5,7 +5,7 @@ connections to a chain. The group answered calls while that chain still acknowle
 
 **Cause.** `RestoreFence` took every `UNAVAILABLE` without a cause for the node's own refusal. A closed connection has no cause either.
 
-**Fix.** Only an error response or a refused connection counts. Netty's connect timeout is also a `ConnectException`, and is excluded; that has no test.
+**Fix.** Only an error response or a refused connection counts. Netty's connect timeout is also a `ConnectException`, and is excluded; `RestoreFenceTest` fails without that.
 The simulator now reports a refused connection with a `ConnectException`, as the real transport does.
 
 **Also checked.** No other production code tests for `ConnectException`.

@@ -18,7 +18,7 @@ comes from file names, which damaged content does not affect.
 
 ## The same mistake elsewhere
 
-A damaged member also skipped the comparison of cluster UUIDs. The same query makes it; that case has no test of its own.
+A damaged member also skipped the comparison of cluster UUIDs. The same query makes it, and `DamagedDirectoryTest.damagedDirectoryOfAnotherClusterStopsAndKeepsItsFiles` fails without it.
 
 ## Test
 

@@ -7,4 +7,4 @@ Errors of vote writes and of the file of acknowledgments went only to the peer t
 `SnapshotTest.diskErrorDuringATransferStopsTheReceiver` failed before.
 
 A review of the code found a way to fill that disk: the count of log bytes started at 0 in each process, so a member that restarted often never purged.
-Each start now purges what `metadata.snapshot.log.size` does not retain. `SnapshotTest.memberThatRestartsOftenPurgesItsLog` failed before. Neither fix changes a format.
+Each start now purges what `metadata.snapshot.log.size` does not retain. `SnapshotTest.memberThatRestartsOftenPurgesItsLog` failed before. Neither fix changes a format, and no cost was recorded.

@@ -69,14 +69,16 @@ public final class RestoreFence {
    * Only a refusal by the node or its host is an answer. A timeout, routing error or closed
    * connection is none.
    */
-  private static boolean mayBeServing(Node node, Throwable probeError) {
+  static boolean isRefusal(Throwable probeError) {
     ChainFsException error = ChainFsException.from(probeError);
-    boolean refused =
-        error.getCode() == ErrorCode.UNAVAILABLE
-            && (error.isFromResponse()
-                || (error.getCause() instanceof ConnectException
-                    && !(error.getCause() instanceof ConnectTimeoutException)));
-    return !refused && !NodeTable.isRetired(node.getRecord());
+    return error.getCode() == ErrorCode.UNAVAILABLE
+        && (error.isFromResponse()
+            || (error.getCause() instanceof ConnectException
+                && !(error.getCause() instanceof ConnectTimeoutException)));
+  }
+
+  private static boolean mayBeServing(Node node, Throwable probeError) {
+    return !isRefusal(probeError) && !NodeTable.isRetired(node.getRecord());
   }
 
   private static ChainFsException createError(Set<Node> nodes) {

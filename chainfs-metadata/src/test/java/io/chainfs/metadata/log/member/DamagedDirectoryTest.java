@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.kv.FileDamage;
+import io.chainfs.metadata.log.directory.MemberFormatter;
 import io.chainfs.metadata.log.directory.RestoreSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -142,6 +143,45 @@ class DamagedDirectoryTest extends GroupTestBase {
     }
     assertThat(refusalCount).isGreaterThan(5);
     assertThat(startAndVerify(member)).isNull();
+  }
+
+  @Test
+  void damagedDirectoryOfAnotherClusterStopsAndKeepsItsFiles() throws IOException {
+    List<TestMember> members = group.start(3);
+    group.commitValues(10);
+    group.awaitConvergence();
+    TestMember foreign = members.get(0);
+    Path foreignFiles =
+        foreign.getDirectory().resolve("member-" + foreign.getStatus().getMemberId());
+    foreign.stop();
+    foreign.saveDiskImage();
+    group.crashAll();
+    for (TestMember member : members) {
+      member.wipeDisk();
+      member.setClusterUuid("later-uuid");
+      MemberFormatter.format(member.getSettings());
+      member.start();
+    }
+    group.commitValues(1);
+    // A member records the UUID once it has applied an entry.
+    for (TestMember member : members) {
+      awaitCondition()
+          .until(
+              () ->
+                  Files.readString(member.getDirectory().resolve("member.properties"))
+                      .contains("later-uuid"));
+    }
+    foreign.crash();
+    foreign.restoreDiskImage();
+    foreign.setClusterUuid("test-uuid");
+    for (Path file : foreign.findFiles("CURRENT")) {
+      Files.writeString(file, "damaged");
+    }
+
+    foreign.start();
+
+    assertThat(awaitFailure(foreign)).hasMessageContaining("clusterUuid=later-uuid");
+    assertThat(foreignFiles).isNotEmptyDirectory();
   }
 
   /** Returns the error with which the member refused to start, or null. */
