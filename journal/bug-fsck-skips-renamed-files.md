@@ -10,5 +10,7 @@ A check against a leader of 0.3.0 still only walks, and can miss a file that is 
 
 **Tests.** `FsckIT` failed without the fix. `AdminTest.checkOfAllBlocksIsPagedAndNamesThePath` covers the pages, and `PermissionsTest.blockFilterSelectsOnlyFilesThatTheCallerCanListAndRead` the permissions.
 
+**Totals.** The summary omitted the blocks that only the scan had found, as in "0 files, 0 blocks: 1 missing". It now counts those with a problem, and their files. `FsckIT` failed before.
+
 **Cost.** A clean check asks for each replica twice, and that of a small directory scans the records of all blocks. With about 20,000 blocks on three cores, a directory
 with one file took 1.8 to 2.3 s, and the file alone 1.1 to 1.4 s (three runs). In an administrator's `fsck /`, blocks of a permanently deleted file count until they are reclaimed.

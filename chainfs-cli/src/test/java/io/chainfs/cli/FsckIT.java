@@ -42,6 +42,7 @@ class FsckIT {
       assertThat(result.exitCode()).as("the exit status after a node's loss").isOne();
       assertThat(CommandRunner.parseJson(result.output()).findValuesAsText("kind"))
           .containsExactly("under-replicated");
+      assertThat(runner.runCommand("fsck", checkedPath).output()).contains("1 files, 1 blocks:");
       runner.expectSuccess("fsck", "/sibling");
     }
   }

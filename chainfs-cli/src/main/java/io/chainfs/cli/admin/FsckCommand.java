@@ -200,11 +200,15 @@ public final class FsckCommand extends ClientCommand {
             .setDirectoryId(directoryId)
             .setStartBlockId(1);
     long endBlockId = Long.MAX_VALUE;
+    Set<String> problemPaths = new HashSet<>();
     try {
       CheckFileResponse page;
       do {
         page = admin.callLeader(AdminMethods.CHECK_FILE, request.build());
         for (BlockProblem problem : page.getProblemsList()) {
+          // The walk has found no problem, so its totals lack this block.
+          blockCount++;
+          fileCount += problemPaths.add(problem.getPath()) ? 1 : 0;
           reportProblem(
               problem.getPath().isEmpty() ? "(no path)" : problem.getPath(), 0, problem, printer);
         }

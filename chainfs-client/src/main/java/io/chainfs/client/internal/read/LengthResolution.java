@@ -136,13 +136,14 @@ final class LengthResolution {
 
   private void retryRound(ChainFsException error) {
     if (retries.hasElapsed(retryTimeout)) {
+      String path = blocks.getFile().getPath();
       result.completeExceptionally(
           new ChainFsException(
               ErrorCode.BLOCK_UNAVAILABLE,
               "cannot establish the length of blockId=%d of %s within %d ms: %s"
                   .formatted(
                       blockId,
-                      blocks.getFile().getPath(),
+                      path.isEmpty() ? "fileId=" + blocks.getFile().getFileId() : path,
                       retryTimeout.toMillis(),
                       error.getMessage())));
     } else {

@@ -35,6 +35,8 @@ import java.util.concurrent.Semaphore;
 final class FakeCluster {
   static final String CLUSTER_UUID = "fake";
   static final String PATH = "/file";
+
+  String reportedPath = PATH;
   static final int BUDGET_BYTES = 12 << 20;
 
   /** A block as metadata records it. */
@@ -212,7 +214,7 @@ final class FakeCluster {
       throw new ChainFsException(ErrorCode.FILE_NOT_FOUND, "no such file");
     }
     return FileInfo.newBuilder()
-        .setPath(PATH)
+        .setPath(reportedPath)
         .setFileId(1)
         .setBlockSize(blockSize)
         .setOpen(fileOpen)

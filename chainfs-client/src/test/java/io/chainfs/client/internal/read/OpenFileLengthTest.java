@@ -130,6 +130,17 @@ class OpenFileLengthTest {
   }
 
   @Test
+  void errorNamesTheFileIdIfTheLeaderWithholdsThePath() {
+    cluster.addOpenBlock(100);
+    cluster.reportedPath = "";
+    head.process.crash();
+    middle.process.crash();
+    tail.process.crash();
+
+    assertThatThrownBy(cluster::openReader).hasMessageContaining("of fileId=1 within");
+  }
+
+  @Test
   void restartedMemberNeverDecidesAlone() {
     cluster.addOpenBlock(100);
     head.restarted = true;
