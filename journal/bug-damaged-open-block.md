@@ -16,11 +16,29 @@ The log was then unreadable and its lease recovery stayed pending, although ever
 
 **Tests.** The recovery cases of `DamagedOpenBlockScenarioTest` failed without the fix, and `idleWriterRebuildsTheBlockFromTheIntactChunks` fails without the rebuild. Another case checks that a member that lost its last write decides nothing.
 
-**Limits.** Damage can shorten a replica, so a damaged member without a witness proves no length. If the writer is gone and all three hosts have
-rebooted, or the metadata was restored, recovery stays pending. Readers wait for the rebuild or the recovery.
-`leaseRecoveryCombinesTheIntactChunksAfterAllMembersReboot` shows the first case, and is expected to fail.
+**Limits.** Readers wait for the rebuild or the recovery.
 
 **Cost.** Three new protocol fields. Nodes of 0.3.0 serve no damaged open replica.
+
+## Recovery stayed pending after a reboot or a restore
+
+- **Found by** a review of the code, as a limit of the first fix.
+- **Cause.** Damage can shorten a replica, so a damaged member without a witness gave no length. A restored block used no damaged member, because the discarded history may have replaced it.
+- **Fix.** A replica is shortened only when its node discards its logged bytes, and the node now records that this has not happened. Such a member is as good as an intact
+  uncertain one: the longest length decides once every member is accounted for. A restored block uses damaged members after the search of all inventories, unless that finds
+  a sealed replica or one that is at least as long. Before, an unfinished copy in the quarantine decided the length there.
+- **Rejected.** The shortest length, which a rolled-back disk would decide. A new record type, which 0.3.0 could not read after a rollback.
+- **Tests.** Six cases of `DamagedOpenBlockScenarioTest` fail without the leader's change. `replicasWithoutLoggedBytesKeepTheirLengthAcrossReboots` covers the record, and
+  `membersThatDiscardedTheirLoggedBytesDecideNoLength` fails if a shortened member may answer.
+- **Limits.** Recovery stays pending if the longest uncertain member is damaged in bytes that only it holds, because they may have been flushed. Damaged replicas in the quarantine are no sources.
+- **Cost.** One protocol field, and 9 journal bytes per damaged open replica.
+
+## A file that disappeared from a running node blocked the recovery
+
+- **Found by** the simulator (seed 31002978). All members had rebooted, and one then lost its replica file.
+- **Cause.** A node reported a file as missing only if its start had found that. The uncertain members waited for it without a limit.
+- **Fix.** A read that finds no file counts too. An unmounted directory gives another error, because a failed open verifies the path.
+- **Test.** `memberWhoseFileDisappearsAfterItsStartIsNotAwaited` failed before.
 
 ## A dead member prevented the rebuild
 

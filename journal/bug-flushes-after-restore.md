@@ -32,6 +32,8 @@ it, that chain runs until one of them reaches the leader. Closing this needs a l
 Compare its run with one in which the newer nodes never existed. The backup, the older nodes' disks and every message to the restored group are equal,
 and that group must answer in the second run, so it answers in both. For the chain, the run equals a metadata outage of any length, during which it must
 acknowledge flushes. No message connects the two sides, so neither can change its behavior. Only an operator knows both.
+More confirmations do not help: in that test every node of the backup answers. Nor would it suffice if old nodes recorded each new one before it may serve, because
+all nodes of the backup can be replaced one at a time, and the restored group must answer once they are decommissioned.
 
 **Tests.** The first five of `RestoreScenarioTest`, all of which failed before. `MetadataServerTest`'s fake nodes now register
 before the first listing after a restore.

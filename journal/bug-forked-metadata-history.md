@@ -45,11 +45,34 @@ An independent model tester found that `admin backup` still saved the old namesp
 An empty node could also register, and it confirmed the old copy after the next restart. A node that the log does not know now registers only after the confirmation.
 `unconfirmedGroupServesStatusButNoBackupOrNamespaceAdminCall` and `emptyNodeRegistersOnlyAfterAKnownNodeHasConfirmedTheLog` failed before.
 
-**Open.** A copy from between `--restore` and the first registration needs no confirmation, and serves until a node calls
-(`groupOnCopiesFromBetweenARestoreAndItsFirstStartServesNoOldNamespace`, an expected failure). Its files and messages equal those of the first start after
-a restore with all nodes gone, which must serve. Only a new input from the operator could distinguish them.
+## Gaps of the confirmation
 
-**Open.** A node that has been down since the copy confirms it, and below level 4 clients' mutations can then carry the log past the other nodes' index.
-`groupOnOldCopiesThatReachesOnlyAStaleStorageNodeServesNoOldNamespace` is an expected failure. The running machines then have exactly the state of an
-ordinary start at the time of the copy. So a rule that refuses here also refuses every ordinary start with those nodes down. Even all nodes are no proof,
-because they learn an entry only at their next heartbeat.
+Each test failed before its fix. The first three are in `GroupOperationsTest`, the others in `RestoreScenarioTest`.
+
+| Found by | Effect | Fix | Test |
+|---|---|---|---|
+| A review of the code | An unconfirmed leader reported the leases that it did not know as lost, which ends live writers. | That answer waits. Known leases are still renewed. | `leaseIsReportedAsLostOnlyAfterANodeHasConfirmedTheLog` |
+| A review of the code | A copy from between `--restore` and the first registration served without a confirmation. | A restored log needs one too, from any node of the cluster. | `groupOnCopiesFromBetweenARestoreAndItsFirstStartServesNoOldNamespace` |
+| An independent model tester | `decommission --wait` approved a node that was empty only in the old copy. | Decommissions, maintenance and key rotation wait. | `unconfirmedGroupServesStatusButNoBackupOrNamespaceAdminCall` |
+| An independent model tester | A node with a replaced journal confirmed an old copy with the outdated index of its volume marker. | It confirms only a restored log, and registers only after a confirmation. | `nodeWithoutItsJournalConfirmsOnlyARestoredLog` |
+| An independent model tester | After a restore, only nodes that had registered before the election could confirm, so a healthy cluster served nothing. | Every known node can. | `nodesThatRegisterAfterTheElectionConfirmTheRestoredLog` |
+
+The second gap had been judged unfixable, because such a copy equals a restore with all nodes gone, which must serve. But `admin decommission` already
+is the input that tells them apart. So a restored log accepts that command without a confirmation, and serves once it covers every node.
+
+**Cost.** A restored group serves no namespace until one node runs, or all are decommissioned. If every node has lost its journal and the leader has restarted, the cluster needs a restore.
+A node of 0.3.0 does not report its lost journal to the leader's query, and can still confirm.
+
+## Open: a node that has been down since the copy
+
+Such a node confirms the copy, and below level 4 clients' mutations can then carry the log past the other nodes' index.
+`groupOnOldCopiesThatReachesOnlyAStaleStorageNodeServesNoOldNamespace` is an expected failure.
+
+Take three nodes. In run 1, node A stops, the members' directories are copied, and a `mkdir` is acknowledged while B and C run. Then B and C stop, and A and the copies start.
+In run 2, the members stop at the time of the copy, B and C are lost, and A and the members start. The running machines have equal disks and get equal messages.
+Run 2 must serve, because data survives the loss of two machines (`ClusterRestartIT.openFilesSurviveRestartWithoutTwoStorageNodes`). So run 1 serves too.
+
+In general, let W of N nodes record an entry before it is acknowledged, and R confirm a start. Detection needs R + W > N. Starting with two machines lost needs
+R <= N - 2, so W >= 3. Today W is 0, because nodes learn entries from heartbeats, and then not even R = N is a proof. With W = 3, each mutation would wait for
+syncs on three storage nodes, and no member could start serving while any three of 400 nodes are down. A larger R alone makes the trigger rarer but does not remove it,
+and blocks ordinary starts, so it was rejected.

@@ -24,7 +24,7 @@ A member on a known old disk takes no declaration, so it needs none. Declaration
 If that block had moved to nodes that registered late, the recovery dropped it. So every absent block now needs the declarations, which
 `logWhosePreparedBlockWasDroppedAfterTheBackupIsRecovered` asserts. It failed before; the late registration itself was not reproduced.
 
-**A first block.** A file that was deleted or truncated to 0 after the backup stayed open even after the declarations, because only later blocks could be dropped.
+**A first block.** Found by an independent model tester. A file that was deleted or truncated to 0 after the backup stayed open even after the declarations, because only later blocks could be dropped.
 It is now closed at length 0. `logWhoseFirstBlockIsGoneIsClosedAfterTheDeclarations` failed before.
 
 **Cost.** Each of these files needs an operator, and feature level 4 for the declarations.

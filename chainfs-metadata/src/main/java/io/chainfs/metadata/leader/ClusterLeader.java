@@ -113,9 +113,9 @@ final class ClusterLeader implements Leader {
     history = new HistoryCheck(runtime, registry, historyConfirmed);
     new MembershipService(runtime, registry, liveness, health, history, settings)
         .registerHandlers();
-    new AdminService(runtime, registry, liveness, nodeClient, reporter).registerHandlers();
+    new AdminService(runtime, registry, liveness, nodeClient, reporter).registerHandlers(history);
     new QuarantineService(runtime, registry, nodeClient, reporter, settings).registerHandlers();
-    leases.registerHandlers();
+    leases.registerHandlers(history);
     recoveries.registerHandlers();
     new LengthService(recoveryContext).registerHandlers();
     replication.registerHandlers();

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that exists only while this member leads. */
 final class Leadership {
-  /** The methods that show or change the namespace. Lease renewals must not wait with them. */
+  /** The methods that an old copy of the log must not answer. Lease renewals must not wait. */
   private static final Set<Integer> NAMESPACE_METHOD_IDS =
       Stream.concat(
               NamespaceHandlers.getMethods().stream(),
@@ -40,6 +40,8 @@ final class Leadership {
                   AdminMethods.LIST_OPEN_FILES,
                   AdminMethods.CHECK_FILE,
                   AdminMethods.DECLARE_LOST,
+                  AdminMethods.SET_MAINTENANCE,
+                  AdminMethods.ROTATE_TOKEN_KEY,
                   AdminMethods.LIST_QUARANTINE,
                   AdminMethods.PURGE_QUARANTINE))
           .map(RpcMethod::id)

@@ -22,12 +22,15 @@ import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.ReadBackupRequest;
 import io.chainfs.protocol.message.RegisterNodeRequest;
+import io.chainfs.protocol.message.RenewLeasesRequest;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
+import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcServer;
@@ -143,11 +146,33 @@ class GroupOperationsTest {
             AdminMethods.LIST_OPEN_FILES,
             AdminMethods.CHECK_FILE,
             AdminMethods.DECLARE_LOST,
+            AdminMethods.DECOMMISSION_NODE,
+            AdminMethods.SET_MAINTENANCE,
+            AdminMethods.ROTATE_TOKEN_KEY,
             AdminMethods.LIST_QUARANTINE,
             AdminMethods.PURGE_QUARANTINE)) {
       assertThatThrownBy(() -> callWithDefaultRequest(method), "methodId=%d", method.id())
           .hasMessageContaining("may be an old copy");
     }
+  }
+
+  @Test
+  void leaseIsReportedAsLostOnlyAfterANodeHasConfirmedTheLog() throws IOException {
+    startGroup(1);
+    registerNode();
+    servers.get(0).close();
+    startServer(0);
+    fixture.callLeader(NamespaceMethods.RENEW_LEASES, RenewLeasesRequest.getDefaultInstance());
+    WriterHandle handle = WriterHandle.newBuilder().setFileId(1000).setLeaseEpoch(1000).build();
+    RenewLeasesRequest renewal = RenewLeasesRequest.newBuilder().addHandles(handle).build();
+
+    assertThatThrownBy(
+            () -> Tasks.await(fixture.callMember(0, NamespaceMethods.RENEW_LEASES, renewal)))
+        .hasMessageContaining("may be an old copy");
+
+    registerNode();
+    assertThat(fixture.callLeader(NamespaceMethods.RENEW_LEASES, renewal).getLostHandlesList())
+        .containsExactly(handle);
   }
 
   @Test
@@ -176,7 +201,6 @@ class GroupOperationsTest {
   }
 
   @Test
-  @ExpectedFailure("listing of the old copy")
   void groupOnCopiesFromBetweenARestoreAndItsFirstStartServesNoOldNamespace() throws IOException {
     startGroup(1);
     registerNode();
@@ -207,6 +231,9 @@ class GroupOperationsTest {
     }
 
     restoreMember(0);
+    fixture.callLeader(
+        AdminMethods.DECOMMISSION_NODE,
+        DecommissionNodeRequest.newBuilder().setNode(storageAddress).build());
 
     assertThat(fixture.listRoot()).containsExactly("/first");
   }

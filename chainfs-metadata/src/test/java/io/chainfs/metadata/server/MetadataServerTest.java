@@ -34,6 +34,7 @@ import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.UpgradeRequest;
+import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.netty.Addresses;
 import io.chainfs.transport.netty.TlsContext;
@@ -191,6 +192,28 @@ class MetadataServerTest {
     assertThat(createFile("/after").getBlockId())
         .as("block ID after the second restore")
         .isNotEqualTo(discardedBlockId);
+  }
+
+  @Test
+  @ExpectedFailure("block ID without a witness")
+  void restoreOfAnOlderBackupWithoutAWitnessSkipsTheDiscardedIdentifiers() throws IOException {
+    startGroup(3);
+    createFile("/before");
+    Path backup = downloadBackup();
+    stopServers();
+    // This has the effect of a first restore with a clock that is a day ahead.
+    storedReplicaId = (System.currentTimeMillis() + Duration.ofDays(1).toMillis()) * 1024;
+    restoreGroup(backup);
+    long discardedBlockId = createFile("/discarded").getBlockId();
+    stopServers();
+    storedReplicaId = 0;
+    witnessedIndex = 0;
+
+    restoreGroup(backup);
+
+    assertThat(createFile("/after").getBlockId())
+        .as("block ID without a witness")
+        .isGreaterThan(discardedBlockId);
   }
 
   @Test

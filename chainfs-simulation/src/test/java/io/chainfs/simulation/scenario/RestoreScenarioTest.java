@@ -137,6 +137,74 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
+  void nodeThatIsNewerThanTheBackupConfirmsTheRestoredLog() {
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    StorageHost newNode = cluster.startCopy(cluster.getStorageHosts().get(0));
+    newNode.wipe();
+    newNode.start();
+    simulation.runFor(Duration.ofSeconds(5));
+    cluster.getStorageHosts().forEach(StorageHost::crash);
+    newNode.crash();
+    cluster.restoreMetadata(backup);
+    CompletableFuture<?> call =
+        cluster.getDefaultClient().getClient().createDirectories("/restored", 0755);
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(call).isNotDone();
+
+    newNode.start();
+
+    simulation.await(call);
+  }
+
+  @Test
+  void nodesThatRegisterAfterTheElectionConfirmTheRestoredLog() {
+    writeClosedFile();
+    List<StorageHost> holders = file.locateChain();
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    cluster.getStorageHosts().forEach(StorageHost::crash);
+    cluster.restoreMetadata(backup);
+    holders.get(0).start();
+    simulation.runUntil(holders.get(0)::isReady);
+    holders.get(0).crash();
+    restartMetadata();
+
+    holders.get(1).start();
+
+    file.verifyContent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeWithoutItsJournalConfirmsOnlyARestoredLog(boolean restored) {
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    cluster.getStorageHosts().forEach(StorageHost::crash);
+    StorageHost host = cluster.getStorageHosts().get(0);
+    host.getJournalDisk().removeFile("checkpoint");
+    restartMetadata();
+    host.start();
+    CompletableFuture<?> call =
+        cluster.getDefaultClient().getClient().createDirectories("/confirmed", 0755);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(host.isRunning()).isTrue();
+    assertThat(call).isNotDone();
+    assertThat(host.isReady()).isFalse();
+
+    if (restored) {
+      cluster.restoreMetadata(backup);
+    } else {
+      cluster.getStorageHosts().get(1).start();
+    }
+
+    simulation.runUntil(host::isReady);
+    simulation.await(cluster.getDefaultClient().getClient().createDirectories("/later", 0755));
+  }
+
+  private void restartMetadata() {
+    cluster.getMetadataHosts().forEach(MetadataHost::restart);
+    simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  @Test
   void rotatedTokenKeyDoesNotReturn() {
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     StateSummary original = readState().getSummary();

@@ -26,6 +26,7 @@ public final class AccessControl {
   private final long storageId;
   private long witnessedLogIndex;
   private long witnessedLogTerm;
+  private boolean journalLost;
   private volatile ClusterReference cluster;
 
   /** Null while the node does not serve. */
@@ -38,6 +39,7 @@ public final class AccessControl {
     cluster = ClusterReference.parse(store.getClusterId());
     witnessedLogIndex = store.getWitnessedLogIndex();
     witnessedLogTerm = store.getWitnessedLogTerm();
+    journalLost = store.isJournalLost();
   }
 
   /** Also replaces the keys of a node that serves. */
@@ -67,6 +69,7 @@ public final class AccessControl {
         .setStorageId(storageId)
         .setLogIndex(witnessedLogIndex)
         .setLogTerm(witnessedLogTerm)
+        .setJournalLost(journalLost)
         .setFeatureLevel(VersionRange.FEATURE_LEVELS.max())
         .build();
   }
@@ -181,6 +184,7 @@ public final class AccessControl {
               .formatted(authority.getLogIndex(), witnessedLogIndex));
     }
     witnessHistory(authority);
+    journalLost = false;
   }
 
   public BlockTokens checkServing() throws ChainFsException {

@@ -2,6 +2,7 @@ package io.chainfs.metadata.leader.admin;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.leader.health.HistoryCheck;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
@@ -19,6 +20,7 @@ import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
+import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -84,7 +86,7 @@ public final class AdminService {
     this.reporter = reporter;
   }
 
-  public void registerHandlers() {
+  public void registerHandlers(HistoryCheck history) {
     registerQuery(AdminMethods.GET_CLUSTER_SUMMARY, (peer, request) -> reporter.summarizeCluster());
     registerAsyncQuery(
         AdminMethods.LIST_NODES,
@@ -102,7 +104,10 @@ public final class AdminService {
     runtime
         .getContext()
         .register(
-            AdminMethods.DECOMMISSION_NODE, (peer, request) -> decommissionNode(peer, request));
+            AdminMethods.DECOMMISSION_NODE,
+            (peer, request) ->
+                runAfter(
+                    history.awaitDecommissionPermission(), this::decommissionNode, peer, request));
     runtime
         .getContext()
         .register(AdminMethods.SET_MAINTENANCE, (peer, request) -> setMaintenance(peer, request));
@@ -121,16 +126,22 @@ public final class AdminService {
     context.register(
         method,
         (peer, request) ->
-            context
-                .awaitReadBarrier(RequestClass.BULK)
-                .thenCompose(
-                    confirmed -> {
-                      try {
-                        return query.run(peer, request);
-                      } catch (ChainFsException e) {
-                        throw new CompletionException(e);
-                      }
-                    }));
+            runAfter(context.awaitReadBarrier(RequestClass.BULK), query, peer, request));
+  }
+
+  private static <Q, R> CompletableFuture<R> runAfter(
+      CompletableFuture<?> condition,
+      Query<Q, CompletableFuture<R>> query,
+      PeerIdentity peer,
+      Q request) {
+    return condition.thenCompose(
+        confirmed -> {
+          try {
+            return query.run(peer, request);
+          } catch (ChainFsException e) {
+            throw new CompletionException(e);
+          }
+        });
   }
 
   private CompletableFuture<NodeInfo> decommissionNode(
@@ -139,6 +150,7 @@ public final class AdminService {
     boolean decommissioning = !request.getCancel();
     if (decommissioning
         && !node.isDead()
+        && !NodeTable.needsRegistration(node.getRecord())
         && !registry.canFormChain(
             other ->
                 !other.equals(node)

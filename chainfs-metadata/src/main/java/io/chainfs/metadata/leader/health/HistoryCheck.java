@@ -11,7 +11,6 @@ import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -29,8 +28,7 @@ public final class HistoryCheck {
   private final LeaderContext context;
   private final AtomicBoolean historyConfirmed;
 
-  /** A node that joins later, or has not registered since a restore, cannot contradict the log. */
-  private final List<Node> witnesses;
+  private final NodeRegistry registry;
 
   private CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
 
@@ -40,30 +38,30 @@ public final class HistoryCheck {
     this.runtime = runtime;
     this.historyConfirmed = historyConfirmed;
     context = runtime.getContext();
-    witnesses =
-        registry.getNodes().stream()
-            .filter(node -> !NodeTable.needsRegistration(node.getRecord()))
-            .toList();
-    if (witnesses.isEmpty()) {
+    this.registry = registry;
+    if (registry.getNodes().isEmpty()) {
       historyConfirmed.set(true);
     }
   }
 
   /** Completes once a node has confirmed the log, or fails with {@code UNAVAILABLE} for now. */
   public CompletableFuture<Void> awaitConfirmation() {
-    if (historyConfirmed.get()) {
+    if (historyConfirmed.get() || areRestoredNodesGone()) {
+      historyConfirmed.set(true);
       return CompletableFuture.completedFuture(null);
     }
     if (round.isDone()) {
       round = new CompletableFuture<>();
-      witnesses.stream().limit(MAX_QUERIED_NODE_COUNT).forEach(this::queryNode);
-      runtime.schedule(ROUND_DURATION, () -> round.completeExceptionally(createUnconfirmedError()));
+      registry.getNodes().stream().limit(MAX_QUERIED_NODE_COUNT).forEach(this::queryNode);
+      ChainFsException error = createUnconfirmedError();
+      runtime.schedule(ROUND_DURATION, () -> round.completeExceptionally(error));
     }
     return round;
   }
 
   /** A leader behind a witness is deposed or has lost history. The node tries another member. */
-  void checkWitness(long storageId, long witnessedLogIndex, long witnessedLogTerm)
+  void checkWitness(
+      long storageId, long witnessedLogIndex, long witnessedLogTerm, boolean journalLost)
       throws ChainFsException {
     long appliedIndex = runtime.getView().getAppliedIndex();
     if (witnessedLogIndex > appliedIndex) {
@@ -81,11 +79,34 @@ public final class HistoryCheck {
           "this member has another entry at witnessedLogIndex=%d of storageId=%d"
               .formatted(witnessedLogIndex, storageId));
     }
-    if (!historyConfirmed.get()
-        && witnesses.stream().anyMatch(node -> node.getStorageId() == storageId)) {
+    if (!historyConfirmed.get() && isWitness(storageId, journalLost)) {
       historyConfirmed.set(true);
       runtime.execute(() -> round.complete(null));
     }
+  }
+
+  /**
+   * A lost journal may have held later entries. After a restore, such nodes and those that are
+   * newer than its source may be the only ones left.
+   */
+  private boolean isWitness(long storageId, boolean journalLost) {
+    return awaitsFirstRegistration() || (!journalLost && registry.findNode(storageId) != null);
+  }
+
+  private boolean awaitsFirstRegistration() {
+    return registry.getNodes().stream().map(Node::getRecord).allMatch(NodeTable::needsRegistration);
+  }
+
+  /** Like {@link #awaitConfirmation}, unless decommissions can replace the confirmation. */
+  public CompletableFuture<Void> awaitDecommissionPermission() {
+    return awaitsFirstRegistration()
+        ? CompletableFuture.completedFuture(null)
+        : awaitConfirmation();
+  }
+
+  private boolean areRestoredNodesGone() {
+    return awaitsFirstRegistration()
+        && registry.getNodes().stream().allMatch(node -> NodeTable.isRetired(node.getRecord()));
   }
 
   private void queryNode(Node node) {
@@ -105,7 +126,11 @@ public final class HistoryCheck {
     if (ClusterIdentity.isOwnNode(
         runtime.getView(), history.getStorageId(), history.getClusterUuid())) {
       try {
-        checkWitness(history.getStorageId(), history.getLogIndex(), history.getLogTerm());
+        checkWitness(
+            history.getStorageId(),
+            history.getLogIndex(),
+            history.getLogTerm(),
+            history.getJournalLost());
       } catch (ChainFsException e) {
         // The witness has been reported, so this member stops unless it was deposed.
       }
@@ -115,7 +140,12 @@ public final class HistoryCheck {
   private ChainFsException createUnconfirmedError() {
     return new ChainFsException(
         ErrorCode.UNAVAILABLE,
-        "the metadata may be an old copy, because none of nodeCount=%d storage nodes has confirmed its log since this member started; start one, such as %s, or run 'chainfs metadata --restore' on a member's directory if all are gone"
-            .formatted(witnesses.size(), witnesses.get(0).getAddress()));
+        "the metadata may be an old copy, because none of nodeCount=%d storage nodes has confirmed its log since this member started; start one, such as %s, or if all are gone, run %s'chainfs admin decommission' for each"
+            .formatted(
+                registry.getNodes().size(),
+                registry.getNodes().iterator().next().getAddress(),
+                awaitsFirstRegistration()
+                    ? ""
+                    : "'chainfs metadata --restore' on a member's directory and then "));
   }
 }

@@ -75,11 +75,14 @@ public final class MembershipService {
         return refuseForeignNode(storageId, request.getClusterId(), request.getClusterUuid());
       }
       history.checkWitness(
-          storageId, request.getWitnessedLogIndex(), request.getWitnessedLogTerm());
+          storageId,
+          request.getWitnessedLogIndex(),
+          request.getWitnessedLogTerm(),
+          request.getJournalLost());
     }
-    // A later leadership would accept a new node as a witness, although it has seen no other log.
+    // A later leadership would accept these nodes as witnesses, although they know no other log.
     CompletableFuture<Void> confirmation =
-        registry.findNode(storageId) == null
+        registry.findNode(storageId) == null || request.getJournalLost()
             ? history.awaitConfirmation()
             : CompletableFuture.completedFuture(null);
     return confirmation
@@ -152,7 +155,10 @@ public final class MembershipService {
           request.getStorageId(), request.getClusterId(), request.getClusterUuid());
     }
     history.checkWitness(
-        request.getStorageId(), request.getWitnessedLogIndex(), request.getWitnessedLogTerm());
+        request.getStorageId(),
+        request.getWitnessedLogIndex(),
+        request.getWitnessedLogTerm(),
+        /* journalLost= */ false);
     Node node = registry.findNode(request.getStorageId());
     if (node == null || node.record.getBootId() != request.getBootId()) {
       // The refusal ends the node's streams, so a deposed leader must not send it.

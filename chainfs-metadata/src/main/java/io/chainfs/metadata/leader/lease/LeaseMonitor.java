@@ -2,6 +2,7 @@ package io.chainfs.metadata.leader.lease;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.metadata.leader.health.HistoryCheck;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
@@ -61,8 +62,12 @@ public final class LeaseMonitor {
     runtime.schedulePeriodic(JobRuntime.TICK_INTERVAL, this::expireLeases);
   }
 
-  public void registerHandlers() {
-    runtime.getContext().register(NamespaceMethods.RENEW_LEASES, this::handleRenewal);
+  public void registerHandlers(HistoryCheck history) {
+    runtime
+        .getContext()
+        .register(
+            NamespaceMethods.RENEW_LEASES,
+            (peer, request) -> handleRenewal(peer, request, history));
   }
 
   public void restartTimer(long fileId) {
@@ -89,7 +94,7 @@ public final class LeaseMonitor {
   }
 
   private CompletableFuture<RenewLeasesResponse> handleRenewal(
-      PeerIdentity peer, RenewLeasesRequest request) {
+      PeerIdentity peer, RenewLeasesRequest request, HistoryCheck history) {
     Caller caller = Permissions.createCaller(peer);
     reports.recordRenewal(
         request,
@@ -103,10 +108,10 @@ public final class LeaseMonitor {
     if (response.getLostHandlesCount() == 0) {
       return CompletableFuture.completedFuture(response);
     }
-    // A deposed leader does not know the leases that its successor has granted.
-    return runtime
-        .getContext()
-        .awaitReadBarrier(RequestClass.RECOVERY)
+    // Neither an old copy of the log nor a deposed leader knows the leases that were granted later.
+    return history
+        .awaitConfirmation()
+        .thenCompose(confirmed -> runtime.getContext().awaitReadBarrier(RequestClass.RECOVERY))
         .thenApply(confirmed -> renewLeases(caller, response.getLostHandlesList()));
   }
 
