@@ -3,6 +3,7 @@
 - **Found by** an independent model tester. After the application's heap had been full for 100 ms, 5 of 12 threads stayed in `flush`, and later calls threw `RejectedExecutionException`.
 - **Cause.** The `OutOfMemoryError` terminated an event loop, and the write timeout is a timer of that loop. Only `LoopCalls.await` checked for a termination. A blocking flush and the asynchronous calls bypass it.
 - **Fix.** One daemon thread, `LoopMonitor`, checks the loops of open output streams and asynchronous reads each second, and fails their calls. A rejected call fails with the same `ChainFsException`.
+- **First attempt.** With only that, the tester's script still left one flush waiting on a loop that had survived, presumably with a lost wake-up. The monitor now also fails a stream that waits 10 s beyond `client.write.timeout`.
 - **Rejected.** A timed park in `flush` would add a kernel timer to every flush, and leave the futures pending.
-- **Test.** Both cases of `TerminatedLoopTest` failed without the fix.
-- **Cost.** One thread per JVM, and one empty task per open stream and second. The loop is not restarted.
+- **Test.** All three cases of `TerminatedLoopTest` failed without the fix.
+- **Cost.** One thread per JVM, and one empty task per open stream and second. A blocking flush takes its lock once more. The loop is not restarted.

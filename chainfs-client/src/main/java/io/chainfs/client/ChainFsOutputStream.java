@@ -31,7 +31,8 @@ public final class ChainFsOutputStream extends OutputStream {
 
   ChainFsOutputStream(FileWriter writer) {
     this.writer = writer;
-    LoopMonitor.watchOperation(writer.getEventLoop(), writer.whenClosed(), writer::failWithoutLoop);
+    LoopMonitor.watchOperation(
+        writer.getEventLoop(), writer.whenClosed(), writer::checkProgress, writer::failWithoutLoop);
   }
 
   @Override

@@ -82,7 +82,7 @@ final class LoopCalls {
 
   static <T> CompletableFuture<T> submit(EventLoop loop, Supplier<CompletableFuture<T>> operation) {
     CompletableFuture<T> result = start(loop, operation).trackedResult();
-    LoopMonitor.watchOperation(loop, result, result::completeExceptionally);
+    LoopMonitor.watchOperation(loop, result, () -> {}, result::completeExceptionally);
     return result;
   }
 

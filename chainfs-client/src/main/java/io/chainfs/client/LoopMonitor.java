@@ -16,7 +16,8 @@ final class LoopMonitor {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Map<Object, Operation> operations = new ConcurrentHashMap<>();
 
-  private record Operation(EventLoop loop, Consumer<ChainFsException> failureHandler) {}
+  private record Operation(
+      EventLoop loop, Runnable progressCheck, Consumer<ChainFsException> failureHandler) {}
 
   static {
     Thread thread = new Thread(LoopMonitor::runChecks, "chainfs-client-monitor");
@@ -27,12 +28,16 @@ final class LoopMonitor {
   private LoopMonitor() {}
 
   /**
-   * Calls {@code failureHandler}, which must complete {@code result}, if {@code loop} ends first.
+   * Runs {@code progressCheck} once per second. Calls {@code failureHandler}, which must complete
+   * {@code result}, if {@code loop} ends first.
    */
   @SuppressWarnings("CollectionUndefinedEquality")
   static void watchOperation(
-      EventLoop loop, CompletableFuture<?> result, Consumer<ChainFsException> failureHandler) {
-    operations.put(result, new Operation(loop, failureHandler));
+      EventLoop loop,
+      CompletableFuture<?> result,
+      Runnable progressCheck,
+      Consumer<ChainFsException> failureHandler) {
+    operations.put(result, new Operation(loop, progressCheck, failureHandler));
     result.whenComplete((value, error) -> operations.remove(result));
   }
 
@@ -50,6 +55,7 @@ final class LoopMonitor {
   private static void checkOperation(Operation operation) {
     try {
       operation.loop().execute(() -> {});
+      operation.progressCheck().run();
     } catch (RejectedExecutionException e) {
       operation.failureHandler().accept(Errors.createTerminationError(e));
     }

@@ -18,6 +18,7 @@ import io.chainfs.transport.rpc.PinnedNetwork;
 import io.chainfs.transport.rpc.RpcServer;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -48,7 +49,7 @@ class TerminatedLoopTest {
 
   @Test
   void pendingCallsFail() throws Exception {
-    ChainFsOutputStream output = createStream();
+    ChainFsOutputStream output = createStream(Settings.empty());
     output.write(1);
     FutureTask<Void> flush =
         new FutureTask<>(
@@ -72,7 +73,7 @@ class TerminatedLoopTest {
 
   @Test
   void laterCallsThrowCheckedExceptions() throws Exception {
-    ChainFsOutputStream output = createStream();
+    ChainFsOutputStream output = createStream(Settings.empty());
     output.write(1);
 
     clientTransport.close();
@@ -83,15 +84,29 @@ class TerminatedLoopTest {
         .isInstanceOf(IOException.class);
   }
 
+  @Test
+  void flushEndsIfTheLoopMissesTheWriteTimeout() throws Exception {
+    ChainFsOutputStream output = createStream(Settings.of(Map.of("client.write.timeout", "1s")));
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    network.getEventLoop().execute(released::join);
+    try {
+      output.write(1);
+
+      assertThatThrownBy(output::flush).hasMessageContaining("missed client.write.timeout");
+    } finally {
+      released.complete(null);
+    }
+  }
+
   private static AbstractThrowableAssert<?, ?> assertTerminated(ThrowingCallable call) {
     return assertThatThrownBy(call).hasMessageContaining("event loop has terminated");
   }
 
-  private ChainFsOutputStream createStream() throws Exception {
+  private ChainFsOutputStream createStream(Settings settings) throws Exception {
     AsyncClient client =
         new AsyncClient(
             new PinnedNetwork(network, ClusterLocator.of(List.of(startServer()))),
-            Settings.empty(),
+            settings,
             WriteResources.createForOneLoop(network, BUFFER_BYTES),
             new ReadResources(new Semaphore(BUFFER_BYTES), unused -> List.of(network)));
     return new ChainFsOutputStream(

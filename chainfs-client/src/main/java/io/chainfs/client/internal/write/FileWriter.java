@@ -11,7 +11,10 @@ import io.chainfs.protocol.message.WriterStatistics;
 import io.chainfs.transport.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -41,7 +44,11 @@ public final class FileWriter {
   /** The load of a stream that is or may become bulk, in units of a log's load. */
   static final int BULK_LOAD = 64;
 
+  /** Lets the loop report a write timeout first, because it knows the cause. */
+  private static final long TIMEOUT_MARGIN_SECONDS = 10;
+
   private final EventLoop loop;
+  private final long maxStalledSeconds;
   private final WakeupQueue wakeups;
   private final AtomicInteger sessionLoad;
   private final WriteBuffer buffer;
@@ -62,6 +69,11 @@ public final class FileWriter {
   // The buffer's monitor guards the remaining fields.
   private final RateClassifier classifier;
   private final ArrayDeque<PendingFlush> pendingFlushes = new ArrayDeque<>();
+
+  /** Includes completed ones until their threads have woken. */
+  private final Set<PendingFlush> blockingFlushes =
+      Collections.newSetFromMap(new IdentityHashMap<>(1));
+
   private @Nullable CompletableFuture<Void> writableSignal;
   private @Nullable ChainFsException failure;
   private long length;
@@ -71,6 +83,8 @@ public final class FileWriter {
   private long durableLength;
   private boolean changingChain;
   private boolean closing;
+  private long checkedLength;
+  private long stalledSeconds;
 
   /** {@code sessionLoad} must already include {@link #BULK_LOAD} for this stream. */
   FileWriter(
@@ -81,6 +95,7 @@ public final class FileWriter {
     this.wakeups = wakeups;
     this.sessionLoad = sessionLoad;
     loop = context.loop();
+    maxStalledSeconds = context.options().writeTimeout().toSeconds() + TIMEOUT_MARGIN_SECONDS;
     length = file.getFile().getSealedLength();
     classifier = new RateClassifier(loop);
     meter = new FlushMeter(context.statistics(), loop.nanoTime());
@@ -167,10 +182,16 @@ public final class FileWriter {
     WakeupQueue.Waiter waiter = requireNonNull(flush.waiter);
     waiter.prepareWait();
     if (addFlush(flush)) {
-      if (!loop.tryRunUntil(submitTask, waiter)) {
-        scheduleSubmit();
+      try {
+        if (!loop.tryRunUntil(submitTask, waiter)) {
+          scheduleSubmit();
+        }
+        wakeups.await(waiter);
+      } finally {
+        synchronized (buffer) {
+          blockingFlushes.remove(flush);
+        }
       }
-      wakeups.await(waiter);
     }
     if (flush.failure != null) {
       throw flush.failure;
@@ -205,7 +226,33 @@ public final class FileWriter {
     executeOnLoop(() -> blocks.fail(cause));
   }
 
-  /** Fails all pending and later calls. The loop must have terminated. */
+  /**
+   * Enforces the write timeout if an {@link Error} has lost its timer or a wake-up. Call it once
+   * per second.
+   */
+  public void checkProgress() {
+    synchronized (buffer) {
+      boolean waiting =
+          closing
+              || failure != null
+              || durableLength < syncLength
+              || !pendingFlushes.isEmpty()
+              || !blockingFlushes.isEmpty();
+      stalledSeconds = waiting && durableLength == checkedLength ? stalledSeconds + 1 : 0;
+      checkedLength = durableLength;
+      if (stalledSeconds <= maxStalledSeconds) {
+        return;
+      }
+    }
+    ChainFsException error =
+        new ChainFsException(
+            ErrorCode.INTERNAL,
+            "the client's event loop has missed client.write.timeout, probably out of memory");
+    failWithoutLoop(error);
+    executeOnLoop(() -> blocks.fail(error));
+  }
+
+  /** Fails all pending and later calls on the caller's thread. */
   public void failWithoutLoop(ChainFsException error) {
     List<PendingFlush> flushes;
     CompletableFuture<Void> signal;
@@ -214,18 +261,12 @@ public final class FileWriter {
         return;
       }
       failure = error;
-      flushes = List.copyOf(pendingFlushes);
+      blockingFlushes.forEach(flush -> flush.failure = error);
+      wakeBlockedThreads();
+      flushes = pendingFlushes.stream().filter(flush -> flush.waiter == null).toList();
       signal = writableSignal;
     }
-    for (PendingFlush flush : flushes) {
-      if (flush.waiter == null) {
-        failFlush(flush, error);
-      } else {
-        flush.failure = error;
-        flush.waiter.wakeThread();
-      }
-    }
-    wakeups.wakeAllThreads();
+    flushes.forEach(flush -> failFlush(flush, error));
     if (signal != null) {
       signal.complete(null);
     }
@@ -310,6 +351,9 @@ public final class FileWriter {
         return false;
       }
       pendingFlushes.addLast(flush);
+      if (flush.waiter != null) {
+        blockingFlushes.add(flush);
+      }
       requestSync();
       return true;
     }
@@ -417,13 +461,22 @@ public final class FileWriter {
       signal.complete(null);
     }
     if (error == null) {
+      wakeBlockedThreads();
       closeResult.complete(getLength());
       return;
     }
     for (PendingFlush flush; (flush = pollFlush(Long.MAX_VALUE)) != null; ) {
       failFlush(flush, error);
     }
+    wakeBlockedThreads();
     closeResult.completeExceptionally(error);
+  }
+
+  /** Requires that the stream has ended, and that each flush has its outcome. */
+  private void wakeBlockedThreads() {
+    synchronized (buffer) {
+      blockingFlushes.forEach(flush -> requireNonNull(flush.waiter).wakeThread());
+    }
   }
 
   private @Nullable PendingFlush pollFlush(long maxLength) {

@@ -98,11 +98,6 @@ public final class WakeupQueue {
     }
   }
 
-  /** Wakes the queued threads after the loop has terminated. */
-  void wakeAllThreads() {
-    wakeThreads(CAPACITY);
-  }
-
   private void wakeFirstThread() {
     firstWakeupScheduled = false;
     wakeThreads(1);
