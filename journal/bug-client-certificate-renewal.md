@@ -38,3 +38,6 @@ have failed calls. Chain connections stay, because tokens authorize them. Hadoop
 
 `RevocationIT.busyClientUsesItsRenewedGroupsAndKeepsItsStreams` and `IdentityIT.accessUsesTheGroupsOfARenewedCertificate` failed without the fix.
 It costs one handshake per connection and renewal.
+
+Another tester found that `access` then used a certificate that the client had refused, because its key did not match. It now asks the client for the
+subject in use. `IdentityIT.accessIgnoresACertificateWithoutItsKey` failed without that.

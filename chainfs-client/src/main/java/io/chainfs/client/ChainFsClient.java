@@ -45,9 +45,11 @@ public final class ChainFsClient implements Closeable {
   private final EventLoop loop;
 
   private final AsyncClient client;
+  private final Settings settings;
   private final Duration metadataTimeout;
 
   private ChainFsClient(PinnedNetwork network, Settings settings) {
+    this.settings = settings;
     loop = network.getEventLoop();
     client = ClientRuntime.getInstance().createClient(network, settings);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
@@ -98,6 +100,13 @@ public final class ChainFsClient implements Closeable {
     } catch (ConfigurationException e) {
       throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, requireNonNull(e.getMessage()), e);
     }
+  }
+
+  /**
+   * Returns the subject of the newest valid certificate in {@code tls.directory}, if that is set.
+   */
+  public Optional<String> findCertificateSubject() {
+    return ClientRuntime.getInstance().findCertificateSubject(settings);
   }
 
   /** Creates a file and its missing ancestors. Refuses an existing path. */

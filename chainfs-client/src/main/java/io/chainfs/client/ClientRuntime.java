@@ -19,6 +19,7 @@ import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -122,6 +123,10 @@ final class ClientRuntime {
     Network network = transport.createNetwork(settings);
     network.getEventLoop().execute(() -> onEventLoop.set(true));
     return new RelayNetwork(network, bulkTransport.createNetwork(settings));
+  }
+
+  Optional<String> findCertificateSubject(Settings settings) {
+    return transport.findCertificateSubject(settings);
   }
 
   AsyncClient createClient(PinnedNetwork network, Settings settings) {

@@ -1,5 +1,6 @@
 package io.chainfs.hadoop;
 
+import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.FileStatus;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.Role;
@@ -63,11 +64,9 @@ final class ClientIdentity {
   }
 
   /** Like the cluster, restricts only certificates of the role {@code user}. */
-  void checkAccess(FileStatus status, FsAction action) throws AccessControlException {
-    try {
-      identity = readIdentity(settings);
-    } catch (IOException e) {
-      // Like its connections, the client keeps the previous certificate while the file is invalid.
+  void checkAccess(FileStatus status, FsAction action, ChainFsClient client) throws IOException {
+    if (identity.authenticated() && settings.get(TransportSettings.DELEGATED_SUBJECT).isEmpty()) {
+      identity = TlsContext.parseSubject(client.findCertificateSubject().orElseThrow());
     }
     if (!identity.authenticated() || identity.role().includes(Role.ADMIN)) {
       return;

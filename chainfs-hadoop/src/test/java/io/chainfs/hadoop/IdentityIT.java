@@ -11,7 +11,9 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.protocol.Role;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Paths;
+import java.nio.file.StandardCopyOption;
 import java.security.PrivilegedExceptionAction;
 import java.time.Duration;
 import java.util.List;
@@ -92,6 +94,25 @@ class IdentityIT {
 
       assertThatThrownBy(() -> renewed.access(GROUP_FILE, FsAction.READ))
           .isInstanceOf(AccessControlException.class);
+    }
+  }
+
+  @Test
+  void accessIgnoresACertificateWithoutItsKey() throws IOException {
+    Configuration configuration = createConfiguration(Role.USER, "mismatched");
+    var otherIdentity =
+        CertificateAuthority.open(cluster.getCluster().getDirectory().resolve("tls"))
+            .issueCertificate(
+                new CertificateRequest(
+                    Role.USER, "keyless", List.of("staff"), List.of(), Duration.ofDays(1)));
+    try (FileSystem fileSystem = FileSystem.newInstance(configuration)) {
+      Files.copy(
+          otherIdentity.resolve("certificate.pem"),
+          Paths.get(configuration.get("chainfs.tls.directory"), "certificate.pem"),
+          StandardCopyOption.REPLACE_EXISTING);
+
+      assertThat(ContractTestUtils.readUTF8(fileSystem, GROUP_FILE, 1)).isEqualTo("x");
+      fileSystem.access(GROUP_FILE, FsAction.READ);
     }
   }
 

@@ -244,6 +244,11 @@ public final class NettyTransport implements AutoCloseable {
     return resolverExecutor;
   }
 
+  /** Returns the subject that new connections with {@code settings} present, if they use TLS. */
+  public Optional<String> findCertificateSubject(Settings settings) {
+    return Optional.ofNullable(getTlsContext(settings)).map(TlsContext::getSubject);
+  }
+
   /** Networks share the context of their directory, which is brought up to date first. */
   @Nullable TlsContext getTlsContext(Settings settings) {
     String directoryName = settings.get(TransportSettings.TLS_DIRECTORY);

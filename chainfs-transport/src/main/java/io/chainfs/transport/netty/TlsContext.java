@@ -149,6 +149,10 @@ public final class TlsContext implements AutoCloseable {
     return peers.addPeer(new PeerCertificate(session, /* verifier= */ null), closer);
   }
 
+  String getSubject() {
+    return directory.getCredentials().subject();
+  }
+
   public Instant getExpiry() {
     return directory.getCredentials().expiry();
   }
