@@ -149,6 +149,12 @@ public final class Volume {
     return runningNanos > BLOCKED_WRITE_DURATION.toNanos() ? runningNanos : 0;
   }
 
+  /** Returns whether a write is blocked, or the last finished one was. */
+  boolean isSlow() {
+    return getBlockedNanos() > 0
+        || latencyMeter.getLastDurationNanos() > BLOCKED_WRITE_DURATION.toNanos();
+  }
+
   void setBlocked(boolean blocked) {
     this.blocked = blocked;
   }

@@ -82,31 +82,40 @@ public final class VolumeSet {
   }
 
   /**
-   * Marks the volumes whose writes are blocked, unless all are: refusing appends would then turn an
-   * overload into failures. Fails a marked volume whose write hangs. Thread-safe.
+   * Marks the volumes whose writes are blocked, unless all are slow: refusing appends would then
+   * turn an overload into failures. Fails a volume whose write hangs, unless all are blocked.
+   * Thread-safe.
    *
-   * @return for how long all volumes have been blocked, or 0
+   * @return the shortest time for which a volume has been blocked if all are slow, or 0
    */
   public long checkBlockedWrites() {
     List<Volume> current = volumes;
-    long allBlockedNanos =
-        current.stream()
-            .filter(volume -> !volume.isFailed())
-            .mapToLong(Volume::getBlockedNanos)
-            .min()
-            .orElse(0);
+    if (current.size() > 1
+        && current.stream()
+            .anyMatch(volume -> !volume.isFailed() && volume.getBlockedNanos() == 0)) {
+      current.forEach(VolumeSet::failIfHung);
+    }
+    List<Volume> usable = current.stream().filter(volume -> !volume.isFailed()).toList();
+    boolean allSlow = usable.stream().allMatch(Volume::isSlow);
     current.forEach(
         volume ->
-            volume.setBlocked(
-                current.size() > 1 && allBlockedNanos == 0 && volume.getBlockedNanos() > 0));
-    for (Volume volume : current) {
-      long runningMicros = volume.getLatencyMeter().getOldestTaskNanos() / 1000;
-      if (volume.isBlocked() && runningMicros > Limits.HUNG_DISK_MICROS && !volume.isFailed()) {
-        volume.fail(
-            new IOException("a write has been running for " + runningMicros / 1000 + " ms"));
-      }
+            volume.setBlocked(current.size() > 1 && !allSlow && volume.getBlockedNanos() > 0));
+    return allSlow
+        ? usable.stream()
+            .mapToLong(Volume::getBlockedNanos)
+            .filter(nanos -> nanos > 0)
+            .min()
+            .orElse(0)
+        : 0;
+  }
+
+  private static void failIfHung(Volume volume) {
+    long runningMicros = volume.getLatencyMeter().getOldestTaskNanos() / 1000;
+    if (volume.getBlockedNanos() > 0
+        && runningMicros > Limits.HUNG_DISK_MICROS
+        && !volume.isFailed()) {
+      volume.fail(new IOException("a write has been running for " + runningMicros / 1000 + " ms"));
     }
-    return allBlockedNanos;
   }
 
   public Map<Long, String> getPathsByVolumeId() {
@@ -143,9 +152,25 @@ public final class VolumeSet {
     registry = null;
   }
 
-  /** Copies the node's durable state into every marker, after earlier updates. Never fails. */
+  /**
+   * Copies the node's durable state into every marker, after earlier updates. Never fails, and does
+   * not wait for a blocked or failed volume.
+   */
   public CompletableFuture<Void> updateMarkers() {
-    return updateMarkers(member -> !member.volume.isBlocked());
+    return CompletableFuture.allOf(
+        members.stream()
+            .filter(member -> !member.volume.isBlocked())
+            .map(member -> completeIfBlocked(member.updateMarker().copy(), member.volume))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> completeIfBlocked(CompletableFuture<Void> update, Volume volume) {
+    if (volume.isBlocked() || volume.isFailed()) {
+      update.complete(null);
+    } else if (!update.isDone() && registry != null) {
+      loop.schedule(Volume.RETRY_DELAY, () -> completeIfBlocked(update, volume));
+    }
+    return update;
   }
 
   private CompletableFuture<Void> updateMarkers(Predicate<Member> filter) {
@@ -219,11 +244,13 @@ public final class VolumeSet {
       }
       Registry target = registry;
       VolumeMarker next = target.createMarker(volumeId);
+      WriteLatencyMeter.Sample sample = volume.getLatencyMeter().startSample(1);
       return volume
           .getDisk()
           .call(loop, Disk.Queue.WRITE, next::write)
           .handle(
               (written, error) -> {
+                volume.getLatencyMeter().discardSample(sample);
                 if (error == null) {
                   marker = next;
                   target.recordMarker(next);

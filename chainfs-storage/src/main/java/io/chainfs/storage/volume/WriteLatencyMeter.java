@@ -30,6 +30,7 @@ public final class WriteLatencyMeter {
   private final ArrayDeque<Sample> runningSamples = new ArrayDeque<>();
   private long meanNanos;
   private long lastSampleNanos;
+  private long lastDurationNanos;
 
   public WriteLatencyMeter(LongSupplier clock) {
     this.clock = clock;
@@ -47,13 +48,24 @@ public final class WriteLatencyMeter {
 
   public synchronized void finishSample(Sample sample) {
     runningSamples.remove(sample);
-    meanNanos = (getRecentMeanNanos() + getNanosPerFile(sample)) / 2;
+    lastDurationNanos = getNanosPerFile(sample);
+    meanNanos = (getRecentMeanNanos() + lastDurationNanos) / 2;
     lastSampleNanos = clock.getAsLong();
+  }
+
+  /** Ends a task whose duration does not predict that of a replica's write. */
+  synchronized void discardSample(Sample sample) {
+    runningSamples.remove(sample);
   }
 
   /** Returns the longest time per file of a running task, or 0. */
   public synchronized long getRunningNanos() {
     return runningSamples.stream().mapToLong(this::getNanosPerFile).max().orElse(0);
+  }
+
+  /** Returns the time per file of the last finished task, or 0. */
+  synchronized long getLastDurationNanos() {
+    return lastDurationNanos;
   }
 
   /** Returns the age of the oldest running task, or 0. */

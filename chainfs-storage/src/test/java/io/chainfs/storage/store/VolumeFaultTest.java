@@ -55,6 +55,39 @@ class VolumeFaultTest {
   }
 
   @Test
+  void slowDiskRefusesNothingIfTheIdleOneIsSlowToo() throws Exception {
+    Replica first = createReplicaOn(faultyDisk);
+    Replica second = createReplicaOn(fixture.dataDisks.get(1));
+    fixture.dataDisks.forEach(disk -> disk.setAddedLatency(Duration.ofMillis(2500)));
+    StoreFixture.appendContent(first, 9000, true);
+    fixture.runBackgroundWork();
+
+    for (int round = 0; round < 20; round++) {
+      fixture.appendDurably(second, 9000, true);
+    }
+    assertThat(fixture.unavailableReplicaIds).isEmpty();
+
+    faultyDisk.setWritesBlocked(true);
+    StoreFixture.appendContent(first, 9000, true);
+    simulation.runFor(Duration.ofSeconds(35));
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+  }
+
+  @Test
+  void hungMarkerWriteDoesNotBlockTheRegistration() {
+    faultyDisk.setWritesBlocked(true);
+    var registration = fixture.store.completeRegistration(StoreFixture.CLUSTER_ID, 0);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(registration).isCompleted();
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+
+    faultyDisk.setWritesBlocked(false);
+    fixture.runBackgroundWork();
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isZero();
+  }
+
+  @Test
   void failedDiskIsReplacedWithoutRestartOnlyAfterTheDeclaration() throws Exception {
     Replica lost = createReplicaOn(faultyDisk);
     for (long replicaId = 100; replicaId < 110; replicaId++) {
