@@ -46,3 +46,7 @@ in 0.6 s once all three answered, and in 11 s after a declaration.
 - A member whose address an empty node has taken also needs the declaration, if the others have rebooted.
 - Each ack adds a map lookup and three stores to memory. Their time was not measured.
 - A killed node leaves one file per shard in `/dev/shm`, of 4 KiB for up to 128 open replicas.
+
+**Readers of 0.3.0 failed after 10 s** instead of `client.read.timeout`, as an independent model tester found. The leader refused an undecided length with `BLOCK_UNAVAILABLE`,
+but they retry only `PERMISSION_DENIED`. It now uses that code, which is also their error after the timeout.
+`LengthDecisionScenarioTest.readerOfAnEarlierReleaseGetsALengthOnlyOnceAllMembersAnswer` failed without the fix.

@@ -248,8 +248,11 @@ class LengthDecisionScenarioTest extends Scenario {
     chain.forEach(StorageHost::losePower);
     tail.rollBack(oldImage);
     startHosts(tail);
-    assertThat(simulation.awaitFailure(settleLength(tail)).getCode())
-        .isEqualTo(ErrorCode.BLOCK_UNAVAILABLE);
+    var refusal = simulation.awaitFailure(settleLength(tail));
+    assertThat(refusal.getCode())
+        .as("the only code on which a reader of 0.3.0 retries")
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(refusal).hasMessageContainingAll(head.getAddress(), middle.getAddress());
     startHosts(head, middle);
     assertThat(simulation.awaitFailure(settleLength(tail)).getCode())
         .isEqualTo(ErrorCode.PERMISSION_DENIED);

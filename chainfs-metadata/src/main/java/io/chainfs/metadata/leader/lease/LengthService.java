@@ -122,17 +122,17 @@ public final class LengthService {
       return CompletableFuture.completedFuture(null);
     }
     runtime.countEvent(LeaderEvent.LENGTH_UNDECIDED);
-    return CompletableFuture.failedFuture(
-        new ChainFsException(
-            ErrorCode.BLOCK_UNAVAILABLE, queries.describeWait(block, awaitedMembers)));
+    return refuseAnswer(queries.describeWait(block, awaitedMembers));
+  }
+
+  private static CompletableFuture<Void> refuseAnswer(long blockId, long length) {
+    return refuseAnswer(
+        "the current members of blockId=%d do not confirm length=%d".formatted(blockId, length));
   }
 
   /** Uses the code of a refused signature, on which readers of every release ask again. */
-  private static CompletableFuture<Void> refuseAnswer(long blockId, long length) {
+  private static CompletableFuture<Void> refuseAnswer(String message) {
     return CompletableFuture.failedFuture(
-        new ChainFsException(
-            ErrorCode.PERMISSION_DENIED,
-            "the current members of blockId=%d do not confirm length=%d"
-                .formatted(blockId, length)));
+        new ChainFsException(ErrorCode.PERMISSION_DENIED, message));
   }
 }
