@@ -22,3 +22,7 @@ Repair, inventories, and the delivery of seals and deletions still need the link
 **Test.** `LeaderLinkScenarioTest.followerThatReachesTheNodeTakesOverOnce` failed without the fix.
 
 **Cost.** While a sampled node is down, the followers probe up to 16 nodes per round too.
+
+**A rebuild whose only holder the leader could not call** was still refused, as an independent model tester suspected. `ChainPlanner.listHolders` now accepts a holder whose calls are relayed,
+because the new members copy from it directly. `UnreachableHolderScenarioTest.writerRebuildsItsChainWithTwoSpares` failed without the fix.
+With three spares no call is relayed, and the flush still does not succeed, which is an expected failure of that test. Accepting every holder whose heartbeats arrive did not fix it.

@@ -368,7 +368,9 @@ public final class ChainPlanner {
             .map(registry::getNode)
             .toList();
     long requiredLength = Math.max(ackedLength, block.getLength());
-    if (requiredLength > 0 && holders.stream().noneMatch(Node::isServing)) {
+    // The new members copy from a holder without a call from the leader.
+    if (requiredLength > 0
+        && holders.stream().noneMatch(node -> node.isServing() || registry.needsRelay(node))) {
       throw new ChainFsException(
           ErrorCode.BLOCK_UNAVAILABLE,
           "no reachable node holds ackedLength=%d of blockId=%d; its valid replicas are on %s"

@@ -1,0 +1,54 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.simulation.cluster.ClusterOptions;
+import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The leader cannot call a log's only survivor, and each follower misses another node. */
+class UnreachableHolderScenarioTest extends Scenario {
+  UnreachableHolderScenarioTest() {
+    super(new ClusterOptions().setStorageNodeCount(6));
+  }
+
+  @Test
+  void writerRebuildsItsChainWithTwoSpares() {
+    assertWriterRebuildsItsChain(2);
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*flush after the failures.*")
+  void writerRebuildsItsChainWithThreeSpares() {
+    assertWriterRebuildsItsChain(3);
+  }
+
+  private void assertWriterRebuildsItsChain(int spareCount) {
+    file.writeAndFlush(1000);
+    List<StorageHost> chain = file.locateChain();
+    List<StorageHost> spares = new ArrayList<>(cluster.getStorageHosts());
+    spares.removeAll(chain);
+    spares.subList(spareCount, spares.size()).forEach(StorageHost::crash);
+    List<StorageHost> partitionedHosts = List.of(chain.get(0), spares.get(0), spares.get(1));
+    int leaderIndex = cluster.getMetadataHosts().indexOf(cluster.awaitLeader());
+    for (int index = 0; index < 3; index++) {
+      network.partition(
+          cluster.getMetadataHosts().get((leaderIndex + index) % 3).getName(),
+          partitionedHosts.get(index).getName());
+    }
+    file.getClient().pause();
+    chain.subList(1, 3).forEach(StorageHost::crash);
+    simulation.runFor(Duration.ofSeconds(20));
+    file.getClient().resume();
+
+    var flush = file.startFlush(500);
+    simulation.tryRunUntil(flush::isDone, Duration.ofMinutes(2));
+
+    assertThat(flush).as("flush after the failures").isCompleted();
+    file.closeAndVerify();
+  }
+}
