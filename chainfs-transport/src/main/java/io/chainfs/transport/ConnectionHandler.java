@@ -19,6 +19,9 @@ public interface ConnectionHandler {
     onFrame(frame);
   }
 
+  /** Called when received bytes end inside a frame, at most every 100 ms. */
+  default void onPartialFrame() {}
+
   /** Called exactly once, whichever side closed the connection. No frame follows. */
   void onClosed(ChainFsException cause);
 }

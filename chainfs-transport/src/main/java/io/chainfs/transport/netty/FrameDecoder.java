@@ -70,6 +70,10 @@ final class FrameDecoder {
     }
   }
 
+  boolean hasPartialFrame() {
+    return partialFrame != null;
+  }
+
   void release() {
     if (partialFrame != null) {
       partialFrame.release();

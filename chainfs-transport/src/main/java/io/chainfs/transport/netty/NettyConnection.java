@@ -10,6 +10,7 @@ import io.chainfs.transport.PeerIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ final class NettyConnection implements Connection {
    */
   private static final int MAX_BYTES_PER_ITERATION = 256 << 10;
 
+  private static final long PARTIAL_FRAME_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
   private final NettyEventLoop eventLoop;
   private final OutputQueue output;
   private final Runnable socketWrite = this::writeOutput;
@@ -37,6 +40,7 @@ final class NettyConnection implements Connection {
   private boolean writable;
   private boolean awaitingWrite;
   private int writeRequestCount;
+  private long nextPartialFrameNanos;
 
   /** True for links between nodes under load, on each of whose writes many flushes wait. */
   private boolean previousWriteBatched;
@@ -47,6 +51,7 @@ final class NettyConnection implements Connection {
       NettyEventLoop eventLoop, Function<NettyConnection, ConnectionHandler> handlerFactory) {
 
     this.eventLoop = eventLoop;
+    this.nextPartialFrameNanos = eventLoop.nanoTime();
     this.output = new OutputQueue(eventLoop.getOutputBufferPool());
     this.handler = handlerFactory.apply(this);
   }
@@ -161,6 +166,14 @@ final class NettyConnection implements Connection {
       output.discard();
       close(ChainFsException.from(e));
       eventLoop.reportError(e);
+    }
+  }
+
+  void reportPartialFrame() {
+    long nowNanos = eventLoop.nanoTime();
+    if (open && nowNanos - nextPartialFrameNanos >= 0) {
+      nextPartialFrameNanos = nowNanos + PARTIAL_FRAME_INTERVAL_NANOS;
+      handler.onPartialFrame();
     }
   }
 

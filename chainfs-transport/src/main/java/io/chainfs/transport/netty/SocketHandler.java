@@ -157,6 +157,9 @@ final class SocketHandler extends ChannelInboundHandlerAdapter
   public void receiveBytes(ByteBuf buffer) throws IOException {
     if (!failed) {
       decoder.decode(buffer);
+      if (decoder.hasPartialFrame() && heldFrames == null) {
+        connection.reportPartialFrame();
+      }
     }
   }
 

@@ -216,6 +216,17 @@ final class RelayedConnection implements Connection {
     }
 
     @Override
+    public void onPartialFrame() {
+      tryExecute(
+          loop,
+          () -> {
+            if (open) {
+              requireNonNull(handler).onPartialFrame();
+            }
+          });
+    }
+
+    @Override
     public void onClosed(ChainFsException cause) {
       tryExecute(loop, () -> close(cause));
     }

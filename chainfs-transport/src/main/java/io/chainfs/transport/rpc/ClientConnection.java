@@ -37,6 +37,7 @@ final class ClientConnection implements ConnectionHandler {
   private long nextCallId = 1;
   private long lastActivityNanos;
   private long lastResponseNanos;
+  private long lastReceiveNanos;
   private long maxAnsweredCallId;
   private long idleExtensionNanos;
   private boolean awaitingResponse;
@@ -54,6 +55,7 @@ final class ClientConnection implements ConnectionHandler {
     this.address = address;
     this.closeListener = closeListener;
     this.lastResponseNanos = eventLoop.nanoTime();
+    this.lastReceiveNanos = lastResponseNanos;
     this.connection = network.connect(address, trafficClass, this);
   }
 
@@ -97,6 +99,7 @@ final class ClientConnection implements ConnectionHandler {
     RpcFrame response = RpcFrame.decode(frame, FrameType.RESPONSE);
     lastActivityNanos = eventLoop.nanoTime();
     lastResponseNanos = lastActivityNanos;
+    lastReceiveNanos = lastActivityNanos;
     maxAnsweredCallId = Math.max(maxAnsweredCallId, response.callId());
     PendingCall<?, ?> call = pendingCalls.remove(response.callId());
     awaitingResponse = !pendingCalls.isEmpty();
@@ -104,6 +107,11 @@ final class ClientConnection implements ConnectionHandler {
     if (call != null) {
       call.complete(response, address);
     }
+  }
+
+  @Override
+  public void onPartialFrame() {
+    lastReceiveNanos = eventLoop.nanoTime();
   }
 
   @Override
@@ -121,8 +129,8 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   /** The responses to the calls that a server runs concurrently are queued in any order. */
-  private void restartTimeout(long callId, PendingCall<?, ?> call) {
-    long deadlineNanos = lastResponseNanos + call.timeout.toNanos();
+  private void restartTimeout(long callId, PendingCall<?, ?> call, long progressNanos) {
+    long deadlineNanos = progressNanos + call.timeout.toNanos();
     if (maxAnsweredCallId < callId + ServerConnection.MAX_RUNNING_ATTACHMENT_CALLS
         && deadlineNanos - call.deadlineNanos > 0) {
       call.deadlineNanos = deadlineNanos;
@@ -160,7 +168,9 @@ final class ClientConnection implements ConnectionHandler {
       var entry = calls.next();
       PendingCall<?, ?> call = entry.getValue();
       if (call.restartsTimeout) {
-        restartTimeout(entry.getKey(), call);
+        restartTimeout(entry.getKey(), call, lastResponseNanos);
+      } else if (call.restartsOnProgress.getAsBoolean()) {
+        restartTimeout(entry.getKey(), call, lastReceiveNanos);
       }
       if (call.deadlineNanos - nowNanos <= 0) {
         if (call.overdue) {

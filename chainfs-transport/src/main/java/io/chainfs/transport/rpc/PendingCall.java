@@ -9,6 +9,7 @@ import io.chainfs.protocol.message.ErrorResponse;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An unanswered call with response type {@code R}, whose future has the value type {@code T}. */
@@ -26,6 +27,9 @@ final class PendingCall<R extends MessageLite, T> {
 
   /** Whether the timeout restarts with each response that may have been queued ahead of its own. */
   boolean restartsTimeout;
+
+  /** While true, the timeout restarts with each received part of such a response, or of its own. */
+  BooleanSupplier restartsOnProgress = () -> false;
 
   private final RpcMethod<?, R> method;
   private final Completer<R, T> completer;

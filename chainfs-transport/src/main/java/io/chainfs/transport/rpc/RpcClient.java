@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Calls servers over one connection per address and traffic class, opened on demand and closed when
@@ -68,6 +69,23 @@ public final class RpcClient {
           Duration timeout) {
     var call = new PendingCall<R, RpcReply<R>>(method, timeout, RpcClient::completeWithAttachment);
     call.restartsTimeout = true;
+    return send(new Endpoint(address, trafficClass), request, call);
+  }
+
+  /**
+   * Like {@link #callWithInactivityTimeout}, but a part of a response also restarts {@code
+   * timeout}, so no link is too slow. The restarts end once {@code responseNeeded} returns false.
+   */
+  public <Q extends MessageLite, R extends MessageLite>
+      CompletableFuture<RpcReply<R>> callWithProgressTimeout(
+          String address,
+          TrafficClass trafficClass,
+          RpcMethod<Q, R> method,
+          Q request,
+          Duration timeout,
+          BooleanSupplier responseNeeded) {
+    var call = new PendingCall<R, RpcReply<R>>(method, timeout, RpcClient::completeWithAttachment);
+    call.restartsOnProgress = responseNeeded;
     return send(new Endpoint(address, trafficClass), request, call);
   }
 

@@ -14,6 +14,7 @@ import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TrafficClass;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -118,6 +119,38 @@ class NettyNetworkTest {
     LoopbackFixture.runOnLoop(server, listener::close);
 
     assertThat(peer.awaitClosure().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void partialFrameIsReportedToTheHandler() throws Exception {
+    CompletableFuture<Void> report = new CompletableFuture<>();
+    String address =
+        fixture.startServer(
+            DEFAULTS,
+            connection ->
+                new ConnectionHandler() {
+                  @Override
+                  public void onFrame(ByteBuf frame) {
+                    connection.appendFrame(1).writeByte(FrameType.PING);
+                  }
+
+                  @Override
+                  public void onPartialFrame() {
+                    report.complete(null);
+                  }
+
+                  @Override
+                  public void onClosed(ChainFsException cause) {}
+                });
+    try (Socket socket = LoopbackFixture.openSocket(address)) {
+      socket.getOutputStream().write(ByteBufUtil.decodeHexDump(VALID_HELLO + "0000000107"));
+      assertThat(socket.getInputStream().readNBytes(5)).endsWith(FrameType.PING);
+      assertThat(report).isNotDone();
+
+      socket.getOutputStream().write(ByteBufUtil.decodeHexDump("0000000207"));
+
+      assertThat(report).succeedsWithin(Duration.ofSeconds(20));
+    }
   }
 
   @ParameterizedTest

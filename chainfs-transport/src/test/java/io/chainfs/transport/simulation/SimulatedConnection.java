@@ -175,6 +175,19 @@ final class SimulatedConnection implements Connection {
     peer.output.sendData(new SimulatedFrame(peer, bytes, simulation.nanoTime()), 0);
   }
 
+  void reportPartialFrameToPeer() {
+    if (open && peer.open) {
+      peer.process
+          .getEventLoop()
+          .execute(
+              () -> {
+                if (peer.open && peer.handler != null) {
+                  peer.handler.onPartialFrame();
+                }
+              });
+    }
+  }
+
   void reset() {
     for (SimulatedConnection end : List.of(this, peer)) {
       end.output.truncate(0);

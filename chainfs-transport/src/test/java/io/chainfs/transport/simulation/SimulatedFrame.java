@@ -192,6 +192,11 @@ public final class SimulatedFrame {
     }
   }
 
+  /** Tells the receiver that a part of this held frame has arrived. */
+  public void reportPartialArrival() {
+    sender.reportPartialFrameToPeer();
+  }
+
   @Override
   public String toString() {
     return "%s -> %s type=%d length=%d%s"

@@ -11,10 +11,13 @@ import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.ReportCorruptReplicaRequest;
+import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -44,10 +47,14 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
   private final BlockMap blocks;
   private final long fileOffset;
   private final int truncationCount;
-  private final RetrySchedule retries;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final List<Long> reportedReplicaIds = new ArrayList<>();
   private final List<ReplicaLocation> shortMembers = new ArrayList<>();
+
+  /** The latest attempt, which may have timed out, of each replica with a request in flight. */
+  private final Map<Long, CompletableFuture<T>> attemptsByReplicaId = new HashMap<>();
+
+  private RetrySchedule retries;
   private LocatedBlock block;
   private int length;
   private int corruptAnswerCount;
@@ -75,11 +82,60 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
     return result;
   }
 
+  /** Thread-safe. */
+  final boolean isPending() {
+    return !result.isDone();
+  }
+
+  /**
+   * A request stays in flight while its connection receives bytes. Its attempt ends earlier, so
+   * that the next round retries the other replicas, and that round waits for the same request.
+   */
   @Override
   public CompletableFuture<T> callReplica(ReplicaLocation replica) {
     if (result.isDone()) {
       return failedFuture(new CancellationException());
     }
+    Duration callTimeout = retries.getCallTimeout(getHedgeDelay());
+    CompletableFuture<T> attempt = new CompletableFuture<>();
+    EventLoop.Timer timer =
+        context
+            .loop()
+            .schedule(
+                callTimeout.multipliedBy(2),
+                () ->
+                    attempt.completeExceptionally(
+                        new ChainFsException(
+                            ErrorCode.TIMEOUT, "the response is still in transit")));
+    attempt.whenComplete((data, error) -> timer.cancel());
+    if (attemptsByReplicaId.put(replica.getReplicaId(), attempt) == null) {
+      requestRange(replica, callTimeout)
+          .whenComplete(
+              (data, error) -> {
+                CompletableFuture<T> latestAttempt =
+                    Objects.requireNonNull(attemptsByReplicaId.remove(replica.getReplicaId()));
+                if (error != null) {
+                  if (attempt.isDone()) {
+                    handleLateFailure(ChainFsException.from(error));
+                  }
+                  latestAttempt.completeExceptionally(error);
+                } else if (!latestAttempt.complete(data) && !result.complete(data)) {
+                  discardResult(data);
+                }
+              });
+    }
+    return attempt;
+  }
+
+  /** A long wait behind other responses can outlast the token or the connection. */
+  private void handleLateFailure(ChainFsException error) {
+    if (error.getCode() == ErrorCode.PERMISSION_DENIED
+        || error.getCode() == ErrorCode.UNAVAILABLE) {
+      retries = new RetrySchedule(context.loop());
+    }
+  }
+
+  private CompletableFuture<T> requestRange(ReplicaLocation replica, Duration timeout) {
     ReadReplicaRequest request =
         ReadReplicaRequest.newBuilder()
             .setBlockId(block.getBlockId())
@@ -90,10 +146,7 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
             .setLength(length)
             .build();
     long startNanos = context.loop().nanoTime();
-    return sendRequest(
-            Shards.getShardAddress(replica, block.getBlockId()),
-            request,
-            retries.getCallTimeout(getHedgeDelay()))
+    return sendRequest(Shards.getShardAddress(replica, block.getBlockId()), request, timeout)
         .whenComplete(
             (data, error) -> {
               if (error == null && !result.isDone()) {
@@ -159,7 +212,7 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
         && corruptAnswerCount == block.getReplicasCount()
         && ++corruptRoundCount == MAX_CORRUPT_ROUND_COUNT) {
       fail(ErrorCode.CHECKSUM_MISMATCH, "every replica is corrupt: " + error.getMessage());
-    } else if (retries.hasElapsed(context.readTimeout())) {
+    } else if (retries.hasElapsed(context.readTimeout()) && attemptsByReplicaId.isEmpty()) {
       fail(
           ErrorCode.BLOCK_UNAVAILABLE,
           "no replica was usable within %d ms: %s"

@@ -15,7 +15,9 @@ final class RangeRead extends RangeCall<ByteBuf> {
   @Override
   CompletableFuture<ByteBuf> sendRequest(
       String address, ReadReplicaRequest request, Duration timeout) {
-    return context.transfers().readRange(address, getTrafficClass(), request, timeout);
+    return context
+        .transfers()
+        .readRange(address, getTrafficClass(), request, timeout, this::isPending);
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Receives and verifies replica data for one client. Bulk reads run on transfer loops, so they use
@@ -42,12 +43,19 @@ final class ReplicaTransfers {
     this.transferNetworks = transferNetworks;
   }
 
-  /** Completes on the client's loop with the requested range, which the caller releases. */
+  /**
+   * Completes on the client's loop with the requested range, which the caller releases. A transfer
+   * loop may call {@code responseNeeded}.
+   */
   CompletableFuture<ByteBuf> readRange(
-      String address, TrafficClass trafficClass, ReadReplicaRequest request, Duration timeout) {
+      String address,
+      TrafficClass trafficClass,
+      ReadReplicaRequest request,
+      Duration timeout,
+      BooleanSupplier responseNeeded) {
     // After close, the client's own RpcClient refuses the call.
     if (trafficClass != TrafficClass.BULK || closed) {
-      return callReplica(rpc, address, trafficClass, request, timeout);
+      return callReplica(rpc, address, trafficClass, request, timeout, responseNeeded);
     }
     TransferLoop transfer = loopsByAddress.computeIfAbsent(address, unused -> assignLoop());
     CompletableFuture<CompletableFuture<ByteBuf>> outcome = new CompletableFuture<>();
@@ -56,7 +64,8 @@ final class ReplicaTransfers {
         .execute(
             () -> {
               CompletableFuture<ByteBuf> call =
-                  callReplica(transfer.rpc(), address, trafficClass, request, timeout);
+                  callReplica(
+                      transfer.rpc(), address, trafficClass, request, timeout, responseNeeded);
               call.whenCompleteAsync(
                   (data, error) -> outcome.complete(call), network.getEventLoop());
             });
@@ -86,10 +95,11 @@ final class ReplicaTransfers {
       String address,
       TrafficClass trafficClass,
       ReadReplicaRequest request,
-      Duration timeout) {
+      Duration timeout,
+      BooleanSupplier responseNeeded) {
     try {
-      return rpc.callWithAttachment(
-              address, trafficClass, StorageMethods.READ_REPLICA, request, timeout)
+      return rpc.callWithProgressTimeout(
+              address, trafficClass, StorageMethods.READ_REPLICA, request, timeout, responseNeeded)
           .thenCompose(reply -> verifyReply(request, reply));
     } catch (OutOfMemoryError e) {
       return failedFuture(e);

@@ -9,6 +9,9 @@ final class RetrySchedule {
   private static final long MAX_BACKOFF_MILLIS = 250;
   private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A slow link raises the hedge delay without bound, but a silent node must still time out. */
+  private static final long MAX_HEDGE_ALLOWANCE_NANOS = Duration.ofSeconds(20).toNanos();
+
   private final EventLoop loop;
   private final long startNanos;
   private long backoffMillis;
@@ -24,7 +27,9 @@ final class RetrySchedule {
 
   /** Grows with the elapsed time, so that a call over a slow link eventually completes. */
   Duration getCallTimeout(Duration hedgeDelay) {
-    return MIN_CALL_TIMEOUT.plus(hedgeDelay).plusNanos((loop.nanoTime() - startNanos) / 2);
+    return MIN_CALL_TIMEOUT
+        .plusNanos(Math.min(hedgeDelay.toNanos(), MAX_HEDGE_ALLOWANCE_NANOS))
+        .plusNanos((loop.nanoTime() - startNanos) / 2);
   }
 
   /** The first retry is immediate, because outdated locations are the usual cause of a failure. */
