@@ -88,6 +88,11 @@ public final class StreamService {
       }
 
       @Override
+      public void onPartialFrame() {
+        upstream.sendKeepalive();
+      }
+
+      @Override
       public void onClosed(ChainFsException cause) {
         upstream.abortStreams();
         rpcHandler.onClosed(cause);

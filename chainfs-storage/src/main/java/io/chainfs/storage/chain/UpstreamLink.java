@@ -11,6 +11,7 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.chain.ControlFrames;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,15 +20,22 @@ import java.util.Set;
 
 /** An accepted connection with its streams. The acks of one loop iteration share a frame. */
 final class UpstreamLink implements Runnable {
+  /**
+   * Above a writer's initial timeout, so that it first tries to replace a member on a slow link.
+   */
+  private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final EventLoop loop;
   private final Connection connection;
 
   private final Set<ChainStream> streams = new LinkedHashSet<>();
   private final Queue<ChainStream> unsentAcks = new ArrayDeque<>(1);
+  private long lastKeepaliveNanos;
 
   UpstreamLink(EventLoop loop, Connection connection) {
     this.loop = loop;
     this.connection = connection;
+    lastKeepaliveNanos = loop.nanoTime();
   }
 
   PeerIdentity getPeer() {
@@ -60,15 +68,28 @@ final class UpstreamLink implements Runnable {
 
   void sendAcks() {
     while (!unsentAcks.isEmpty()) {
-      int entryCount = Math.min(unsentAcks.size(), AckFrames.MAX_ENTRY_COUNT);
-      ByteBuf frame = connection.appendFrame(AckFrames.getFrameBytes(entryCount));
-      int startIndex = AckFrames.startFrame(frame);
-      for (int entryNumber = 0; entryNumber < entryCount; entryNumber++) {
-        unsentAcks.remove().writeAck(frame);
-      }
-      AckFrames.finishFrame(frame, startIndex);
+      sendAckFrame(Math.min(unsentAcks.size(), AckFrames.MAX_ENTRY_COUNT));
     }
     closeIfNotReading();
+  }
+
+  /** Sends an empty ack frame, because the peer's ping may be queued behind the arriving packet. */
+  void sendKeepalive() {
+    long nowNanos = loop.nanoTime();
+    if (!streams.isEmpty() && nowNanos - lastKeepaliveNanos >= KEEPALIVE_INTERVAL_NANOS) {
+      lastKeepaliveNanos = nowNanos;
+      sendAckFrame(0);
+      closeIfNotReading();
+    }
+  }
+
+  private void sendAckFrame(int entryCount) {
+    ByteBuf frame = connection.appendFrame(AckFrames.getFrameBytes(entryCount));
+    int startIndex = AckFrames.startFrame(frame);
+    for (int entryNumber = 0; entryNumber < entryCount; entryNumber++) {
+      unsentAcks.remove().writeAck(frame);
+    }
+    AckFrames.finishFrame(frame, startIndex);
   }
 
   void sendError(long stamp, int memberIndex, ChainFsException error) {

@@ -52,6 +52,7 @@ final class BlockSequence {
   private boolean advanceRequested;
   private long lastCheckedLength = -1;
   private long stallStartNanos;
+  private long maxStreamAckOffset;
 
   BlockSequence(
       WriteContext context, OpenWriterResponse file, WriteBuffer buffer, Listener listener) {
@@ -126,6 +127,17 @@ final class BlockSequence {
     boolean last =
         commit.getSeal() && demand.closing && blockOffset + commit.getLength() == demand.sendLength;
     return last ? closeFile(request) : sendCommit(request);
+  }
+
+  /**
+   * The first ack of a byte is progress even before its pipeline's commit, because resending a
+   * window over a slow link can take longer than the write timeout.
+   */
+  void recordStreamAck(long fileOffset) {
+    if (fileOffset > maxStreamAckOffset) {
+      maxStreamAckOffset = fileOffset;
+      stallStartNanos = context.loop().nanoTime();
+    }
   }
 
   /** Called about once a second. */

@@ -33,6 +33,9 @@ final class ChainMonitor {
   /** A stall of this length needs no explanation, unless all members wait for their disks. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
 
+  /** A stall also lasts at least this many final timeouts. */
+  private static final int STALL_TIMEOUT_FACTOR = 3;
+
   private final EventLoop loop;
   private final Pipeline pipeline;
 
@@ -97,14 +100,21 @@ final class ChainMonitor {
       IntToLongFunction diskNanos,
       IntToLongFunction queueNanos) {
     long overloadNanos = computeOverloadNanos(queueNanos, silentMemberIndex >= 0);
+    long stallNanos = Math.max(STALL_TIMEOUT.toNanos(), STALL_TIMEOUT_FACTOR * finalNanos);
     ChainFault fault =
-        findCause(finalNanos + overloadNanos, silentMemberIndex, copying, diskNanos, queueNanos);
+        findCause(
+            finalNanos + overloadNanos,
+            stallNanos,
+            silentMemberIndex,
+            copying,
+            diskNanos,
+            queueNanos);
     if (fault != null || earlyNanos >= finalNanos) {
       return fault;
     }
     // The leader's probe tells silence from the overload of one member.
     long timeoutNanos = earlyNanos + computeOverloadNanos(queueNanos, /* silent= */ false);
-    fault = findCause(timeoutNanos, silentMemberIndex, copying, diskNanos, queueNanos);
+    fault = findCause(timeoutNanos, stallNanos, silentMemberIndex, copying, diskNanos, queueNanos);
     return fault == null ? null : fault.toEarly(getWaitNanos());
   }
 
@@ -133,6 +143,7 @@ final class ChainMonitor {
 
   private @Nullable ChainFault findCause(
       long timeoutNanos,
+      long stallNanos,
       int silentMemberIndex,
       boolean copying,
       IntToLongFunction diskNanos,
@@ -160,7 +171,7 @@ final class ChainMonitor {
       return new ChainFault(
           ChainFault.Kind.STALLED, pipeline, memberMask, ErrorCode.TIMEOUT, "no disk progress");
     }
-    if (copying || waitNanos < STALL_TIMEOUT.toNanos()) {
+    if (copying || waitNanos < stallNanos) {
       return null;
     }
     for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
@@ -176,7 +187,7 @@ final class ChainMonitor {
             pipeline,
             memberMask,
             ErrorCode.TIMEOUT,
-            "no progress for " + STALL_TIMEOUT.toSeconds() + " s");
+            "no progress for " + Duration.ofNanos(stallNanos).toSeconds() + " s");
   }
 
   /** A silent member accounts only for the part of the wait during which it has been silent. */

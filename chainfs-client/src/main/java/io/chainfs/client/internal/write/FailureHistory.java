@@ -79,6 +79,10 @@ final class FailureHistory {
             || lastError.getCode() == ErrorCode.DISK_FAILED);
   }
 
+  boolean hasMaxBackoff() {
+    return getBackoffMillis() == MAX_BACKOFF_MILLIS;
+  }
+
   boolean hasQuotaError() {
     return lastError != null && lastError.getCode() == ErrorCode.QUOTA_EXCEEDED;
   }

@@ -187,6 +187,9 @@ final class PipelineStream implements StreamLinks.Listener {
         monitor.recordProgress();
       }
       ackedLength = length;
+      if (length > startLength) {
+        file.recordStreamAck(range.getFileOffset() + getAckedLength());
+      }
       lastAckNanos = context.loop().nanoTime();
       ackedDuringClose = file.getDemand().closing;
     }

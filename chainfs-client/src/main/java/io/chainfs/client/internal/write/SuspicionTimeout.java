@@ -9,6 +9,8 @@ import java.time.Duration;
 final class SuspicionTimeout {
   private static final long MIN_FINAL_NANOS = Duration.ofMillis(600).toNanos();
   private static final long NANOS_PER_BACKOFF_MILLI = Duration.ofMillis(4).toNanos();
+  private static final long MIN_EXTENSION_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long MAX_EXTENSION_NANOS = Duration.ofSeconds(40).toNanos();
   private static final int WAIT_FACTOR = 3;
   private static final int BURST_COUNT = 4;
   private static final long REFILL_NANOS = Duration.ofSeconds(30).toNanos();
@@ -25,11 +27,17 @@ final class SuspicionTimeout {
   /** The time at which the whole burst of early changes is available again. */
   private long refillEndNanos;
 
+  /** Added to the final timeout once every chain has stalled, until acks arrive quickly again. */
+  private long extensionNanos;
+
+  private long lastProgressNanos;
+
   SuspicionTimeout(WriteContext context, WriteDemand demand, FailureHistory failures) {
     this.context = context;
     this.demand = demand;
     this.failures = failures;
     refillEndNanos = context.loop().nanoTime();
+    lastProgressNanos = refillEndNanos;
   }
 
   long getEarlyNanos() {
@@ -41,7 +49,7 @@ final class SuspicionTimeout {
   }
 
   long getFinalNanos() {
-    return computeNanos(MIN_FINAL_NANOS);
+    return computeNanos(MIN_FINAL_NANOS) + extensionNanos;
   }
 
   void recordDeclined(ChainFault fault) {
@@ -50,6 +58,13 @@ final class SuspicionTimeout {
 
   void recordProgress() {
     declinedWaitNanos = 0;
+    if (extensionNanos > 0) {
+      long nowNanos = context.loop().nanoTime();
+      if (nowNanos - lastProgressNanos < MIN_FINAL_NANOS) {
+        extensionNanos = 0;
+      }
+      lastProgressNanos = nowNanos;
+    }
   }
 
   /**
@@ -57,6 +72,10 @@ final class SuspicionTimeout {
    */
   void recordChange(ChainFault fault, boolean committed) {
     declinedWaitNanos = committed ? 0 : fault.earlyWaitNanos();
+    if (fault.kind() == ChainFault.Kind.STALLED && failures.hasMaxBackoff()) {
+      extensionNanos =
+          Math.min(MAX_EXTENSION_NANOS, Math.max(MIN_EXTENSION_NANOS, 2 * extensionNanos));
+    }
     if (fault.isEarly()) {
       long nowNanos = context.loop().nanoTime();
       refillEndNanos = nowNanos + Math.max(0, refillEndNanos - nowNanos) + REFILL_NANOS;

@@ -1,0 +1,81 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.protocol.FrameType;
+import io.chainfs.simulation.cluster.ClusterOptions;
+import io.chainfs.testing.ExpectedFailure;
+import io.chainfs.transport.simulation.BandwidthLimit;
+import io.chainfs.transport.simulation.SimulatedFrame;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every chain that a bulk writer can get is slow. */
+class SlowWriteScenarioTest extends Scenario {
+  private static final int SEGMENT_BYTES = 16 << 10;
+
+  SlowWriteScenarioTest() {
+    super(new ClusterOptions().setStorageNodeCount(3).setSeparateDataDiskCount(1));
+  }
+
+  @Test
+  void writeFinishesWithOneSlowJournal() {
+    assertWriteFinishesWithJournalLatency(6);
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*no disk progress.*")
+  void writeFinishesWithAJournalSlowerThanTheLongestTimeout() {
+    assertWriteFinishesWithJournalLatency(12);
+  }
+
+  private void assertWriteFinishesWithJournalLatency(int latencySeconds) {
+    cluster
+        .getStorageHosts()
+        .get(0)
+        .getJournalDisk()
+        .setAddedLatency(Duration.ofSeconds(latencySeconds));
+
+    assertWriteFinishes(3 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {75_000, 40_000})
+  void writeFinishesBehindASlowUplink(long bytesPerSecond) {
+    Map<Long, BandwidthLimit> limitsByConnection = new HashMap<>();
+    network.addInterceptor(
+        frame -> {
+          if (frame.getSource().equals("bulk-writer") && frame.getType() == FrameType.PACKET) {
+            sendInSegments(
+                frame,
+                limitsByConnection.computeIfAbsent(
+                    frame.getConnectionStartNanos(), unused -> new BandwidthLimit(bytesPerSecond)));
+          }
+        });
+
+    assertWriteFinishes(16 << 20);
+  }
+
+  private void sendInSegments(SimulatedFrame frame, BandwidthLimit limit) {
+    frame.hold();
+    for (int byteCount = frame.getBytes().length; byteCount > 0; byteCount -= SEGMENT_BYTES) {
+      simulation.schedule(
+          Duration.ofNanos(
+              limit.reserveBytes(simulation.nanoTime(), Math.min(byteCount, SEGMENT_BYTES))),
+          byteCount > SEGMENT_BYTES ? frame::reportPartialArrival : frame::release);
+    }
+  }
+
+  private void assertWriteFinishes(int fileBytes) {
+    ScenarioFile bulkFile = new ScenarioFile(cluster, "bulk", 32 << 20, fileBytes);
+    var close = bulkFile.startWrite(fileBytes).thenCompose(written -> bulkFile.startClose());
+
+    simulation.runUntil(close::isDone, Duration.ofMinutes(20));
+
+    assertThat(simulation.await(close)).isEqualTo(fileBytes);
+  }
+}
