@@ -23,6 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Extends a replica with verified ranges from other nodes. Ranges alternate between the two
@@ -59,6 +60,11 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
   private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
 
   private static final int RETRY_TIMEOUT_FACTOR = 5;
+  private static final int REFUSAL_RETRY_MILLIS = 100;
+
+  /** Extends the retries of refused reads once a failure would discard received ranges. */
+  private static final int PARTIAL_COPY_TIMEOUT_FACTOR = 4;
+
   private static final Duration SATURATION_POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration SATURATION_TIMEOUT = Duration.ofSeconds(10);
 
@@ -75,6 +81,14 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
 
   /** By offset; completes when all reads of that range have ended. */
   private final Map<Long, CompletableFuture<?>> pendingReads = new HashMap<>();
+
+  /** By offset; the sources that answered {@code OVERLOADED} in the range's last round. */
+  private final Map<Long, List<ReplicaLocation>> refusingSources = new HashMap<>();
+
+  /** The first retry of a refused range since a range was received, or null. */
+  private @Nullable Long refusalStartNanos;
+
+  private boolean rangeReceived;
 
   private final SortedMap<Long, ByteBuf> receivedRanges = new TreeMap<>();
   private final CompletableFuture<Void> result = new CompletableFuture<>();
@@ -239,6 +253,9 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
       return;
     }
     if (attempt == ROUND_COUNT * order.size()) {
+      if (retryRefusedRange(offset, length, lastError)) {
+        return;
+      }
       cancel(
           new ChainFsException(
               ErrorCode.BLOCK_UNAVAILABLE,
@@ -284,6 +301,9 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
                     || cause.getCode() == ErrorCode.DISK_FAILED) {
                   damagedRangeOffsets.add(offset);
                 }
+                if (cause.getCode() == ErrorCode.OVERLOADED && attempt >= order.size()) {
+                  refusingSources.computeIfAbsent(offset, unused -> new ArrayList<>()).add(source);
+                }
                 failure.complete(cause.getMessage());
               }
             }));
@@ -291,6 +311,33 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
       Duration delay = policy.urgent() ? HEDGE_DELAY : policy.readTimeout();
       scheduleHedge(delay, offset, source, order.get(attempt + 1), failure);
     }
+  }
+
+  /**
+   * A slow disk refuses the reads that exceed its threads. Returns false if no source has refused
+   * the range, or if the copy has received nothing for too long.
+   */
+  private boolean retryRefusedRange(long offset, int length, String lastError) {
+    List<ReplicaLocation> order = refusingSources.get(offset);
+    if (order == null) {
+      return false;
+    }
+    if (refusalStartNanos == null) {
+      refusalStartNanos = loop.nanoTime();
+    }
+    int timeoutFactor = RETRY_TIMEOUT_FACTOR * (rangeReceived ? PARTIAL_COPY_TIMEOUT_FACTOR : 1);
+    if (loop.nanoTime() - refusalStartNanos >= timeoutFactor * policy.readTimeout().toNanos()) {
+      return false;
+    }
+    // Every copy retries at the same rate, so that one with few missing ranges is not starved.
+    int maxDelayMillis = REFUSAL_RETRY_MILLIS * refusingSources.size();
+    loop.schedule(
+        Duration.ofMillis(loop.getRandom().nextInt(maxDelayMillis / 2, maxDelayMillis)),
+        () -> {
+          refusingSources.remove(offset);
+          readRange(offset, length, order, (ROUND_COUNT - 1) * order.size(), lastError);
+        });
+    return true;
   }
 
   private void addPendingRead(long offset, CompletableFuture<?> read) {
@@ -363,6 +410,8 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
       return;
     }
     receivedRanges.put(offset, receivedRange);
+    rangeReceived = true;
+    refusalStartNanos = null;
     ByteBuf range;
     while ((range = receivedRanges.remove(task.replica().getLength())) != null) {
       try {

@@ -86,6 +86,29 @@ class ReplicaCopierTest {
   }
 
   @Test
+  void copyFailsIfItsSourceRefusesEveryRead() throws IOException {
+    server.registerWithAttachment(
+        StorageMethods.READ_REPLICA,
+        request -> 0,
+        (peer, request) -> {
+          throw new ChainFsException(ErrorCode.OVERLOADED, "the disk does not complete reads");
+        });
+
+    ReplicaCopy copy =
+        copier.copyForRepair(
+            new ReplicaCopy.Task(
+                store.createReplica(1, 1, 1),
+                List.of(ReplicaLocation.newBuilder().setAddress(SOURCE_ADDRESS).build()),
+                1,
+                16 << 10));
+
+    simulation.runFor(Duration.ofSeconds(14));
+    assertThat(copy.getResult()).isNotDone();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(copy.getResult()).isCompletedExceptionally();
+  }
+
+  @Test
   void stalledWritersCopyOvertakesQueuedRepairs() throws IOException {
     Set<Long> requestedBlockIds = new TreeSet<>();
     server.registerWithAttachment(
