@@ -18,6 +18,7 @@ import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ final class BlockRecoveryPlan {
   private final long recoveryStamp;
   private final List<BlockFence.FencedReplica> answers;
   private final long length;
+  private final long minSafeLength;
   private final long sourceStamp;
   private final List<ReplicaLocation> sources;
   private final List<Node> members;
@@ -51,6 +53,7 @@ final class BlockRecoveryPlan {
     runtime = context.runtime();
     this.fence = fence;
     this.length = length;
+    minSafeLength = Collections.min(fence.listSafeLengths());
     block = fence.getBlock();
     answers = fence.listAnswers();
     sourceStamp = fence.usesDamagedMembers() ? block.getStamp() : 0;
@@ -84,6 +87,7 @@ final class BlockRecoveryPlan {
   /**
    * Plans the recovery of a block whose fence is decided, at the longest answer.
    *
+   * @param shortest selects the shortest safe length, which has the most sources
    * @param reachability if not null, selects the longest length that three nodes can obtain
    * @throws ChainFsException if fewer than three nodes can hold the block
    */
@@ -92,9 +96,11 @@ final class BlockRecoveryPlan {
       BlockFence fence,
       long recoveryStamp,
       List<Node> suspects,
+      boolean shortest,
       PeerProber.@Nullable Reachability reachability)
       throws ChainFsException {
-    List<Long> lengths = fence.listSafeLengths();
+    List<Long> safeLengths = fence.listSafeLengths();
+    List<Long> lengths = shortest ? List.of(Collections.min(safeLengths)) : safeLengths;
     for (long length : reachability == null ? List.<Long>of() : lengths) {
       try {
         return new BlockRecoveryPlan(context, fence, recoveryStamp, suspects, length, reachability);
@@ -118,6 +124,12 @@ final class BlockRecoveryPlan {
   /** Returns the targets whose copies are running. */
   List<Node> listCopyingNodes() {
     return List.copyOf(copyingNodes);
+  }
+
+  /** Returns whether {@code node} holds every flushed byte, and so copies only unflushed ones. */
+  boolean holdsSafeLength(Node node) {
+    BlockFence.FencedReplica answer = findAnswer(node);
+    return answer != null && answer.length() >= minSafeLength;
   }
 
   long getLength() {

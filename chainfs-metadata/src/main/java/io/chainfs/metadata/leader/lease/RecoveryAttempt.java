@@ -185,7 +185,8 @@ final class RecoveryAttempt {
       return;
     }
     abandonedCopyCount++;
-    targets.forEach(this::addSuspect);
+    plans.forEach(
+        plan -> plan.listCopyingNodes().forEach(target -> recordCopyFailure(plan, target)));
     result.completeExceptionally(
         new ChainFsException(
             ErrorCode.TIMEOUT, "the copies to targets=%s are too slow".formatted(targets)));
@@ -239,7 +240,12 @@ final class RecoveryAttempt {
     }
     try {
       return BlockRecoveryPlan.create(
-          context, fence, file.getRecoveryStamp(), List.copyOf(suspects), reachability);
+          context,
+          fence,
+          file.getRecoveryStamp(),
+          List.copyOf(suspects),
+          /* shortest= */ abandonedCopyCount > 0,
+          reachability);
     } catch (ChainFsException e) {
       pendingReason = e.toResponse()::getMessage;
       return null;
@@ -255,11 +261,21 @@ final class RecoveryAttempt {
     for (BlockRecoveryPlan plan : plans) {
       command =
           command.thenCombine(
-              plan.replicateBlock(this::addSuspect), (builder, block) -> builder.addBlocks(block));
+              plan.replicateBlock(target -> recordCopyFailure(plan, target)),
+              (builder, block) -> builder.addBlocks(block));
     }
     return command.thenCompose(
         finish ->
             runtime.propose(Command.newBuilder().setFinishRecovery(finish), RequestClass.RECOVERY));
+  }
+
+  /** A copy of unflushed bytes may have failed by its source, and the next attempt omits it. */
+  private void recordCopyFailure(BlockRecoveryPlan plan, Node target) {
+    if (plan.holdsSafeLength(target)) {
+      abandonedCopyCount = Math.max(1, abandonedCopyCount);
+    } else {
+      addSuspect(target);
+    }
   }
 
   private void addSuspect(Node node) {
