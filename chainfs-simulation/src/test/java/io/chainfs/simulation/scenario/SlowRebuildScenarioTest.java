@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,8 @@ class SlowRebuildScenarioTest extends Scenario {
   private static final int PREFIX_BYTES = 20 << 20;
 
   private final ScenarioFile log;
+  private final List<StorageHost> chain;
+  private final StorageHost lostMember;
 
   SlowRebuildScenarioTest() {
     super(new ClusterOptions().setSeparateDataDiskCount(1));
@@ -29,7 +32,9 @@ class SlowRebuildScenarioTest extends Scenario {
     for (int length = 0; length < PREFIX_BYTES; length += FLUSH_BYTES) {
       log.writeAndFlush(FLUSH_BYTES);
     }
-    log.locateChain().get(1).crash();
+    chain = log.locateChain();
+    lostMember = chain.get(1);
+    lostMember.crash();
   }
 
   @Test
@@ -113,6 +118,55 @@ class SlowRebuildScenarioTest extends Scenario {
     assertThat(log.locateChain())
         .map(StorageHost::getName)
         .doesNotContainAnyElementsOf(limitsByTarget.keySet());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnedMemberReplacesTheOnlyTarget(boolean leaseRecovery) {
+    var call = startCopyToOnlySpare(leaseRecovery, /* bytesPerSecond= */ 250_000);
+    // Longer than all three copy timeouts.
+    simulation.runFor(Duration.ofSeconds(45));
+    assertThat(call).isNotDone();
+
+    lostMember.start();
+    simulation.runUntil(call::isDone, Duration.ofSeconds(5));
+
+    assertThat(call).isCompleted();
+    assertThat(log.locateChain()).contains(lostMember);
+    log.verifyContent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyToTheOnlyTargetFinishes(boolean leaseRecovery) {
+    var call = startCopyToOnlySpare(leaseRecovery, /* bytesPerSecond= */ 800_000);
+
+    simulation.runUntil(call::isDone, Duration.ofSeconds(90));
+
+    assertThat(call).isCompleted();
+    log.verifyContent();
+  }
+
+  private CompletableFuture<?> startCopyToOnlySpare(boolean leaseRecovery, long bytesPerSecond) {
+    cluster.getStorageHosts().stream()
+        .filter(host -> !chain.contains(host))
+        .skip(1)
+        .forEach(StorageHost::crash);
+    BandwidthLimit link = new BandwidthLimit(bytesPerSecond);
+    network.addInterceptor(
+        frame -> {
+          if (frame.isSuccessfulResponse(StorageMethods.READ_REPLICA)
+              && frame.getDestination().startsWith("storage")
+              && !frame.getDestination().equals(lostMember.getName())) {
+            frame.delay(
+                Duration.ofNanos(
+                    link.reserveBytes(simulation.nanoTime(), frame.getBytes().length)));
+          }
+        });
+    if (leaseRecovery) {
+      log.getClient().crash();
+    }
+    return leaseRecovery ? log.startLeaseRecovery() : log.startFlush(50);
   }
 
   private void delayCopyReads(Predicate<String> targetFilter) {

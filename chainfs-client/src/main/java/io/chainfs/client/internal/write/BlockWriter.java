@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.CopyTimeouts;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
@@ -92,15 +93,7 @@ final class BlockWriter {
     demand = file.getDemand();
     failures = new FailureHistory(context.loop());
     timeout = new SuspicionTimeout(context, demand, failures);
-    next =
-        new NextPipeline(
-            context,
-            file,
-            failures,
-            timeout,
-            request ->
-                request.setBlockIndex(range.getBlockIndex()).setAckedLength(getAckedBlockBytes()),
-            initialPipeline);
+    next = new NextPipeline(context, file, failures, timeout, this::describeBlock, initialPipeline);
     replacement = new ChainReplacement(context, next, timeout, this::createStream);
   }
 
@@ -224,12 +217,26 @@ final class BlockWriter {
         && abandonedCopyCount < CopyTimeouts.MAX_ABANDONED_COPIES
         && (fault == null || fault.isPlanned())) {
       ChainFault slowCopy = getStream().findSlowCopy(abandonedCopyCount);
-      return slowCopy == null || isRepeatedCopy(slowCopy) ? fault : slowCopy;
+      return slowCopy == null ? fault : slowCopy;
     }
     return fault;
   }
 
-  /** Suspects are chosen again only for lack of other targets, so they keep their copy. */
+  /** Suspects were chosen for lack of other targets, so they keep their copy until there is one. */
+  private void describeBlock(
+      AllocatePipelineRequest.Builder request, @Nullable ChainFault suspicion) {
+    request.setBlockIndex(range.getBlockIndex()).setAckedLength(getAckedBlockBytes());
+    if (suspicion != null
+        && suspicion.kind() == ChainFault.Kind.SLOW_COPY
+        && isRepeatedCopy(suspicion)) {
+      request.addAllTriedStorageIds(stalledStorageIds);
+      suspicion
+          .pipeline()
+          .getMembersList()
+          .forEach(member -> request.addTriedStorageIds(member.getStorageId()));
+    }
+  }
+
   private boolean isRepeatedCopy(ChainFault slowCopy) {
     return abandonedCopyCount > 0
         && slowCopy.listMembers().stream()

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,7 @@ final class NextPipeline {
   private final BlockSequence file;
   private final FailureHistory failures;
   private final SuspicionTimeout timeout;
-  private final Consumer<AllocatePipelineRequest.Builder> blockDescriber;
+  private final BiConsumer<AllocatePipelineRequest.Builder, @Nullable ChainFault> blockDescriber;
 
   private State state;
   private Pipeline pipeline;
@@ -59,7 +58,7 @@ final class NextPipeline {
       BlockSequence file,
       FailureHistory failures,
       SuspicionTimeout timeout,
-      Consumer<AllocatePipelineRequest.Builder> blockDescriber,
+      BiConsumer<AllocatePipelineRequest.Builder, @Nullable ChainFault> blockDescriber,
       @Nullable Pipeline initialPipeline) {
     this.context = context;
     this.file = file;
@@ -171,7 +170,7 @@ final class NextPipeline {
     if (suspicion != null && suspicion.isEarly()) {
       request.setEarly(suspicion.describeEarly());
     }
-    blockDescriber.accept(request);
+    blockDescriber.accept(request, suspicion);
     context.suspects().fillRequest(request, suspicion);
     runStep(
         State.ALLOCATING,

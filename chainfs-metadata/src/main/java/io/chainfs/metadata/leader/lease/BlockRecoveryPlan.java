@@ -132,6 +132,17 @@ final class BlockRecoveryPlan {
     return answer != null && answer.length() >= minSafeLength;
   }
 
+  /** Returns whether another node could now replace a target whose copy is running. */
+  boolean hasAlternativeTarget(List<Node> suspects) {
+    return !copyingNodes.isEmpty()
+        && context
+            .planner()
+            .hasUnsuspectedNode(
+                new ChainPlanner.Constraints(
+                    fence.listUnansweredNodes(), members, suspects, this::hasSpace),
+                members.stream().filter(node -> !copyingNodes.contains(node)).toList());
+  }
+
   long getLength() {
     return length;
   }

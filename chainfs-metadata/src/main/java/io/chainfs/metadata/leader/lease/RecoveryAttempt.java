@@ -180,8 +180,11 @@ final class RecoveryAttempt {
     if (targets.isEmpty() || result.isDone() || !isCurrent()) {
       return;
     }
-    // Suspects are chosen again only for lack of other targets, so they keep their copy.
-    if (abandonedCopyCount > 0 && suspects.containsAll(targets)) {
+    // Suspects were chosen for lack of other targets, so they keep their copy until there is one.
+    if (abandonedCopyCount > 0
+        && suspects.containsAll(targets)
+        && plans.stream().noneMatch(plan -> plan.hasAlternativeTarget(List.copyOf(suspects)))) {
+      runtime.schedule(MAX_POLL_INTERVAL, () -> abandonSlowCopies(plans));
       return;
     }
     abandonedCopyCount++;

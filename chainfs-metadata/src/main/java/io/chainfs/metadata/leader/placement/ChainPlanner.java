@@ -150,6 +150,11 @@ public final class ChainPlanner {
         runtime.countEvent(LeaderEvent.SUSPICION_DECLINED);
         return List.of();
       }
+      if (chain.stream()
+          .map(Node::getStorageId)
+          .allMatch(request.getTriedStorageIdsList()::contains)) {
+        return List.of();
+      }
       // Most first blocks stay nearly empty, so recordSeal charges those.
       if (block == null && request.getBlockIndex() > 0) {
         chain.forEach(node -> node.recordBytes(blockSize));
@@ -220,6 +225,16 @@ public final class ChainPlanner {
     }
     return recordPlacements(
         chooseFallbackChain(constraints, /* forWriter= */ false), constraints.holders());
+  }
+
+  /** Returns whether a node that is not a suspect could join {@code members}. */
+  public boolean hasUnsuspectedNode(Constraints constraints, List<Node> members) {
+    return registry.getNodes().stream()
+        .anyMatch(
+            node ->
+                constraints.isUnsuspected(node)
+                    && !registry.isVacated(node)
+                    && !NodeSelector.sharesHost(members, node));
   }
 
   /** A writer can only guess which end of a silent link has failed. In a partition, neither has. */

@@ -352,7 +352,12 @@ public final class NamespaceHandlers {
     AllocatePipelineCommand.Builder allocate =
         AllocatePipelineCommand.newBuilder()
             .setRequest(
-                request.toBuilder().clearCall().clearCause().clearSpareStorageIds().clearEarly());
+                request.toBuilder()
+                    .clearCall()
+                    .clearCause()
+                    .clearSpareStorageIds()
+                    .clearEarly()
+                    .clearTriedStorageIds());
     try {
       OpenFile file = state.requireLease(command.getCaller(), request.getHandle());
       BlockRecord block = state.findOpenBlock(file, request.getBlockIndex());
@@ -374,7 +379,8 @@ public final class NamespaceHandlers {
       }
       allocate.setPlacementError(e.toResponse());
     }
-    if (request.hasEarly() && allocate.getStorageIdsCount() == 0) {
+    if ((request.hasEarly() || request.getTriedStorageIdsCount() > 0)
+        && allocate.getStorageIdsCount() == 0) {
       return declineSuspicion();
     }
     return context
