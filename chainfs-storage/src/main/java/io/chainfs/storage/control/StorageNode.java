@@ -183,10 +183,10 @@ public final class StorageNode {
   }
 
   private void addAcceptor(Shard shard, List<Shard> shardList, AccessControl access) {
-    var server =
-        new RpcServer(
-            shard.getNetwork().getEventLoop(),
-            settings.get(NodeSettings.READ_BUFFER_SIZE) / shardList.size());
+    long readBufferBytes = settings.get(NodeSettings.READ_BUFFER_SIZE) / shardList.size();
+    // Paused clients can hold the rest, and a writer may be waiting for the copy.
+    long copyReserveBytes = readBufferBytes / 8;
+    var server = new RpcServer(shard.getNetwork().getEventLoop(), readBufferBytes, copyReserveBytes);
     server.setClusterUuid(() -> access.getCluster().uuid());
     new RequestRouter(shard, shardList, access).registerHandlers(server);
     rpcServers.add(server);

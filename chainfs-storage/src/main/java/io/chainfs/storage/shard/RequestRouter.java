@@ -43,6 +43,7 @@ public final class RequestRouter {
     server.registerWithAttachment(
         StorageMethods.READ_REPLICA,
         ReadReplicaRequest::getLength,
+        ReadReplicaRequest::getCopy,
         (peer, request) ->
             callShard(request.getBlockId(), shard -> shard.getReads().readReplica(peer, request)));
     server.registerWithAttachment(

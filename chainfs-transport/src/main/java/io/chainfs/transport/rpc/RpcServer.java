@@ -3,6 +3,7 @@ package io.chainfs.transport.rpc;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Role;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.Connection;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -39,7 +41,7 @@ public final class RpcServer {
   }
 
   /** A received request. {@code attachmentBytes} is positive if the reply has an attachment. */
-  record Call(long id, int attachmentBytes, Invocation invocation) {
+  record Call(long id, int attachmentBytes, boolean mayUseReserve, Invocation invocation) {
     boolean hasAttachment() {
       return attachmentBytes > 0;
     }
@@ -49,6 +51,7 @@ public final class RpcServer {
       RpcMethod<Q, R> method,
       Handler<Q, RpcReply<R>> handler,
       ToIntFunction<Q> attachmentSizer,
+      Predicate<Q> reserveFilter,
       @Nullable CallObserver observer) {
     Call bindRequest(PeerIdentity peer, RpcFrame frame) throws ChainFsException {
 
@@ -58,6 +61,7 @@ public final class RpcServer {
         return new Call(
             frame.callId(),
             attachmentSizer.applyAsInt(request),
+            peer.role() == Role.NODE && reserveFilter.test(request),
             () -> invokeHandler(peer, request));
       } catch (InvalidProtocolBufferException e) {
         throw new ChainFsException(
@@ -99,6 +103,7 @@ public final class RpcServer {
 
   private final EventLoop eventLoop;
   private final AttachmentBudget attachmentBudget;
+  private final AttachmentBudget reserveBudget;
   private final UnaryOperator<Invocation> dispatcher;
   private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
   private @Nullable CallObserver observer;
@@ -110,8 +115,14 @@ public final class RpcServer {
 
   /** Calls wait while unsent attachments of all connections occupy {@code maxAttachmentBytes}. */
   public RpcServer(EventLoop eventLoop, long maxAttachmentBytes) {
+    this(eventLoop, maxAttachmentBytes, /* reserveBytes= */ 0);
+  }
+
+  /** Keeps {@code reserveBytes} of {@code maxAttachmentBytes} for selected calls of other nodes. */
+  public RpcServer(EventLoop eventLoop, long maxAttachmentBytes, long reserveBytes) {
     this.eventLoop = eventLoop;
-    attachmentBudget = new AttachmentBudget(maxAttachmentBytes);
+    attachmentBudget = new AttachmentBudget(maxAttachmentBytes - reserveBytes);
+    reserveBudget = new AttachmentBudget(reserveBytes);
     dispatcher = UnaryOperator.identity();
   }
 
@@ -122,6 +133,7 @@ public final class RpcServer {
   public RpcServer(EventLoop connectionLoop, EventLoop handlerLoop) {
     eventLoop = connectionLoop;
     attachmentBudget = new AttachmentBudget(Long.MAX_VALUE);
+    reserveBudget = new AttachmentBudget(0);
     Executor requests = new TaskBatcher(connectionLoop, handlerLoop);
     Executor replies = new TaskBatcher(handlerLoop, connectionLoop);
     dispatcher = invocation -> () -> invokeOnHandlerLoop(invocation, requests, replies);
@@ -134,7 +146,7 @@ public final class RpcServer {
             handler
                 .handle(peer, request)
                 .thenApply(response -> new RpcReply<>(response, Unpooled.EMPTY_BUFFER));
-    addRegistration(new Registration<>(method, adapter, request -> 0, observer));
+    addRegistration(new Registration<>(method, adapter, request -> 0, request -> false, observer));
   }
 
   /**
@@ -144,11 +156,21 @@ public final class RpcServer {
    */
   public <Q extends MessageLite, R extends MessageLite> void registerWithAttachment(
       RpcMethod<Q, R> method, ToIntFunction<Q> attachmentSizer, Handler<Q, RpcReply<R>> handler) {
+    registerWithAttachment(method, attachmentSizer, request -> false, handler);
+  }
+
+  /** A node's request that {@code reserveFilter} accepts may use the reserve instead of waiting. */
+  public <Q extends MessageLite, R extends MessageLite> void registerWithAttachment(
+      RpcMethod<Q, R> method,
+      ToIntFunction<Q> attachmentSizer,
+      Predicate<Q> reserveFilter,
+      Handler<Q, RpcReply<R>> handler) {
     addRegistration(
         new Registration<>(
             method,
             handler,
             request -> Math.max(1, attachmentSizer.applyAsInt(request)),
+            reserveFilter,
             observer));
   }
 
@@ -164,7 +186,7 @@ public final class RpcServer {
 
   /** Returns the handler of the REQUEST frames of an accepted connection. */
   public ConnectionHandler accept(Connection connection) {
-    return new ServerConnection(this, eventLoop, connection, attachmentBudget);
+    return new ServerConnection(this, eventLoop, connection, attachmentBudget, reserveBudget);
   }
 
   CompletableFuture<? extends RpcReply<? extends MessageLite>> startCall(Call call)

@@ -39,6 +39,7 @@ final class ServerConnection implements ConnectionHandler {
   private final EventLoop eventLoop;
   private final Connection connection;
   private final AttachmentBudget attachmentBudget;
+  private final AttachmentBudget reserveBudget;
   private final Queue<Call> waitingCalls = new ArrayDeque<>(0);
   private int runningCallCount;
   private int runningAttachmentCallCount;
@@ -56,11 +57,13 @@ final class ServerConnection implements ConnectionHandler {
       RpcServer server,
       EventLoop eventLoop,
       Connection connection,
-      AttachmentBudget attachmentBudget) {
+      AttachmentBudget attachmentBudget,
+      AttachmentBudget reserveBudget) {
     this.server = server;
     this.eventLoop = eventLoop;
     this.connection = connection;
     this.attachmentBudget = attachmentBudget;
+    this.reserveBudget = reserveBudget;
   }
 
   @Override
@@ -90,6 +93,7 @@ final class ServerConnection implements ConnectionHandler {
   public void onClosed(ChainFsException cause) {
     waitingCalls.clear();
     attachmentBudget.removeHolder(this);
+    reserveBudget.removeHolder(this);
   }
 
   /** Returns the memory of the running calls' attachments and of the unsent responses. */
@@ -138,8 +142,7 @@ final class ServerConnection implements ConnectionHandler {
     startingCalls = true;
     while (!waitingCalls.isEmpty() && runningAttachmentCallCount < MAX_RUNNING_ATTACHMENT_CALLS) {
       Call call = waitingCalls.element();
-      if (isCongested()
-          || (call.hasAttachment() && !attachmentBudget.tryAcquire(this, call.attachmentBytes()))) {
+      if (isCongested() || (call.hasAttachment() && !tryAcquireMemory(call))) {
         schedulePoll();
         break;
       }
@@ -147,6 +150,11 @@ final class ServerConnection implements ConnectionHandler {
       startCall(waitingCalls.remove());
     }
     startingCalls = false;
+  }
+
+  private boolean tryAcquireMemory(Call call) {
+    return attachmentBudget.tryAcquire(this, call.attachmentBytes())
+        || (call.mayUseReserve() && reserveBudget.tryAcquire(this, call.attachmentBytes()));
   }
 
   private void schedulePoll() {
