@@ -1,22 +1,20 @@
 package io.chainfs.simulation.scenario;
 
-import io.chainfs.protocol.message.ReadReplicaResponse;
-import io.chainfs.transport.rpc.RpcReply;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import io.chainfs.transport.rpc.RpcClient;
-import io.chainfs.transport.TrafficClass;
-import io.chainfs.protocol.Shards;
-import io.chainfs.protocol.message.ReplicaLocation;
-import io.chainfs.protocol.message.ReadReplicaRequest;
-import io.chainfs.protocol.message.LocatedBlock;
-import io.chainfs.protocol.StorageMethods;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.protocol.Shards;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.ReadReplicaRequest;
+import io.chainfs.protocol.message.ReadReplicaResponse;
+import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.simulation.cluster.ClusterOptions;
-import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.transport.TrafficClass;
+import io.chainfs.transport.rpc.RpcClient;
+import io.chainfs.transport.rpc.RpcReply;
 import java.time.Duration;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The unsent responses to stalled clients fill the read buffer of every member. */
@@ -34,11 +32,24 @@ class PausedReaderScenarioTest extends Scenario {
     for (int length = 0; length < PREFIX_BYTES; length += FLUSH_BYTES) {
       log.writeAndFlush(FLUSH_BYTES);
     }
-    LocatedBlock block = simulation.await(cluster.getDefaultClient().locateBlocks(log.getPath())).get(0);
-    ReadReplicaRequest.Builder request = ReadReplicaRequest.newBuilder().setBlockId(block.getBlockId()).setStamp(block.getStamp()).setToken(block.getToken()).setLength(PREFIX_BYTES);
+    LocatedBlock block =
+        simulation.await(cluster.getDefaultClient().locateBlocks(log.getPath())).get(0);
+    ReadReplicaRequest.Builder request =
+        ReadReplicaRequest.newBuilder()
+            .setBlockId(block.getBlockId())
+            .setStamp(block.getStamp())
+            .setToken(block.getToken())
+            .setLength(PREFIX_BYTES);
     RpcClient reader = new RpcClient(cluster.startClient("reader").getProcess());
     for (ReplicaLocation member : block.getReplicasList()) {
-      Supplier<CompletableFuture<RpcReply<ReadReplicaResponse>>> read = () -> reader.callWithAttachment(Shards.getShardAddress(member, block.getBlockId()), TrafficClass.BULK, StorageMethods.READ_REPLICA, request.setReplicaId(member.getReplicaId()).build(), Duration.ofMinutes(1));
+      Supplier<CompletableFuture<RpcReply<ReadReplicaResponse>>> read =
+          () ->
+              reader.callWithAttachment(
+                  Shards.getShardAddress(member, block.getBlockId()),
+                  TrafficClass.BULK,
+                  StorageMethods.READ_REPLICA,
+                  request.setReplicaId(member.getReplicaId()).build(),
+                  Duration.ofMinutes(1));
       simulation.await(read.get()).attachment().release();
       network.block(cluster.getStorageHost(member).getName(), "reader");
       assertThat(read.get()).isNotDone();

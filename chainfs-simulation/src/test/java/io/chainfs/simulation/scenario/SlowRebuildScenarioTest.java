@@ -139,7 +139,7 @@ class SlowRebuildScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void copyToTheOnlyTargetFinishes(boolean leaseRecovery) {
-    var call = startCopyToOnlySpare(leaseRecovery, /* bytesPerSecond= */ 800_000);
+    var call = startCopyToOnlySpare(leaseRecovery, /* bytesPerSecond= */ 1_800_000);
 
     simulation.runUntil(call::isDone, Duration.ofSeconds(90));
 

@@ -186,7 +186,8 @@ public final class StorageNode {
     long readBufferBytes = settings.get(NodeSettings.READ_BUFFER_SIZE) / shardList.size();
     // Paused clients can hold the rest, and a writer may be waiting for the copy.
     long copyReserveBytes = readBufferBytes / 8;
-    var server = new RpcServer(shard.getNetwork().getEventLoop(), readBufferBytes, copyReserveBytes);
+    var server =
+        new RpcServer(shard.getNetwork().getEventLoop(), readBufferBytes, copyReserveBytes);
     server.setClusterUuid(() -> access.getCluster().uuid());
     new RequestRouter(shard, shardList, access).registerHandlers(server);
     rpcServers.add(server);

@@ -44,6 +44,7 @@ final class RecoveryAttempt {
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private Supplier<String> pendingReason = () -> "fencing the replicas";
   private boolean planned;
+  private boolean copiesAbandoned;
   private int abandonedCopyCount;
   private final PeerProber.@Nullable Reachability reachability;
   private PeerProber.@Nullable Reachability partition;
@@ -188,6 +189,7 @@ final class RecoveryAttempt {
       return;
     }
     abandonedCopyCount++;
+    copiesAbandoned = true;
     plans.forEach(
         plan -> plan.listCopyingNodes().forEach(target -> recordCopyFailure(plan, target)));
     result.completeExceptionally(
@@ -272,11 +274,9 @@ final class RecoveryAttempt {
             runtime.propose(Command.newBuilder().setFinishRecovery(finish), RequestClass.RECOVERY));
   }
 
-  /** A copy of unflushed bytes may have failed by its source, and the next attempt omits it. */
+  /** An abandoned copy of unflushed bytes may have a slow source, and the next attempt omits it. */
   private void recordCopyFailure(BlockRecoveryPlan plan, Node target) {
-    if (plan.holdsSafeLength(target)) {
-      abandonedCopyCount = Math.max(1, abandonedCopyCount);
-    } else {
+    if (!copiesAbandoned || !plan.holdsSafeLength(target)) {
       addSuspect(target);
     }
   }
