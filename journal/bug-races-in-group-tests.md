@@ -28,5 +28,8 @@ only those, as two others inject only power losses, and expects the same violati
 
 `MonitoringIT` once rendered a report from between a kill and the rebuild, which did not name the log yet. It now also waits for that name.
 
+At a load average of 200, `ExplainIT` once attributed nothing to the frozen node. The likely cause, from reading, is that the benchmark loses a stall if its polls of
+500 ms fail until the run ends. It now polls once more with a timeout of 5 s. The test is unchanged.
+
 `LocalNode.pause` returned when `kill` had exited, although a loaded process can run on until one of its threads handles the signal. It now waits
 for the stopped state. That came from a review of the code; no failure was traced to it. No server or client code changed.

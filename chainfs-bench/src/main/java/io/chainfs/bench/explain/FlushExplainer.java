@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class FlushExplainer {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration FINAL_CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private record LocatedFile(SlowFlushes flushes, List<BlockLocation> blocks) {}
 
@@ -39,8 +40,8 @@ public final class FlushExplainer {
         stallsByAddress.put(node.getAddress(), new NodeStalls());
       }
       // The clocks are compared best before the load starts, and on connections that exist.
-      pollNodes();
-      pollNodes();
+      pollNodes(CALL_TIMEOUT);
+      pollNodes(CALL_TIMEOUT);
     }
   }
 
@@ -48,7 +49,7 @@ public final class FlushExplainer {
   public void collectStalls(Window window) throws InterruptedException {
     while (!window.hasEnded()) {
       Tasks.sleepUntil(System.nanoTime() + POLL_INTERVAL.toNanos());
-      pollNodes();
+      pollNodes(CALL_TIMEOUT);
     }
   }
 
@@ -62,26 +63,29 @@ public final class FlushExplainer {
 
   /** Must be called after {@link #collectStalls} has returned. */
   public Explanation explainFlushes(PauseMeter pauses, List<RecoveryEvent> recoveries) {
+    // A node may have missed all polls since its last stall.
+    pollNodes(FINAL_CALL_TIMEOUT);
     Attribution attribution = new Attribution(pauses.getPauses(), recoveries, stallsByAddress);
     files.forEach(file -> attribution.addFile(file.flushes(), file.blocks()));
     attribution.getExplanation().failedQueryCount = failedQueryCount;
     return attribution.getExplanation();
   }
 
-  private void pollNodes() {
+  private void pollNodes(Duration timeout) {
     if (client != null) {
-      stallsByAddress.forEach((address, stalls) -> pollNode(client, address, stalls));
+      stallsByAddress.forEach((address, stalls) -> pollNode(client, address, stalls, timeout));
     }
   }
 
-  private void pollNode(ChainFsClient client, String address, NodeStalls stalls) {
+  private void pollNode(ChainFsClient client, String address, NodeStalls stalls, Duration timeout) {
     long startNanos = System.nanoTime();
-    long ageNanos = startNanos - lastPollNanosByAddress.getOrDefault(address, startNanos);
+    long ageNanos =
+        startNanos - lastPollNanosByAddress.computeIfAbsent(address, absent -> startNanos);
     ListStallsRequest request =
-        ListStallsRequest.newBuilder().setMaxAgeNanos(ageNanos + CALL_TIMEOUT.toNanos()).build();
+        ListStallsRequest.newBuilder().setMaxAgeNanos(ageNanos + timeout.toNanos()).build();
     try {
       ListStallsResponse response =
-          client.getAdmin().callServer(address, StorageMethods.LIST_STALLS, request, CALL_TIMEOUT);
+          client.getAdmin().callServer(address, StorageMethods.LIST_STALLS, request, timeout);
       stalls.addResponse(response, startNanos, System.nanoTime());
       lastPollNanosByAddress.put(address, startNanos);
     } catch (IOException e) {
