@@ -3,12 +3,15 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.testing.ExpectedFailure;
+import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +77,38 @@ class MountPointScenarioTest extends Scenario {
     assertRefused(host, "Mount its disks");
     host.getDisks().forEach(SimulatedDisk::declareReplaced);
     assertAccepted(host);
+    assertAccepted(host);
+  }
+
+  @Test
+  void lateRegistrationOfAReplacedNodeDoesNotStopItsSuccessor() {
+    long replacedStorageId = host.getStore().getStorageId();
+    List<SimulatedFrame> registrations = new ArrayList<>();
+    Runnable removeInterceptor =
+        network.addInterceptor(
+            frame -> {
+              if (frame.isRequest(MembershipMethods.REGISTER_NODE)) {
+                frame.hold();
+                registrations.add(frame);
+              }
+            });
+    host.crash();
+    host.start();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(registrations).isNotEmpty();
+    removeInterceptor.run();
+    host.wipe();
+    assertAccepted(host);
+    assertAccepted(host);
+    // While the record exists, the leader only answers with its boot ID.
+    simulation.runUntil(
+        () -> cluster.getMetadataHosts().get(0).readState().getNode(replacedStorageId) == null);
+
+    registrations.forEach(SimulatedFrame::release);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(host.getExitCause()).as("the successor's exit").isEmpty();
+    assertThat(host.isReady()).isTrue();
     assertAccepted(host);
   }
 

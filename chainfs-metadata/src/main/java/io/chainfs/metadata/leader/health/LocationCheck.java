@@ -15,6 +15,33 @@ import org.slf4j.LoggerFactory;
 record LocationCheck(LeaderContext context, NodeRegistry registry, LivenessMonitor liveness) {
   private static final Logger logger = LoggerFactory.getLogger(LocationCheck.class);
 
+  /** The request of a process that has ended may arrive after its successor has registered. */
+  CompletableFuture<Void> checkAddressUnused(RegisterNodeRequest request) {
+    return CompletableFuture.allOf(
+        registry.getNodes().stream()
+            .filter(
+                node ->
+                    node.getStorageId() != request.getStorageId()
+                        && !node.record.getReplaced()
+                        && node.getAddress().equals(request.getAddress()))
+            .map(this::requireStopped)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> requireStopped(Node owner) {
+    return liveness
+        .checkReady(owner)
+        .handle((ready, error) -> error == null)
+        .thenCompose(
+            running ->
+                running
+                    ? createRefusal(
+                        ErrorCode.NOT_REGISTERED,
+                        "address=%s is in use by the running storageId=%d"
+                            .formatted(owner.getAddress(), owner.getStorageId()))
+                    : CompletableFuture.completedFuture(null));
+  }
+
   CompletableFuture<Void> checkLocationUnused(RegisterNodeRequest request) {
     if (listOwners(request).isEmpty() && listUnmountedDirectories(request).isEmpty()) {
       return CompletableFuture.completedFuture(null);

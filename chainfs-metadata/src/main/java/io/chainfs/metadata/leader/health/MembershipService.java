@@ -87,6 +87,7 @@ public final class MembershipService {
             : CompletableFuture.completedFuture(null);
     return confirmation
         .thenCompose(confirmed -> locations.checkLocationUnused(request))
+        .thenCompose(unused -> locations.checkAddressUnused(request))
         .thenCompose(unused -> checkStorageIdUnused(request))
         .thenCompose(unused -> commitRegistration(request));
   }
