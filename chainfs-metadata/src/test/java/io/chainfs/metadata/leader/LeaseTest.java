@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.Role;
 import io.chainfs.protocol.TemporaryPaths;
 import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.RecoverLeaseRequest;
 import io.chainfs.protocol.message.RenewLeasesRequest;
+import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.protocol.message.WriterHandle;
+import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -82,6 +87,58 @@ class LeaseTest {
     WriterHandle handle = cluster.writeOpenFile("/file", 1, 1, 1).getHandle();
     cluster.recoverLease("/file", 0);
     assertThat(renewLease(handle)).containsExactly(handle);
+  }
+
+  @Test
+  void ownLeaseIsRecoveredOnlyForItsUser() {
+    Duration timeout = LeaderFixture.CALL_TIMEOUT;
+    MetadataChannel owner = connectUser("owner");
+    MetadataChannel other = connectUser("other");
+    grantAllAccess("/");
+    WriterHandle handle =
+        cluster
+            .simulation
+            .await(
+                owner.mutate(
+                    NamespaceMethods.CREATE,
+                    call -> CreateRequest.newBuilder().setCall(call).setPath("/log").build(),
+                    timeout))
+            .getHandle();
+    grantAllAccess("/log");
+    RecoverLeaseRequest request =
+        RecoverLeaseRequest.newBuilder().setOwnLease(handle).setWaitMillis(5000).build();
+
+    assertThat(
+            cluster
+                .simulation
+                .awaitFailure(other.call(NamespaceMethods.RECOVER_LEASE, request, timeout))
+                .getCode())
+        .isEqualTo(ErrorCode.LEASE_LOST);
+    cluster.runForSeconds(5);
+    assertThat(renewLease(handle)).isEmpty();
+
+    assertThat(
+            cluster
+                .simulation
+                .await(owner.call(NamespaceMethods.RECOVER_LEASE, request, timeout))
+                .getClosed())
+        .isTrue();
+    assertThat(renewLease(handle)).containsExactly(handle);
+  }
+
+  private MetadataChannel connectUser(String name) {
+    SimulatedProcess process = cluster.simulation.startProcess(name);
+    process.setIdentity(new PeerIdentity(name, List.of(), Role.USER, true));
+    return LeaderFixture.createChannel(process);
+  }
+
+  private void grantAllAccess(String path) {
+    cluster.simulation.await(
+        cluster.channel.mutate(
+            NamespaceMethods.SET_ATTRIBUTES,
+            call ->
+                SetAttributesRequest.newBuilder().setCall(call).setPath(path).setMode(0777).build(),
+            LeaderFixture.CALL_TIMEOUT));
   }
 
   @Test

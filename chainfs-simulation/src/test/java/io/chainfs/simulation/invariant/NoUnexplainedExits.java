@@ -23,11 +23,6 @@ public final class NoUnexplainedExits implements HistoryListener {
   private final SimulatedCluster cluster;
   private final List<HostFault> faults = new ArrayList<>();
   private final Set<Long> declaredStorageIds = new HashSet<>();
-  private final Map<String, Long> lastStorageIdByHost = new HashMap<>();
-
-  /** The nodes that a rollback has brought back after their replacement. */
-  private final Set<Long> revertedStorageIds = new HashSet<>();
-
   private final Map<String, Set<Long>> storageIdsByHost = new HashMap<>();
 
   public NoUnexplainedExits(SimulatedCluster cluster) {
@@ -91,13 +86,6 @@ public final class NoUnexplainedExits implements HistoryListener {
   }
 
   private void recordIdentity(String hostName, RegisterNodeRequest request) {
-    Long lastStorageId = lastStorageIdByHost.put(hostName, request.getStorageId());
-    if (lastStorageId != null
-        && lastStorageId != request.getStorageId()
-        && !request.getClusterId().isEmpty()
-        && faults.contains(new HostFault(hostName, DiskFault.DAMAGED_STORE))) {
-      revertedStorageIds.add(request.getStorageId());
-    }
     if (request.getDeclaredReplacement()) {
       declaredStorageIds.add(request.getStorageId());
     }
@@ -108,28 +96,31 @@ public final class NoUnexplainedExits implements HistoryListener {
     }
   }
 
-  /**
-   * A declared or reverted node that returns after another has used its host may be in a bare mount
-   * point.
-   */
+  /** A declared node that returns after another has used its host may be in a bare mount point. */
   private boolean needsAnotherDeclaration(StorageHost host, ChainFsException cause) {
-    long storageId = host.getStore().getStorageId();
     return cause.getMessage().contains("'replaced'")
-        && (declaredStorageIds.contains(storageId) || revertedStorageIds.contains(storageId))
+        && declaredStorageIds.contains(host.getStore().getStorageId())
         && storageIdsByHost.get(host.getName()).size() > 1;
   }
 
-  /** A decommission frees a location for a new node, which the old node's disks would hide. */
+  /**
+   * A removed node needs a declaration at the address of a node that has no recorded predecessor.
+   * It needs none at that of its declared replacement.
+   */
   private boolean isRemovedAndDisplaced(StorageHost host, ChainFsException cause) {
     return cause.getMessage().contains("'replaced'")
         && !host.getStore().getClusterId().isEmpty()
         && cluster.getMetadataHosts().stream()
-            .map(
-                member ->
-                    member.readState().getNodes().stream()
-                        .filter(node -> node.getAddress().equals(host.getAddress()))
-                        .map(NodeRecord::getStorageId)
-                        .toList())
-            .anyMatch(ids -> !ids.isEmpty() && !ids.contains(host.getStore().getStorageId()));
+            .map(member -> member.readState())
+            .filter(state -> state.getNode(host.getStore().getStorageId()) == null)
+            .flatMap(state -> state.getNodes().stream())
+            .anyMatch(node -> isUnrelatedOwner(node, host, cause));
+  }
+
+  private static boolean isUnrelatedOwner(
+      NodeRecord node, StorageHost host, ChainFsException cause) {
+    return node.getAddress().equals(host.getAddress())
+        && node.getPredecessorStorageIdsCount() == 0
+        && cause.getMessage().contains("belong to storageId=" + node.getStorageId());
   }
 }

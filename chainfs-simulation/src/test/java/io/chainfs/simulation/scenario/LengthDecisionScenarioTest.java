@@ -254,8 +254,9 @@ class LengthDecisionScenarioTest extends Scenario {
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(refusal).hasMessageContainingAll(head.getAddress(), middle.getAddress());
     startHosts(head, middle);
-    assertThat(simulation.awaitFailure(settleLength(tail)).getCode())
-        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(simulation.awaitFailure(settleLength(tail)))
+        .hasMessageContaining("do not confirm")
+        .returns(ErrorCode.PERMISSION_DENIED, error -> error.getCode());
     simulation.await(settleLength(head));
     assertThat(locateBlock().getVisibleLength()).isEqualTo(2000);
     assertThat(locateBlock().getRestartSettled()).isFalse();

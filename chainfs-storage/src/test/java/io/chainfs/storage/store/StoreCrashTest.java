@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded comparisons with {@link StoreModel}. Run more seeds with -Dchainfs.store.seeds=N. */
 class StoreCrashTest {
@@ -156,8 +157,10 @@ class StoreCrashTest {
         .toList();
   }
 
-  @Test
-  void damagedFileNeverYieldsShortOrWrongReplica() {
+  /** Only with the declarations in place do the crashes interrupt a start without the journal. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedFileNeverYieldsShortOrWrongReplica(boolean declaredInAdvance) {
     runSeeds(
         (fixture, model) -> {
           RandomGenerator random = fixture.simulation.getRandom();
@@ -177,6 +180,9 @@ class StoreCrashTest {
           }
           if (name.equals(VolumeMarker.NAME)) {
             disk.declareReplaced();
+          }
+          if (declaredInAdvance) {
+            fixture.declareDataDisks();
           }
           crashRepeatedly(fixture);
           fixture.openStoreWithDeclarationsOnRequest();
