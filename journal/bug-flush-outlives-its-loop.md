@@ -6,4 +6,5 @@
 - **First attempt.** With only that, the tester's script still left one flush waiting on a loop that had survived, presumably with a lost wake-up. The monitor now also fails a stream that waits 10 s beyond `client.write.timeout`.
 - **Rejected.** A timed park in `flush` would add a kernel timer to every flush, and leave the futures pending.
 - **Test.** All three cases of `TerminatedLoopTest` failed without the fix.
+- **Open.** In one of two further runs of the script, a `create` and an `open` stayed pending, but no stream. A `CompletableFuture` swallows an `Error` in its callback, and such operations have no overall deadline for the monitor to enforce. `LoopCallsTest.errorInTheCallbackOfAFutureFailsTheCall` is an expected failure.
 - **Cost.** One thread per JVM, and one empty task per open stream and second. A blocking flush takes its lock once more. The loop is not restarted.

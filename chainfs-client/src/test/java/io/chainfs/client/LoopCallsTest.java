@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.netty.NettyTransport;
 import java.lang.reflect.Proxy;
@@ -50,6 +51,30 @@ class LoopCallsTest {
                 });
 
     assertThat(LoopCalls.submit(loop, CompletableFuture::new)).isCompletedExceptionally();
+  }
+
+  @Test
+  @ExpectedFailure("the call ends")
+  void errorInTheCallbackOfAFutureFailsTheCall() throws Exception {
+    EventLoop loop = ClientRuntime.getInstance().createNetwork(Settings.empty()).getEventLoop();
+    CompletableFuture<Void> response = new CompletableFuture<>();
+    CompletableFuture<Void> call =
+        LoopCalls.submit(
+            loop,
+            () -> {
+              // This callback would complete the operation.
+              response.whenComplete(
+                  (value, error) -> {
+                    throw new OutOfMemoryError("injected");
+                  });
+              return new CompletableFuture<>();
+            });
+
+    loop.execute(() -> response.complete(null));
+    CompletableFuture.runAsync(() -> {}, loop).get();
+
+    boolean pending = call.cancel(false);
+    assertThat(pending).as("the call ends").isFalse();
   }
 
   @Test
