@@ -10,6 +10,9 @@ public interface ClusterView {
 
   List<String> getStorageAddresses();
 
+  /** Returns the feature level that the log entries use. */
+  int getFeatureLevel();
+
   /** Returns whether the storage node that reports {@code history} belongs to this cluster. */
   boolean isOwnNode(Authority history);
 

@@ -117,19 +117,27 @@ public final class MetadataServer implements AutoCloseable {
     httpEndpoint =
         HttpEndpoint.start(settings, transport, this::isReady, AuditLog::recordPageDenial);
     Network serviceNetwork = transport.createNetwork(settings);
+    Network clientNetwork = transport.createNetwork(settings);
+    Network managementNetwork = transport.createNetwork(settings);
     ServiceHost host =
         new ServiceHost(
             settings,
             serviceNetwork,
-            transport.createNetwork(settings),
-            transport.createNetwork(settings),
+            clientNetwork,
+            managementNetwork,
             httpEndpoint,
             new ReloadHandler(transport, serviceNetwork.getEventLoop(), settings, SETTINGS));
     serviceHost = host;
     // A leader must lose its followers if they refuse its new certificate, as clients then do.
     Network raftNetwork = transport.createReauthenticatingNetwork(settings);
     GroupMember newMember =
-        new GroupMember(settings, serviceNetwork, raftNetwork, host, this::fail);
+        new GroupMember(
+            settings,
+            serviceNetwork,
+            raftNetwork,
+            managementNetwork.getEventLoop(),
+            host,
+            this::fail);
     member = newMember;
     newMember.start();
   }

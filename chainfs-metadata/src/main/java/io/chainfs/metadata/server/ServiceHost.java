@@ -134,6 +134,11 @@ final class ServiceHost implements GroupMember.Service {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return requireNonNull(service).getFeatureLevel();
+  }
+
+  @Override
   public boolean containsEntry(Authority history) {
     return requireNonNull(service).containsEntry(history);
   }

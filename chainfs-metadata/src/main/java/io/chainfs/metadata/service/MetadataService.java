@@ -22,9 +22,11 @@ import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.StateListener;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ServerLevel;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
@@ -174,6 +176,10 @@ public final class MetadataService {
     return clusterUuid;
   }
 
+  public int getFeatureLevel() {
+    return dependencies.features().getLevel(getState().getSummary());
+  }
+
   /** Returns the clock of the retry cache. */
   public long getElapsedMillis() {
     return getState().getSummary().getElapsedMillis();
@@ -198,8 +204,24 @@ public final class MetadataService {
   /** Registers a method that only the leader serves, and that the other members relay. */
   public <Q extends MessageLite, R extends MessageLite> void registerRelayedMethod(
       RpcServer rpcServer, RpcMethod<Q, R> method, RpcServer.Handler<Q, R> handler) {
-    rpcServer.register(method, handler);
-    relay.registerMethod(method, handler);
+    RpcServer.Handler<Q, R> redirectingHandler =
+        (peer, request) -> {
+          try {
+            return handler.handle(peer, request).exceptionallyCompose(this::redirectIfHalted);
+          } catch (RuntimeException e) {
+            return redirectIfHalted(e);
+          }
+        };
+    rpcServer.register(method, redirectingHandler);
+    relay.registerMethod(method, redirectingHandler);
+  }
+
+  /** A store failure halts the log, which then names no leader. Another member can answer. */
+  private <R> CompletableFuture<R> redirectIfHalted(Throwable error) {
+    return ChainFsException.from(error).getCode() == ErrorCode.INTERNAL
+            && dependencies.log().getLeaderAddress().isEmpty()
+        ? dependencies.createNotLeaderFuture()
+        : CompletableFuture.failedFuture(error);
   }
 
   private <Q extends MessageLite, R extends MessageLite> void registerMethod(

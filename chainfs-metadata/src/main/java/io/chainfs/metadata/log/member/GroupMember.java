@@ -59,16 +59,25 @@ public final class GroupMember implements AutoCloseable {
       Settings settings,
       Network serviceNetwork,
       Network raftNetwork,
+      EventLoop managementLoop,
       Service service,
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
-    this(settings, serviceNetwork, raftNetwork, service, fatalErrorHandler, DurableFiles::sync);
+    this(
+        settings,
+        serviceNetwork,
+        raftNetwork,
+        managementLoop,
+        service,
+        fatalErrorHandler,
+        DurableFiles::sync);
   }
 
   GroupMember(
       Settings settings,
       Network serviceNetwork,
       Network raftNetwork,
+      EventLoop managementLoop,
       Service service,
       Consumer<Throwable> fatalErrorHandler,
       LogDirectorySyncer.SyncFunction syncFunction)
@@ -86,6 +95,7 @@ public final class GroupMember implements AutoCloseable {
             new PeerClient(raftNetwork),
             log,
             serviceLoop,
+            managementLoop,
             service,
             syncFunction,
             this::fail);

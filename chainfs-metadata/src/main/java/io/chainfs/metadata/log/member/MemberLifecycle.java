@@ -13,10 +13,12 @@ import io.chainfs.metadata.log.ratis.MemberContext;
 import io.chainfs.metadata.log.ratis.ProgressMonitor;
 import io.chainfs.metadata.log.ratis.RaftNode;
 import io.chainfs.metadata.log.ratis.RatisLog;
+import io.chainfs.metadata.log.ratis.SlowLeaderMonitor;
 import io.chainfs.metadata.log.ratis.VoteFloor;
 import io.chainfs.metadata.message.GroupPeer;
 import io.chainfs.metadata.message.PeerState;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
@@ -159,7 +161,8 @@ final class MemberLifecycle {
       knownVoters = identity.founders();
       return requireNonNull(e.getMessage());
     }
-    try (ProgressMonitor monitor = new ProgressMonitor(context, node)) {
+    try (ProgressMonitor monitor = new ProgressMonitor(context, node);
+        SlowLeaderMonitor leaderMonitor = new SlowLeaderMonitor(context, node)) {
       NodeMaintenance maintenance = new NodeMaintenance(context, node);
       log.setNode(node);
       peerStateSource = () -> describeNode(node, maintenance.getWitnessAddresses());
@@ -361,6 +364,7 @@ final class MemberLifecycle {
         .setClusterUuid(directory.getClusterUuid())
         .setMemberId(identity.memberId())
         .setAddress(context.getOwnAddress())
+        .setMaxFeatureLevel(VersionRange.FEATURE_LEVELS.max())
         .setFoundingIndex(identity.foundingIndex());
   }
 

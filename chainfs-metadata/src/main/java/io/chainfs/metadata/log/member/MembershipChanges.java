@@ -1,5 +1,6 @@
 package io.chainfs.metadata.log.member;
 
+import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.directory.MemberDirectory;
 import io.chainfs.metadata.log.peer.GroupPeers;
 import io.chainfs.metadata.log.peer.PeerClient;
@@ -26,11 +27,13 @@ final class MembershipChanges {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipChanges.class);
   private static final int MAX_VOTER_COUNT = 9;
 
+  private final MemberContext context;
   private final RatisLog log;
   private final PeerClient peerClient;
   private final MemberDirectory directory;
 
   MembershipChanges(MemberContext context) {
+    this.context = context;
     log = context.log();
     peerClient = context.peerClient();
     directory = context.directory();
@@ -120,7 +123,24 @@ final class MembershipChanges {
     }
     List<GroupPeer> newVoters = new ArrayList<>(remaining);
     newVoters.add(GroupPeers.create(state.getMemberId(), address));
-    return changeVoters(node, voters, newVoters);
+    return checkFeatureLevel(state).thenCompose(unused -> changeVoters(node, voters, newVoters));
+  }
+
+  /** A server exits when it applies an entry of a level that it does not support. */
+  private CompletableFuture<Void> checkFeatureLevel(PeerState joiner) {
+    return peerClient
+        .queryFeatureLevel(joiner)
+        .thenAcceptBoth(
+            Tasks.submit(context.serviceLoop(), context.clusterView()::getFeatureLevel),
+            (supportedLevel, committedLevel) -> {
+              if (supportedLevel < committedLevel) {
+                throw new CompletionException(
+                    new ChainFsException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "%s supports only featureLevel=%d, but the cluster has featureLevel=%d; upgrade it first"
+                            .formatted(joiner.getAddress(), supportedLevel, committedLevel)));
+              }
+            });
   }
 
   private CompletableFuture<Empty> changeVoters(

@@ -4,12 +4,14 @@ import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.message.GroupPeer;
 import io.chainfs.metadata.message.PeerState;
+import io.chainfs.metadata.service.group.ServiceMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ServerLevel;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcClient;
@@ -45,6 +47,22 @@ public final class PeerClient {
   public CompletableFuture<PeerState> queryPeer(String address) {
     return callMember(
         address, RaftMethods.GET_PEER_STATE, GroupPeer.getDefaultInstance(), QUERY_TIMEOUT);
+  }
+
+  /** Releases before 0.4.0 report their highest level only on the client RPC port. */
+  public CompletableFuture<Integer> queryFeatureLevel(PeerState member) {
+    if (member.getMaxFeatureLevel() > 0) {
+      return CompletableFuture.completedFuture(member.getMaxFeatureLevel());
+    }
+    return Tasks.startCall(
+            loop,
+            () ->
+                rpcClient.call(
+                    member.getAddress(),
+                    ServiceMethods.GET_FEATURE_LEVEL,
+                    Empty.getDefaultInstance(),
+                    QUERY_TIMEOUT))
+        .thenApply(ServerLevel::getFeatureLevel);
   }
 
   /** Makes {@code own} known to voters that have missed the change which added it. */

@@ -25,6 +25,7 @@ public record MemberContext(
     PeerClient peerClient,
     RatisLog log,
     EventLoop serviceLoop,
+    EventLoop managementLoop,
     ClusterView clusterView,
     LogDirectorySyncer.SyncFunction syncFunction,
     Consumer<Throwable> fatalErrorHandler) {

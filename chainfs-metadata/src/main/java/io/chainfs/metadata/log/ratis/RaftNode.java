@@ -42,6 +42,7 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.ElectionControl;
 import org.apache.ratis.server.impl.OutsiderElection;
+import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.LifeCycle;
@@ -187,6 +188,10 @@ public final class RaftNode implements AutoCloseable {
     getElectionControl().storeTerm(term);
     directorySyncer.syncIfTermChanged(term);
     getAcknowledgments().advanceTo(term, index);
+  }
+
+  public LogDirectorySyncer getDirectorySyncer() {
+    return directorySyncer;
   }
 
   ElectionControl getElectionControl() {
@@ -425,20 +430,31 @@ public final class RaftNode implements AutoCloseable {
   /** Blocks until the preferred or the most up-to-date follower leads. Failing that, steps down. */
   public void transferLeadership() {
     String preferredAddress = context.log().takeSuccessorAddress();
-    transport.getRunningAppenders().stream()
-        .filter(
-            appender ->
-                appender.isResponsive()
-                    && getConfiguration().getPeer(appender.getFollowerId()) != null)
+    getResponsiveVoters().stream()
         .max(
             Comparator.comparing(
-                    (FollowerAppender appender) ->
-                        appender.getFollower().getPeer().getAddress().equals(preferredAddress))
-                .thenComparingLong(appender -> appender.getFollower().getMatchIndex()))
-        .ifPresent(appender -> requestTransfer(appender.getFollowerId()));
+                    (FollowerInfo follower) ->
+                        follower.getPeer().getAddress().equals(preferredAddress))
+                .thenComparingLong(FollowerInfo::getMatchIndex))
+        .ifPresent(follower -> requestTransfer(follower.getId()));
     if (getInfo().isLeader()) {
       requestTransfer(null);
     }
+  }
+
+  /** Resigns and blocks for the transfer, without waiting for a snapshot that is being written. */
+  void transferLeadershipTo(FollowerInfo successor) {
+    context.log().transferLeadership(successor.getPeer().getAddress());
+    requestTransfer(successor.getId());
+  }
+
+  /** Returns the voters that answer this leader, without itself. */
+  List<FollowerInfo> getResponsiveVoters() {
+    return transport.getRunningAppenders().stream()
+        .filter(FollowerAppender::isResponsive)
+        .map(FollowerAppender::getFollower)
+        .filter(follower -> getConfiguration().getPeer(follower.getId()) != null)
+        .toList();
   }
 
   private void requestTransfer(@Nullable RaftPeerId successorId) {

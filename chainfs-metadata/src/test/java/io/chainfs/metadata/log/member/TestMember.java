@@ -8,14 +8,17 @@ import io.chainfs.metadata.log.peer.GroupPeers;
 import io.chainfs.metadata.log.peer.PeerClient;
 import io.chainfs.metadata.log.ratis.RaftNode;
 import io.chainfs.metadata.log.ratis.RatisLog;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
+import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.netty.NettyTransport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -41,11 +45,13 @@ final class TestMember {
   private volatile PartitionedNetwork.Interceptor interceptor =
       (methodId, delivery) -> delivery.run();
   private volatile CompletableFuture<Void> diskRecovery = CompletableFuture.completedFuture(null);
+  private volatile Duration syncDelay = Duration.ZERO;
   private String clusterUuid = "test-uuid";
   private volatile boolean historyForked;
   private NettyTransport transport;
   private PartitionedNetwork serviceNetwork;
   private PartitionedNetwork raftNetwork;
+  private EventLoop managementLoop;
   private PeerClient peerClient;
   private GroupMember member;
   private RecordingService service;
@@ -71,9 +77,10 @@ final class TestMember {
   void start() throws IOException {
     failure.set(null);
     Consumer<Throwable> errorHandler = error -> failure.compareAndSet(null, error);
-    transport = NettyTransport.create("member", 2, errorHandler);
+    transport = NettyTransport.create("member", 3, errorHandler);
     serviceNetwork = new PartitionedNetwork(transport.createNetwork(getSettings()));
     raftNetwork = new PartitionedNetwork(transport.createNetwork(getSettings()));
+    managementLoop = transport.createNetwork(getSettings()).getEventLoop();
     peerClient = new PeerClient(serviceNetwork);
     raftNetwork.setInterceptor(
         (methodId, delivery) -> interceptor.interceptRequest(methodId, delivery));
@@ -95,6 +102,11 @@ final class TestMember {
           }
 
           @Override
+          public int getFeatureLevel() {
+            return VersionRange.FEATURE_LEVELS.max();
+          }
+
+          @Override
           public boolean containsEntry(Authority history) {
             return !historyForked && history.getLogIndex() <= member.getStore().getAppliedIndex();
           }
@@ -105,7 +117,14 @@ final class TestMember {
           }
         };
     member =
-        new GroupMember(getSettings(), serviceNetwork, raftNetwork, host, errorHandler, this::sync);
+        new GroupMember(
+            getSettings(),
+            serviceNetwork,
+            raftNetwork,
+            managementLoop,
+            host,
+            errorHandler,
+            this::sync);
     service = new RecordingService(member.getStore());
     member.start();
   }
@@ -229,6 +248,19 @@ final class TestMember {
     serviceNetwork.getEventLoop().execute(recovery::join);
   }
 
+  void blockManagementLoop(CompletableFuture<Void> recovery) {
+    managementLoop.execute(recovery::join);
+  }
+
+  void setSyncDelay(Duration syncDelay) {
+    this.syncDelay = syncDelay;
+  }
+
+  /** Makes the next sync of the log include its directory, and therefore the sync delay. */
+  void forceDirectorySync() {
+    ((RatisLog) member.getLog()).getNode().getDirectorySyncer().invalidateSegment();
+  }
+
   void wipeDisk() throws IOException {
     FileUtils.deleteFully(directory);
   }
@@ -292,6 +324,11 @@ final class TestMember {
       throw new IOException("injected sync failure");
     }
     diskRecovery.join();
+    if (!syncDelay.isZero()) {
+      new CompletableFuture<>()
+          .completeOnTimeout(true, syncDelay.toNanos(), TimeUnit.NANOSECONDS)
+          .join();
+    }
     DurableFiles.sync(path);
   }
 }
