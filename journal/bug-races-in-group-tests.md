@@ -23,8 +23,8 @@ allows only replicas that the wrongly restored group created.
 It now waits for an answer on that connection first.
 
 `PlantedBugTest.absentReplicaTreatedAsEmptyShortensReads` found no violation in its 2,000 seeds at one commit, although 2 of the next 900 had one.
-A later commit had 4 of 700. Of eight sets of faults with 150 seeds each, only disk rollbacks showed the bug, in 3 seeds. The test now injects
-only those, as two others inject only power losses, and expects the same violation.
+A later commit had 4 of 700. Of eight sets of faults with 150 seeds each, only disk rollbacks showed the bug, in 3 seeds. The test now also searches
+under those alone. Its search under all faults is deterministic for a commit, but a change of the schedule can make it miss again.
 
 `MonitoringIT` once rendered a report from between a kill and the rebuild, which did not name the log yet. It now also waits for that name.
 

@@ -102,7 +102,7 @@ A third model, which had written none of these changes, read them. Its own edits
 The author of the first `WrongRestoreIT` change read this reviewer's edits to that test, `CompactionTest` and `GatewayProcess`, and found them at least as strict.
 A further model found the 2 s timeout of `UnknownLengthIT`, and the larger body of the interrupted `APPEND` in `WebHdfsIT`, as strict as before.
 
-## Fourth review: changes from 8e5156f5 to 99359238
+## Fourth review: changes from 8e5156f5 to 9d7bea76
 
 The verdicts are model-labelled, by a model that had written none of these changes. Its own edits, in the last column, have had no other reader.
 
@@ -113,13 +113,14 @@ The verdicts are model-labelled, by a model that had written none of these chang
 | `Supervisor` declares the data disks after a lost journal | As strict: it follows the manual, and `NoUnexplainedExits` still judges the exit. | |
 | `StoreCrashTest.crashAndVerify` declares on request | As strict: a refusal still fails it, because it requires an intact journal. | |
 | `StoreCrashTest.damagedFileNeverYieldsShortOrWrongReplica` declares on request | Weaker: starts without the journal were refused, so no crash interrupted their recovery. | It also runs with the declarations in place. |
-| `PlantedBugTest` searches for the absent replica only under disk rollbacks | Weaker: it no longer shows that the build's mix of faults finds the bug. | Not restored. |
+| `PlantedBugTest` searches for the absent replica only under disk rollbacks | Weaker: it no longer shows that the build's mix of faults finds the bug. | The original search runs beside it, and passes at e6999548. |
 | `LargeRegistrationScenarioTest` has a 2 GiB cache | As strict: that is the default, and the replica count and assertions are unchanged. `CacheMemoryTest` covers the new limit. | |
 | `DamagedOpenBlockScenarioTest` drops two members' answers at first | Stricter: the shortened member still decides nothing, and the recovery must then reach the full length. | |
 | `RestoreScenarioTest` declares members lost; `GroupOperationsTest` decommissions a node | As strict: new operator steps, with the same final assertions. New assertions cover the state without those steps. | |
 | Store tests, `ReturningDiskScenarioTest` and `ReturningDiskIT` declare data directories beside a lost journal | As strict: the assertions are unchanged, and `MountPointTest` requires the refusal without that step. | |
 | `LengthDecisionScenarioTest` expects `PERMISSION_DENIED` for an undecided length | Weaker: its second refusal could now be the first one again. | It checks the second message too. |
 | `MonitoringIT` waits for the log's name | As strict: one more precondition, and the same assertions. | |
+| `TestMember` has a management loop and an optional sync delay | As strict: existing tests use neither. | |
 | Other tests and fixtures | Stricter or unchanged: added cases and assertions, removed `@ExpectedFailure`, and new hooks. | |
 | New tests with real threads or processes | No race found, from reading alone. `ReplacedFileIT.listingShowsNoHalfOfAConcat` needs its nodes to restart within the gateway's 60 s. | |
 | `RecoverLeaseRequest.own_lease` had no test with another user | | `LeaseTest.ownLeaseIsRecoveredOnlyForItsUser` fails without the check of the user. |

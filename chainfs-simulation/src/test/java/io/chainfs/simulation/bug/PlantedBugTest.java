@@ -104,6 +104,7 @@ class PlantedBugTest {
   @Test
   void absentReplicaTreatedAsEmptyShortensReads() {
     assertDetected(AbsentReplicaTreatedAsEmpty::new, Visibility.class, DISK_ROLLBACKS);
+    assertDetected(AbsentReplicaTreatedAsEmpty::new, Visibility.class);
   }
 
   @Test
