@@ -33,6 +33,14 @@ The log was then unreadable and its lease recovery stayed pending, although ever
 - **Limits.** Recovery stays pending if the longest uncertain member is damaged in bytes that only it holds, because they may have been flushed. Damaged replicas in the quarantine are no sources.
 - **Cost.** One protocol field, and 9 journal bytes per damaged open replica.
 
+## An uncertain member outranked longer damaged ones
+
+- **Found by** an independent model tester. One member lost its last batch at a reboot, and the other two each had a flipped bit. The file was closed 500 flushed bytes short.
+- **Cause.** Damaged members counted only if no valid member had answered.
+- **Fix.** They also count if their length exceeds every answer, and all answers are uncertain.
+- **Test.** `intactMemberThatLostItsLastWriteDecidesNoLength` failed before.
+- **Cost.** If the additional bytes have no intact copy, the recovery waits for `declare-lost`, even if they were never flushed.
+
 ## A file that disappeared from a running node blocked the recovery
 
 - **Found by** the simulator (seed 31002978). All members had rebooted, and one then lost its replica file.

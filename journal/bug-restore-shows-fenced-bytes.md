@@ -16,7 +16,10 @@ a change, and refuses if the replica has a higher one. It raises a stamp only on
 member until it answers, is decommissioned or is declared lost. A deletion does not wait with it, because a node that has registered since the restore runs no earlier stream.
 `bytesOfAFencedWriterStayInvisibleHoweverLateTheSealedMembersReturn` and `recoveryWithoutASealWaitsUntilASilentMemberIsGivenUp` failed before.
 
-**Limit.** Until that recovery ends, a reader can get the longer member's unflushed bytes, as from any open block. The restored state has no record of the earlier recovery.
+**Fourth fix.** An independent model tester found that a sealed member with read errors was not awaited, because it was invalid. An unavailable member is now awaited, and the seal of a
+damaged one counts. `bytesOfAFencedWriterStayInvisibleIfTheSealedMembersAreInvalid` failed before.
+
+**Limits.** If every sealed member has lost its replica or was given up, the open one decides: seals in the quarantine are not consulted. Until that recovery ends, a reader can get the longer member's unflushed bytes, as from any open block. The restored state has no record of the earlier recovery.
 
 **Also checked.** [The export](bug-export-stale-seal.md).
 

@@ -109,6 +109,26 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     assertThat(file.verifyReplicas()).isEqualTo(200_100);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void intactMemberThatLostItsLastWriteDecidesNoLength(boolean othersRebooted) {
+    StorageHost shortened = chain.get(0);
+    var snapshot = shortened.takeSnapshot();
+    file.writeAndFlush(100);
+    file.getClient().crash();
+    shortened.rollBack(snapshot);
+    List<StorageHost> others = chain.subList(1, 3);
+    others.forEach(this::damageReplica);
+    if (othersRebooted) {
+      others.forEach(StorageHost::losePower);
+    }
+    chain.forEach(StorageHost::start);
+    simulation.runUntil(() -> chain.stream().allMatch(StorageHost::isReady));
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(200_100);
+  }
+
   @Test
   void replicasWithoutLoggedBytesKeepTheirLengthAcrossReboots() {
     file.closeAndVerify();

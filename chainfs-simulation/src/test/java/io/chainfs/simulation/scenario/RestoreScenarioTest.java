@@ -27,6 +27,7 @@ import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.MetadataHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.storage.replica.StoredReplica;
 import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.simulation.Simulation;
@@ -372,6 +373,30 @@ class RestoreScenarioTest extends Scenario {
 
     simulation.await(file.startLeaseRecovery());
     assertThat(file.verifyReplicas()).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bytesOfAFencedWriterStayInvisibleIfTheSealedMembersAreInvalid(boolean damaged) {
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    List<StorageHost> chain = extendHeadAfterLeaseRecovery();
+    cluster.restoreMetadata(backup);
+    chain.get(0).start();
+    for (int step = 0; step < 1000; step++) {
+      for (StorageHost host : chain.subList(1, 3)) {
+        StoredReplica replica = (StoredReplica) host.listReplicas().get(0);
+        if (damaged) {
+          replica.markDamaged("injected damage");
+        } else {
+          replica.markUnavailable("injected read error");
+        }
+      }
+      simulation.runFor(Duration.ofMillis(5));
+    }
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(readFile().length).isEqualTo(1000);
   }
 
   private void declareLost(List<StorageHost> hosts) {

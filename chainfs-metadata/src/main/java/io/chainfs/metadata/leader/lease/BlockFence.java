@@ -144,7 +144,7 @@ final class BlockFence {
           .filter(member -> !member.calling)
           .forEach(member -> fenceMember(member, recoveryStamp));
     }
-    if (isUncertain()) {
+    if (isUncertain() || isRestored()) {
       listAwaitedMembers().stream().filter(this::isFailing).forEach(this::checkLoss);
     }
   }
@@ -219,7 +219,10 @@ final class BlockFence {
               answer -> {
                 queriedReplicas.remove(replica);
                 answer
-                    .filter(ReplicaLength::hasDamagedReplica)
+                    .filter(
+                        loss ->
+                            loss.hasDamagedReplica()
+                                || (isRestored() && addsNoBytes(loss) && loss.getSealed()))
                     .map(loss -> createDamagedAnswer(replica, loss))
                     .filter(damaged -> damaged.length() >= block.getLength())
                     .ifPresent(damaged -> damagedAnswers.put(replica, damaged));
@@ -230,19 +233,30 @@ final class BlockFence {
     }
   }
 
+  /** Also accepts the sealed answer of a member that is intact, but does not count yet. */
   private FencedReplica createDamagedAnswer(ReplicaRecord replica, ReplicaLength loss) {
     return new FencedReplica(
         context.registry().getNode(replica),
         replica,
-        loss.getDamagedReplica().getLength(),
-        /* restarted= */ !loss.hasDamagedLength(),
-        loss.getDamagedReplica().getSealed(),
+        loss.getSealed() ? loss.getLength() : loss.getDamagedReplica().getLength(),
+        /* restarted= */ !loss.getSealed() && !loss.hasDamagedLength(),
+        loss.getSealed() || loss.getDamagedReplica().getSealed(),
         loss.getDamagedReplica().getStamp(),
         /* provisional= */ false);
   }
 
+  /** An earlier attempt may have invalidated such a member, to replace it. */
+  private boolean isOutrankedBySeal(ReplicaLength answer) {
+    return isRestored()
+        && !answer.getSealed()
+        && answer.getStamp() == block.getStamp()
+        && Stream.concat(listFenceAnswers().stream(), damagedAnswers.values().stream())
+            .anyMatch(FencedReplica::sealed);
+  }
+
   private boolean addsNoBytes(ReplicaLength answer) {
     return answer.getLost()
+        || isOutrankedBySeal(answer)
         || (answer.getSealed()
             && listAnswers().stream().anyMatch(other -> other.length() >= answer.getLength()));
   }
@@ -279,7 +293,7 @@ final class BlockFence {
       return false;
     }
     if (isUncertain()) {
-      return listAwaitedMembers().isEmpty();
+      return listAwaitedMembers().isEmpty() && queriedReplicas.isEmpty();
     }
     long nowMillis = runtime.getTimeMillis();
     Stream<Member> awaited = streamUnanswered().filter(member -> !member.hasRefused());
@@ -312,12 +326,12 @@ final class BlockFence {
    * quarantine all its open replicas.
    */
   private boolean awaitsRestoredMembers() {
-    List<Member> silentMembers = listSilentRestoredMembers();
+    List<ReplicaRecord> silentMembers = listSilentRestoredMembers();
     if (listAnswers().stream().noneMatch(FencedReplica::sealed)) {
-      return !silentMembers.isEmpty();
+      return !silentMembers.isEmpty() || (isRestored() && !queriedReplicas.isEmpty());
     }
     long nowMillis = runtime.getTimeMillis();
-    return silentMembers.stream().anyMatch(member -> !member.node.isDead())
+    return silentMembers.stream().anyMatch(member -> !context.registry().getNode(member).isDead())
         && members.stream()
             .noneMatch(
                 member ->
@@ -325,14 +339,15 @@ final class BlockFence {
                         && nowMillis - member.answerMillis >= RESTORE_GRACE_MILLIS);
   }
 
-  private List<Member> listSilentRestoredMembers() {
-    return streamUnanswered()
-        .filter(
-            member ->
-                isRestored()
-                    && !member.hasRefused()
-                    && !isOnRetiredNode(member.replica)
-                    && !Blocks.isDeclaredLost(member.replica))
+  private List<ReplicaRecord> listSilentRestoredMembers() {
+    if (!isRestored()) {
+      return List.of();
+    }
+    return Stream.concat(
+            streamUnanswered().filter(member -> !member.hasRefused()).map(member -> member.replica),
+            listAwaitedMembers().stream().filter(replica -> !replica.getAbsent()))
+        .filter(replica -> !isOnRetiredNode(replica) && !Blocks.isDeclaredLost(replica))
+        .distinct()
         .toList();
   }
 
@@ -345,13 +360,25 @@ final class BlockFence {
             .containsAll(Blocks.getValidReplicas(current));
   }
 
-  /**
-   * Returns whether only damaged members give a length. They ack nothing, so they need no fence.
-   */
+  /** Returns whether damaged members give the length. They ack nothing, so they need no fence. */
   boolean usesDamagedMembers() {
     return !damagedAnswers.isEmpty()
         && queriedReplicas.isEmpty()
-        && (isRestored() ? lacksQuarantinedSuccessor() : listFenceAnswers().isEmpty());
+        && ((isRestored() && listCommittedAnswers().isEmpty())
+            ? lacksQuarantinedSuccessor()
+            : listCommittedAnswers().stream().allMatch(this::isOutrankedByDamagedMember));
+  }
+
+  private boolean isOutrankedByDamagedMember(FencedReplica answer) {
+    return listDamagedAnswers().stream()
+        .anyMatch(
+            damaged ->
+                (answer.restarted() && damaged.length() > answer.length())
+                    || (isRestored() && damaged.sealed() && !answer.sealed()));
+  }
+
+  private List<FencedReplica> listCommittedAnswers() {
+    return listFenceAnswers().stream().filter(FencedReplica::isCommitted).toList();
   }
 
   /**
@@ -376,8 +403,9 @@ final class BlockFence {
 
   /** Returns the members that may hold intact chunks. Each checks its stamp when it is read. */
   List<ReplicaRecord> listDamagedSources() {
-    return lostReplicas.stream()
-        .sorted(Comparator.comparingLong(ReplicaRecord::getReplicaId))
+    return Stream.concat(
+            listCommittedAnswers().stream().map(FencedReplica::replica),
+            lostReplicas.stream().sorted(Comparator.comparingLong(ReplicaRecord::getReplicaId)))
         .toList();
   }
 
@@ -406,9 +434,11 @@ final class BlockFence {
         .toList();
   }
 
-  /** Returns the answers in chain order, or else those of the damaged members. */
+  /** Returns the answers in chain order, followed by those of damaged members if they count. */
   List<FencedReplica> listAnswers() {
-    return usesDamagedMembers() ? listDamagedAnswers() : listFenceAnswers();
+    return usesDamagedMembers()
+        ? Stream.concat(listCommittedAnswers().stream(), listDamagedAnswers().stream()).toList()
+        : listFenceAnswers();
   }
 
   private List<FencedReplica> listFenceAnswers() {
@@ -465,7 +495,7 @@ final class BlockFence {
           .formatted(
               block.getBlockId(),
               listSilentRestoredMembers().stream()
-                  .map(member -> describeMember(member.replica))
+                  .map(this::describeMember)
                   .collect(Collectors.joining(" and ")));
     }
     if (!listAnswers().isEmpty()) {
