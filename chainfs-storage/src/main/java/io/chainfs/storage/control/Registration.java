@@ -164,6 +164,8 @@ final class Registration {
         response.getObsoleteReplicaIdsCount(),
         response.getInvalidReplicaIdsCount(),
         response.getSealsCount());
+    // Precedes every sync, because a full journal needs rewrites to free a segment.
+    shards.runOnAll(shard -> shard.getStore().acceptDirectories());
     shards.runOnAll(shard -> shard.getCommands().excludeReplicas(response));
     UpdateReplicasRequest updates =
         UpdateReplicasRequest.newBuilder()

@@ -38,6 +38,7 @@ public final class FileWriteQueue {
   private final long storageId;
   private final boolean cacheBypassEnabled;
   private final BooleanSupplier rewritesUrgent;
+  private final BooleanSupplier writesEnabled;
   private final Counter rewrittenByteCounter;
   private final Map<WorkClass, Set<ReplicaWriter>> writersByClass = new EnumMap<>(WorkClass.class);
   private final Set<WorkClass> requestedClasses = EnumSet.noneOf(WorkClass.class);
@@ -52,12 +53,14 @@ public final class FileWriteQueue {
       long storageId,
       boolean cacheBypassEnabled,
       BooleanSupplier rewritesUrgent,
+      BooleanSupplier writesEnabled,
       MeterRegistry meters) {
     this.loop = loop;
     this.volume = volume;
     this.storageId = storageId;
     this.cacheBypassEnabled = cacheBypassEnabled;
     this.rewritesUrgent = rewritesUrgent;
+    this.writesEnabled = writesEnabled;
     rewrittenByteCounter = meters.counter("chainfs.storage.rewritten.bytes");
   }
 
@@ -87,7 +90,10 @@ public final class FileWriteQueue {
   }
 
   private void requestTask(WorkClass workClass) {
-    if (!paused && !getWriters(workClass).isEmpty() && requestedClasses.add(workClass)) {
+    if (!paused
+        && writesEnabled.getAsBoolean()
+        && !getWriters(workClass).isEmpty()
+        && requestedClasses.add(workClass)) {
       boolean urgent = workClass == WorkClass.REWRITE && rewritesUrgent.getAsBoolean();
       loop.executeAfterBatch(
           () ->

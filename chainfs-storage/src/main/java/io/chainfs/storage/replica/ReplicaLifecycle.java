@@ -15,6 +15,7 @@ import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class ReplicaLifecycle {
   private final UnfinalizedReplicas unfinalized;
   private final PagePool pages;
   private final UnavailableReplicas unavailableReplicas;
+  private final CompletableFuture<Void> directoriesAccepted;
 
   public ReplicaLifecycle(
       EventLoop loop,
@@ -42,7 +44,8 @@ public final class ReplicaLifecycle {
       ReplicaIndex index,
       UnfinalizedReplicas unfinalized,
       PagePool pages,
-      UnavailableReplicas unavailableReplicas) {
+      UnavailableReplicas unavailableReplicas,
+      CompletableFuture<Void> directoriesAccepted) {
     this.loop = loop;
     this.allocator = allocator;
     this.owner = owner;
@@ -52,6 +55,7 @@ public final class ReplicaLifecycle {
     this.unfinalized = unfinalized;
     this.pages = pages;
     this.unavailableReplicas = unavailableReplicas;
+    this.directoriesAccepted = directoriesAccepted;
     storageId = origin.storageId();
     shardCount = origin.shardCount();
   }
@@ -138,7 +142,8 @@ public final class ReplicaLifecycle {
   /** Writes no record, because the instance may be sealed in another directory. */
   void removeStaleFile(ReplicaFileName openName, Volume volume) {
     VolumePartition partition = index.getPartition(volume);
-    partition.getDeletionQueue().add(new StoredReplica(owner, partition, openName, Health.INTACT));
+    StoredReplica staleReplica = new StoredReplica(owner, partition, openName, Health.INTACT);
+    directoriesAccepted.thenRun(() -> partition.getDeletionQueue().add(staleReplica));
   }
 
   private boolean addRestoredReplica(StoredReplica replica, boolean deleted) {

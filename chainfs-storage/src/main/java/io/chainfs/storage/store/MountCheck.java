@@ -78,6 +78,7 @@ record MountCheck(
             .toList(),
         removedVolumeIds,
         volumeId -> paths.mayHaveMountPoint(volumeId, scans));
+    requireCurrentDataDirectories();
     return storageId;
   }
 
@@ -86,11 +87,7 @@ record MountCheck(
    * The journal's own directory is checked against the markers instead.
    */
   private void requireDeclaredDataDirectories(String lossReason) throws ChainFsException {
-    String replacementFiles =
-        scans.stream()
-            .filter(scan -> !scan.isDeclaredReplaced() && !isJournalDirectory(scan))
-            .map(scan -> scan.getDisk().getName() + "/" + KnownDirectories.REPLACEMENT_FILE_NAME)
-            .collect(Collectors.joining(" "));
+    String replacementFiles = formatMissingDeclarations(scan -> true);
     if (!replacementFiles.isEmpty()) {
       throw new ChainFsException(
           ErrorCode.DISK_FAILED,
@@ -99,6 +96,31 @@ record MountCheck(
                   + " 'touch %s', which keeps their replicas")
               .formatted(journalName, lossReason, replacementFiles));
     }
+  }
+
+  /** A mount point may hold the original of the files that were copied onto its disk. */
+  private void requireCurrentDataDirectories() throws ChainFsException {
+    String replacementFiles = formatMissingDeclarations(this::isRolledBack);
+    if (!replacementFiles.isEmpty()) {
+      throw new ChainFsException(
+          ErrorCode.DISK_FAILED,
+          ("a data directory of this node is older than the journal in %s records, so it may be a"
+                  + " bare mount point. Mount its disks. If all data disks are mounted, run"
+                  + " 'touch %s', which keeps their replicas")
+              .formatted(journalName, replacementFiles));
+    }
+  }
+
+  boolean isRolledBack(VolumeScan scan) {
+    return scan.getMarker().sequence() < state.getVolumeSequence(scan.getMarker().volumeId());
+  }
+
+  private String formatMissingDeclarations(Predicate<VolumeScan> filter) {
+    return scans.stream()
+        .filter(filter)
+        .filter(scan -> !scan.isDeclaredReplaced() && !isJournalDirectory(scan))
+        .map(scan -> scan.getDisk().getName() + "/" + KnownDirectories.REPLACEMENT_FILE_NAME)
+        .collect(Collectors.joining(" "));
   }
 
   Result createResult() {

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 
 /** One shard's partitions of the data volumes: their background work, failure and return. */
@@ -37,6 +38,7 @@ final class PartitionSet {
   private final Compactor compactor;
   private final SaturationSignal signal;
   private final UnavailableReplicas unavailableReplicas;
+  private final CompletableFuture<Void> directoriesAccepted;
   private final ReplicaIndex index;
   private final Map<VolumePartition, Scrubber> scrubbers = new LinkedHashMap<>();
   private boolean running;
@@ -49,13 +51,15 @@ final class PartitionSet {
       UnfinalizedReplicas unfinalized,
       Compactor compactor,
       SaturationSignal signal,
-      UnavailableReplicas unavailableReplicas) {
+      UnavailableReplicas unavailableReplicas,
+      CompletableFuture<Void> directoriesAccepted) {
     this.loop = loop;
     this.volumes = volumes;
     this.unfinalized = unfinalized;
     this.compactor = compactor;
     this.signal = signal;
     this.unavailableReplicas = unavailableReplicas;
+    this.directoriesAccepted = directoriesAccepted;
     settings = environment.settings();
     meters = environment.meters();
     storageId = origin.storageId();
@@ -169,6 +173,7 @@ final class PartitionSet {
                 storageId,
                 settings.get(StoreSettings.CACHE_BYPASS),
                 compactor::isUrgent,
+                directoriesAccepted::isDone,
                 meters),
             new FileDeletionQueue(loop, volume),
             compactor::isOverLimit,
@@ -183,7 +188,11 @@ final class PartitionSet {
   }
 
   private void startPartition(VolumePartition partition, Scrubber scrubber) {
-    scrubber.start();
+    directoriesAccepted.thenRun(
+        () -> {
+          scrubber.start();
+          partition.getWriteQueue().resumeWrites();
+        });
     partition.getDeletionQueue().setEnabled(true);
     partition.getVolume().addFailureListener(loop, cause -> onVolumeFailed(partition, cause));
     partition

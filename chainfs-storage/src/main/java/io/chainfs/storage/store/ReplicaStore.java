@@ -87,7 +87,16 @@ public interface ReplicaStore {
    */
   long getSupersedingSequence();
 
-  /** Durably records the cluster and raises the sequence, after all earlier mutations. */
+  /**
+   * Starts file writes, verification and the removal of stale files, once the leader has accepted
+   * the node. Until then a directory may be a bare mount point. Idempotent.
+   */
+  void acceptDirectories();
+
+  /**
+   * Durably records the cluster and raises the sequence, after all earlier mutations. Implies
+   * {@link #acceptDirectories}.
+   */
   CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence);
 
   /** Returns the highest metadata log index that is durably recorded. */

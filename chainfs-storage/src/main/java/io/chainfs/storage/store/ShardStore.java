@@ -77,6 +77,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private final ReplicaLifecycle lifecycle;
   private final @Nullable JournalMonitor journalMonitor;
   private final UnavailableReplicas unavailableReplicas;
+  private final CompletableFuture<Void> directoriesAccepted = new CompletableFuture<>();
   private @Nullable Listener listener;
   private @Nullable ChainFsException stopCause;
   private @Nullable CompletableFuture<Void> closed;
@@ -151,7 +152,8 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
             unfinalized,
             compactor,
             signal,
-            unavailableReplicas);
+            unavailableReplicas,
+            directoriesAccepted);
     index = partitions.getIndex();
     lifecycle =
         new ReplicaLifecycle(
@@ -164,7 +166,8 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
             index,
             unfinalized,
             new PagePool(loop, logVolume.getDisk(), cacheBytes),
-            unavailableReplicas);
+            unavailableReplicas,
+            directoriesAccepted);
     metrics = new StoreMetrics(meters, log.getLayout().shardIndex());
     metrics.addGauge("chainfs.storage.replicas", index::countReplicas);
     metrics.addGauge("chainfs.storage.damaged.replicas", unavailableReplicas::countReplicas);
@@ -227,7 +230,6 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
       logVolume.addRestoreListener(loop, this::recordJournalReturn);
     }
     partitions.start();
-    unavailableReplicas.setVerificationEnabled(true);
     runMaintenance();
     LOG.info(
         "Opened shardIndex={} of storageId={} with replicaCount={}",
@@ -313,7 +315,15 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   @Override
+  public void acceptDirectories() {
+    if (stopCause == null && directoriesAccepted.complete(null)) {
+      unavailableReplicas.setVerificationEnabled(true);
+    }
+  }
+
+  @Override
   public CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence) {
+    acceptDirectories();
     return nodeState
         .completeRegistration(clusterId, minimumSequence)
         .thenCompose(unused -> removeDeclarations());

@@ -199,7 +199,8 @@ final class StoreRecovery {
     VolumeSet volumes = new VolumeSet(loop, scans, factory, startTime);
     pathsByVolumeId = volumes.getPathsByVolumeId();
     NodeState nodeState = mergeNodeState(journalState == Reconciler.JournalState.LOST);
-    List<VolumeScan> rolledBackScans = scans.stream().filter(this::isRolledBack).toList();
+    List<VolumeScan> rolledBackScans = scans.stream().filter(mounts::isRolledBack).toList();
+    rolledBackScans.forEach(this::logRollback);
     Function<Shard, CompletableFuture<?>> restoration =
         shard ->
             shard.runStep(
@@ -278,17 +279,14 @@ final class StoreRecovery {
         recordsLost || shards.stream().anyMatch(shard -> shard.state.getNodeState().journalLost()));
   }
 
-  private boolean isRolledBack(VolumeScan scan) {
+  private void logRollback(VolumeScan scan) {
     VolumeMarker marker = scan.getMarker();
     long recordedSequence = shards.get(0).state.getVolumeSequence(marker.volumeId());
-    if (marker.sequence() < recordedSequence) {
-      LOG.warn(
-          "Data directory {} has been rolled back: sequence={}, expected at least {}",
-          scan.getDisk().getName(),
-          marker.sequence(),
-          recordedSequence);
-    }
-    return marker.sequence() < recordedSequence;
+    LOG.warn(
+        "Data directory {} has been rolled back: sequence={}, expected at least {}",
+        scan.getDisk().getName(),
+        marker.sequence(),
+        recordedSequence);
   }
 
   /** A superseded journal keeps its sequence number, which vouches for its replicas. */

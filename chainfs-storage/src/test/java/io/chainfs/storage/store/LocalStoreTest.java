@@ -176,14 +176,17 @@ class LocalStoreTest {
                 "storage.reserved.size",
                 "1MiB"));
     network = transport.createNetwork(settings);
-    return ReplicaStores.openLocalShards(
-            1,
-            index -> network.getEventLoop(),
-            network.getAllocator(),
-            settings,
-            new SimpleMeterRegistry())
-        .get(1, TimeUnit.MINUTES)
-        .get(0);
+    ReplicaStore openedStore =
+        ReplicaStores.openLocalShards(
+                1,
+                index -> network.getEventLoop(),
+                network.getAllocator(),
+                settings,
+                new SimpleMeterRegistry())
+            .get(1, TimeUnit.MINUTES)
+            .get(0);
+    network.getEventLoop().execute(openedStore::acceptDirectories);
+    return openedStore;
   }
 
   private <T> T callOnLoop(Callable<CompletableFuture<T>> operation) throws Exception {

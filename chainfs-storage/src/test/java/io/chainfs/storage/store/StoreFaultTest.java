@@ -164,10 +164,10 @@ class StoreFaultTest {
     fixture.losePower();
     if (fault.equals("wiped")) {
       fixture.getDataDisk().wipe();
-      fixture.getDataDisk().declareReplaced();
     } else {
       fixture.getDataDisk().rollBack(snapshot);
     }
+    fixture.getDataDisk().declareReplaced();
     fixture.openStore();
 
     assertOnlyUnavailable(expectedIds);

@@ -95,6 +95,11 @@ public final class StoreFixture implements ReplicaStore.Listener {
   }
 
   void openStore() {
+    openStoreWithoutLeader();
+    stores.forEach(ReplicaStore::acceptDirectories);
+  }
+
+  void openStoreWithoutLeader() {
     stores = simulation.await(startOpening());
     store = stores.get(0);
     stores.forEach(shard -> shard.setListener(this));

@@ -1,0 +1,134 @@
+package io.chainfs.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.storage.volume.ReplicaFileName;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A start that the leader has not accepted loses nothing if a directory is a bare mount point. */
+class UnregisteredStoreTest {
+  private static final int REPLICA_BYTES = 9000;
+
+  private final StoreFixture fixture = new StoreFixture(1, 1).startStore();
+  private final SimulatedDisk dataDisk = fixture.getDataDisk();
+
+  @Test
+  void rolledBackDataDirectoryIsRefusedBeforeTheJournalChanges() throws ChainFsException {
+    dataDisk.mountCopy();
+    fixture.createFinalizedReplica(1, REPLICA_BYTES);
+    fixture.losePower();
+    SimulatedDisk.Snapshot original = dataDisk.takeSnapshot();
+    fixture.startStore().losePower();
+    dataDisk.rollBack(original);
+    long writtenBytes = fixture.journalDisk.getWrittenBytes();
+
+    assertThat(fixture.simulation.awaitFailure(fixture.startOpening()))
+        .hasMessageContaining("touch data-0/replaced");
+    assertThat(fixture.journalDisk.getWrittenBytes()).isEqualTo(writtenBytes);
+
+    fixture.losePower();
+    dataDisk.declareReplaced();
+    runWithoutLeader();
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(1, REPLICA_BYTES);
+  }
+
+  @Test
+  void shortFileInAMountPointDiscardsNoLoggedBytes() throws ChainFsException {
+    Replica replica = fixture.createReplica(1, REPLICA_BYTES, true);
+    SimulatedDisk.Snapshot original = dataDisk.takeSnapshot();
+    fixture.appendDurably(replica, 2 * REPLICA_BYTES, true);
+    fixture.appendDurably(replica, REPLICA_BYTES, false);
+    fixture.losePower();
+    SimulatedDisk.Snapshot mounted = dataDisk.takeSnapshot();
+
+    dataDisk.rollBack(original);
+    runWithoutLeader();
+    fixture.closeStore();
+    dataDisk.rollBack(mounted);
+    fixture.startStore().runBackgroundWork();
+
+    fixture.assertIntact(1, 4 * REPLICA_BYTES);
+  }
+
+  @Test
+  void fileThatTheJournalDoesNotListStaysUntilTheRegistration() {
+    fixture.losePower();
+    String fileName = ReplicaFileName.createOpen(1, 1, 1).toString();
+    dataDisk.replaceFile(fileName, new byte[REPLICA_BYTES]);
+
+    runWithoutLeader();
+    assertThat(dataDisk.listFiles()).contains(fileName);
+
+    fixture.registerStore();
+    fixture.runBackgroundWork();
+    assertThat(dataDisk.listFiles()).doesNotContain(fileName);
+  }
+
+  /** A metadata server on the same file system may need that space to start. */
+  @Test
+  void confirmedDeletionNeedsNoLeader() throws ChainFsException {
+    fixture.createFinalizedReplica(1, REPLICA_BYTES);
+    fixture.simulation.await(fixture.store.deleteReplica(1));
+    fixture.losePower();
+    assertThat(StoreFixture.listReplicaFiles(dataDisk)).hasSize(1);
+
+    runWithoutLeader();
+
+    assertThat(StoreFixture.listReplicaFiles(dataDisk)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storeWithAFullJournalRegistersAfterALeaderOutage(boolean inodesExhausted)
+      throws ChainFsException {
+    SimulatedDisk journalDisk = fixture.journalDisk;
+    if (inodesExhausted) {
+      journalDisk.setMaxFileCount(journalDisk.listFiles().size() + 8);
+    } else {
+      journalDisk.setCapacityBytes(journalDisk.getUsedBytes() + (256 << 10));
+    }
+    dataDisk.setWritesBlocked(true);
+    int replicaCount = 0;
+    try {
+      while (true) {
+        Replica replica = fixture.store.createReplica(replicaCount + 1, replicaCount + 1, 1);
+        StoreFixture.appendContent(replica, REPLICA_BYTES, false);
+        var seal = replica.seal(REPLICA_BYTES);
+        fixture.simulation.runFor(Duration.ofMillis(200));
+        if (!seal.isDone() || seal.isCompletedExceptionally()) {
+          break;
+        }
+        replicaCount++;
+      }
+    } catch (ChainFsException refusal) {
+      assertThat(refusal).hasMessageContaining("directory journal is full");
+    }
+    assertThat(replicaCount).isGreaterThan(10);
+    fixture.losePower();
+    dataDisk.setWritesBlocked(false);
+
+    runWithoutLeader();
+    fixture.losePower();
+    runWithoutLeader();
+    assertThat(StoreFixture.listReplicaFiles(dataDisk)).isEmpty();
+    fixture.registerStore();
+    fixture.runBackgroundWork();
+
+    for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
+      assertThat(fixture.getFileName(replicaId)).endsWith(".sealed");
+      fixture.assertIntact(replicaId, REPLICA_BYTES);
+    }
+  }
+
+  private void runWithoutLeader() {
+    fixture.openStoreWithoutLeader();
+    fixture.simulation.runFor(Duration.ofSeconds(30));
+  }
+}
