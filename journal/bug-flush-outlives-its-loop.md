@@ -4,6 +4,7 @@
 - **Cause.** The `OutOfMemoryError` terminated an event loop, and the write timeout is a timer of that loop. Only `LoopCalls.await` checked for a termination. A blocking flush and the asynchronous calls bypass it.
 - **Fix.** One daemon thread, `LoopMonitor`, checks the loops of open output streams and asynchronous reads each second, and fails their calls. A rejected call fails with the same `ChainFsException`.
 - **First attempt.** With only that, the tester's script still left one flush waiting on a loop that had survived, presumably with a lost wake-up. The monitor now also fails a stream that waits 10 s beyond `client.write.timeout`.
+- **Regression.** Another independent model tester showed that the monitor failed a slow resend, whose acks only the loop counted as progress. Both count them now, and `SlowWriteScenarioTest` runs the monitor's check.
 - **Rejected.** A timed park in `flush` would add a kernel timer to every flush, and leave the futures pending.
 - **Test.** All three cases of `TerminatedLoopTest` failed without the fix.
 - **Open.** In one of two further runs of the script, a `create` and an `open` stayed pending, but no stream. A `CompletableFuture` swallows an `Error` in its callback, and such operations have no overall deadline for the monitor to enforce. `LoopCallsTest.errorInTheCallbackOfAFutureFailsTheCall` is an expected failure.

@@ -103,6 +103,12 @@ final class ScenarioFile {
     assertThat(simulation.await(startFlush(byteCount))).isEqualTo(writtenLength);
   }
 
+  /** Does the work of the client's monitor thread. */
+  void scheduleProgressChecks() {
+    writer.checkProgress();
+    simulation.schedule(Duration.ofSeconds(1), this::scheduleProgressChecks);
+  }
+
   CompletableFuture<Long> startClose() {
     return writer.close().thenApply(this::recordFlush);
   }

@@ -72,6 +72,7 @@ class SlowWriteScenarioTest extends Scenario {
 
   private void assertWriteFinishes(int fileBytes) {
     ScenarioFile bulkFile = new ScenarioFile(cluster, "bulk", 32 << 20, fileBytes);
+    bulkFile.scheduleProgressChecks();
     var close = bulkFile.startWrite(fileBytes).thenCompose(written -> bulkFile.startClose());
 
     simulation.runUntil(close::isDone, Duration.ofMinutes(20));

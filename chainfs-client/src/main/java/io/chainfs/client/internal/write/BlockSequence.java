@@ -52,7 +52,7 @@ final class BlockSequence {
   private boolean advanceRequested;
   private long lastCheckedLength = -1;
   private long stallStartNanos;
-  private long maxStreamAckOffset;
+  private volatile long maxStreamAckOffset;
 
   BlockSequence(
       WriteContext context, OpenWriterResponse file, WriteBuffer buffer, Listener listener) {
@@ -138,6 +138,11 @@ final class BlockSequence {
       maxStreamAckOffset = fileOffset;
       stallStartNanos = context.loop().nanoTime();
     }
+  }
+
+  /** Thread-safe. */
+  long getMaxStreamAckOffset() {
+    return maxStreamAckOffset;
   }
 
   /** Called about once a second. */

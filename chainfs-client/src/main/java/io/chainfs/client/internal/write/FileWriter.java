@@ -83,7 +83,7 @@ public final class FileWriter {
   private long durableLength;
   private boolean changingChain;
   private boolean closing;
-  private long checkedLength;
+  private long checkedProgressBytes;
   private long stalledSeconds;
 
   /** {@code sessionLoad} must already include {@link #BULK_LOAD} for this stream. */
@@ -238,8 +238,9 @@ public final class FileWriter {
               || durableLength < syncLength
               || !pendingFlushes.isEmpty()
               || !blockingFlushes.isEmpty();
-      stalledSeconds = waiting && durableLength == checkedLength ? stalledSeconds + 1 : 0;
-      checkedLength = durableLength;
+      long progressBytes = durableLength + blocks.getMaxStreamAckOffset();
+      stalledSeconds = waiting && progressBytes == checkedProgressBytes ? stalledSeconds + 1 : 0;
+      checkedProgressBytes = progressBytes;
       if (stalledSeconds <= maxStalledSeconds) {
         return;
       }
