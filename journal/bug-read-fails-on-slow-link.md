@@ -8,3 +8,6 @@
 - **Failed attempt.** At 20 kB/s a queued request outlasted its token, and its range failed at once, because the read timeout had passed. Such a failure now restarts that timeout.
 - **Cost.** One more timer per request; not measured. The ranges in flight when the bandwidth drops may still arrive from all three replicas.
   A request that a node never answers, on a connection that answers others, times out only after a call at least 32 later has been answered.
+
+**Regression.** Another independent model tester showed that each lost connection restarted the read timeout, so a read over a slow link with periodic resets never ended.
+A range now restarts it at most six times, and sends no new request after it. `SlowLinkReadTest.readFailsIfEachConnectionIsResetBeforeItsResponseEnds` failed before.

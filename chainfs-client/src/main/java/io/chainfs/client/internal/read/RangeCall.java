@@ -41,6 +41,9 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
   /** Corruption in transit does not repeat this often. */
   private static final int MAX_CORRUPT_ROUND_COUNT = 3;
 
+  /** Two restarts of the read timeout for each replica. */
+  private static final int MAX_RESTART_COUNT = 6;
+
   private static final Logger logger = LoggerFactory.getLogger(RangeCall.class);
 
   final ReadContext context;
@@ -57,6 +60,7 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
   private RetrySchedule retries;
   private LocatedBlock block;
   private int length;
+  private int restartCount;
   private int corruptAnswerCount;
   private int corruptRoundCount;
 
@@ -96,6 +100,13 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
     if (result.isDone()) {
       return failedFuture(new CancellationException());
     }
+    // Overlapping requests would otherwise postpone the timeout indefinitely.
+    if (restartCount > MAX_RESTART_COUNT
+        && retries.hasElapsed(context.readTimeout())
+        && !attemptsByReplicaId.containsKey(replica.getReplicaId())) {
+      return failedFuture(
+          new ChainFsException(ErrorCode.TIMEOUT, "its responses were lost in transit"));
+    }
     Duration callTimeout = retries.getCallTimeout(getHedgeDelay());
     CompletableFuture<T> attempt = new CompletableFuture<>();
     EventLoop.Timer timer =
@@ -129,8 +140,8 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
 
   /** A long wait behind other responses can outlast the token or the connection. */
   private void handleLateFailure(ChainFsException error) {
-    if (error.getCode() == ErrorCode.PERMISSION_DENIED
-        || error.getCode() == ErrorCode.UNAVAILABLE) {
+    if ((error.getCode() == ErrorCode.PERMISSION_DENIED || error.getCode() == ErrorCode.UNAVAILABLE)
+        && ++restartCount <= MAX_RESTART_COUNT) {
       retries = new RetrySchedule(context.loop());
     }
   }

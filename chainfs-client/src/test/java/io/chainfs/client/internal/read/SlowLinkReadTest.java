@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.config.Settings;
+import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.rpc.ClusterLocator;
 import io.chainfs.transport.rpc.PinnedNetwork;
@@ -91,6 +92,24 @@ class SlowLinkReadTest {
     readToEnd(0);
     cluster.nodes.forEach(
         node -> simulation.getNetwork().partition("client", node.process.getName()));
+
+    CompletableFuture<ByteBuf> read = cursor.read(0, RANGE_BYTES);
+
+    simulation.runUntil(read::isDone, Duration.ofMinutes(2));
+    assertThat(simulation.awaitFailure(read).getCode()).isEqualTo(ErrorCode.BLOCK_UNAVAILABLE);
+  }
+
+  @Test
+  void readFailsIfEachConnectionIsResetBeforeItsResponseEnds() {
+    bulkLink.bytesPerSecond = 20_000;
+    simulation
+        .getNetwork()
+        .addInterceptor(
+            frame -> {
+              if (frame.isSuccessfulResponse(StorageMethods.READ_REPLICA)) {
+                simulation.schedule(Duration.ofSeconds(10), frame::resetConnection);
+              }
+            });
 
     CompletableFuture<ByteBuf> read = cursor.read(0, RANGE_BYTES);
 
