@@ -12,4 +12,5 @@ of the old disks, and recorded the replacement as hidden beneath them.
 
 **Test.** `MountPointScenarioTest.lateRegistrationOfAReplacedNodeDoesNotStopItsSuccessor` failed without the fix.
 
-**Cost.** One probe for a registration that takes another node's address. A successor that is down or unreachable when the late request arrives still needs a declaration.
+**Cost.** One probe for a registration that takes another node's address. A successor that is down or unreachable when the late request arrives still needs a declaration;
+`lateRegistrationOfAReplacedNodeDoesNotDisplaceAStoppedSuccessor` is an expected failure.

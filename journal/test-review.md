@@ -124,3 +124,5 @@ The verdicts are model-labelled, by a model that had written none of these chang
 | Other tests and fixtures | Stricter or unchanged: added cases and assertions, removed `@ExpectedFailure`, and new hooks. | |
 | New tests with real threads or processes | No race found, from reading alone. `ReplacedFileIT.listingShowsNoHalfOfAConcat` needs its nodes to restart within the gateway's 60 s. | |
 | `RecoverLeaseRequest.own_lease` had no test with another user | | `LeaseTest.ownLeaseIsRecoveredOnlyForItsUser` fails without the check of the user. |
+
+95755e09 was read by a model that did not write it: `StoreFixture` and `LocalStoreTest` add the leader's acceptance, and `StoreFaultTest` the new declaration. No assertion changed.

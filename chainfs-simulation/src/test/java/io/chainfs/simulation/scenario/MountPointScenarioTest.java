@@ -82,6 +82,32 @@ class MountPointScenarioTest extends Scenario {
 
   @Test
   void lateRegistrationOfAReplacedNodeDoesNotStopItsSuccessor() {
+    List<SimulatedFrame> registrations = replaceNodeDuringRegistration();
+
+    registrations.forEach(SimulatedFrame::release);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(host.getExitCause()).as("the successor's exit").isEmpty();
+    assertThat(host.isReady()).isTrue();
+    assertAccepted(host);
+  }
+
+  @Test
+  @ExpectedFailure("STORAGE_ID_IN_USE")
+  void lateRegistrationOfAReplacedNodeDoesNotDisplaceAStoppedSuccessor() {
+    List<SimulatedFrame> registrations = replaceNodeDuringRegistration();
+    host.crash();
+
+    registrations.forEach(SimulatedFrame::release);
+    simulation.runFor(Duration.ofSeconds(10));
+    host.start();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(host.getExitCause().map(cause -> cause.getCode())).isEmpty();
+  }
+
+  /** Returns the held requests of the replaced node. */
+  private List<SimulatedFrame> replaceNodeDuringRegistration() {
     long replacedStorageId = host.getStore().getStorageId();
     List<SimulatedFrame> registrations = new ArrayList<>();
     Runnable removeInterceptor =
@@ -103,13 +129,7 @@ class MountPointScenarioTest extends Scenario {
     // While the record exists, the leader only answers with its boot ID.
     simulation.runUntil(
         () -> cluster.getMetadataHosts().get(0).readState().getNode(replacedStorageId) == null);
-
-    registrations.forEach(SimulatedFrame::release);
-    simulation.runFor(Duration.ofSeconds(10));
-
-    assertThat(host.getExitCause()).as("the successor's exit").isEmpty();
-    assertThat(host.isReady()).isTrue();
-    assertAccepted(host);
+    return registrations;
   }
 
   @Test
