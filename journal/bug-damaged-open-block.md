@@ -30,7 +30,8 @@ The log was then unreadable and its lease recovery stayed pending, although ever
 - **Rejected.** The shortest length, which a rolled-back disk would decide. A new record type, which 0.3.0 could not read after a rollback.
 - **Tests.** Six cases of `DamagedOpenBlockScenarioTest` fail without the leader's change. `replicasWithoutLoggedBytesKeepTheirLengthAcrossReboots` covers the record, and
   `membersThatDiscardedTheirLoggedBytesDecideNoLength` fails if a shortened member may answer.
-- **Limits.** Recovery stays pending if the longest uncertain member is damaged in bytes that only it holds, because they may have been flushed. Damaged replicas in the quarantine are no sources.
+- **Limits.** Recovery stays pending if the longest uncertain member is damaged in bytes that only it holds, because they may have been flushed. Damaged replicas in the quarantine are no sources
+  (`leaseRecoveryCombinesTheIntactChunksOfQuarantinedReplicas`, an expected failure).
 - **Cost.** One protocol field, and 9 journal bytes per damaged open replica.
 
 ## An uncertain member outranked longer damaged ones

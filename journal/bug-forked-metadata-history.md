@@ -62,6 +62,7 @@ is the input that tells them apart. So a restored log accepts that command witho
 
 **Cost.** A restored group serves no namespace until one node runs, or all are decommissioned. If every node has lost its journal and the leader has restarted, the cluster needs a restore.
 A node of 0.3.0 does not report its lost journal to the leader's query, and can still confirm.
+`nodeOfThePreviousReleaseWithoutItsJournalConfirmsNoOldLog` is an expected failure. The same scenario passes with a current node (`nodeWithoutItsJournalConfirmsNoOldLog`).
 
 ## Open: a node that has been down since the copy
 

@@ -20,6 +20,7 @@ member until it answers, is decommissioned or is declared lost. A deletion does 
 damaged one counts. `bytesOfAFencedWriterStayInvisibleIfTheSealedMembersAreInvalid` failed before.
 
 **Limits.** If every sealed member has lost its replica or was given up, the open one decides: seals in the quarantine are not consulted. Until that recovery ends, a reader can get the longer member's unflushed bytes, as from any open block. The restored state has no record of the earlier recovery.
+`bytesOfAFencedWriterStayInvisibleIfAllSealsAreInTheQuarantine` and `bytesOfAFencedWriterStayInvisibleDuringTheRecovery` show these two cases, and are expected failures.
 
 **Also checked.** [The export](bug-export-stale-seal.md).
 

@@ -58,6 +58,7 @@ public final class SimulatedLogGroup {
 
   /** Gives every stopped member the content of {@code store}, and a log that ends at its index. */
   public void replaceDisks(InMemoryKeyValueStore store) {
+    digestsByIndex.keySet().removeIf(index -> index > store.getAppliedIndex());
     for (Disk disk : disks.values()) {
       disk.store.installSnapshot(store);
       disk.entries.clear();

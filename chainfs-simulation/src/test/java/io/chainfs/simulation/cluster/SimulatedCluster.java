@@ -162,6 +162,13 @@ public final class SimulatedCluster {
     metadataHosts.forEach(SimulatedHost::start);
   }
 
+  /** Restarts every member on {@code oldCopy}, without a restore. */
+  public void rollBackMetadata(InMemoryKeyValueStore oldCopy) {
+    metadataHosts.forEach(SimulatedHost::crash);
+    logGroup.replaceDisks(oldCopy);
+    metadataHosts.forEach(SimulatedHost::start);
+  }
+
   /** Starts a second group from {@code backup}. No other host is configured with its address. */
   public void startRestoredCopy(InMemoryKeyValueStore backup) {
     String name = "metadata-copy";

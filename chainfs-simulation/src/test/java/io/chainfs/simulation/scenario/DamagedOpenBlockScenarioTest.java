@@ -10,6 +10,7 @@ import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.replica.StoredReplica;
+import io.chainfs.testing.ExpectedFailure;
 import io.netty.buffer.Unpooled;
 import java.io.EOFException;
 import java.io.IOException;
@@ -179,6 +180,35 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     cluster.restoreMetadata(backup);
 
     simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(200_100);
+  }
+
+  @Test
+  @ExpectedFailure("lease recovery from damaged replicas in the quarantine")
+  void leaseRecoveryCombinesTheIntactChunksOfQuarantinedReplicas() {
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    List<Long> backedUpReplicaIds =
+        chain.stream().map(host -> host.listReplicas().get(0).getReplicaId()).toList();
+    // The rebuild moves the block to replicas that the backup does not contain.
+    file.getClient().pause();
+    chain.forEach(this::damageReplica);
+    simulation.runFor(Duration.ofSeconds(1));
+    file.getClient().resume();
+    file.writeAndFlush(100);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(chain)
+        .flatMap(StorageHost::listReplicas)
+        .map(Replica::getReplicaId)
+        .hasSize(3)
+        .doesNotContainAnyElementsOf(backedUpReplicaIds);
+    file.getClient().crash();
+    chain.forEach(this::damageReplica);
+    cluster.restoreMetadata(backup);
+    simulation.runFor(REPAIR_DURATION);
+
+    assertThat(cluster.awaitLeader().readState().getOpenFiles())
+        .as("open files after the lease recovery from damaged replicas in the quarantine")
+        .isEmpty();
     assertThat(file.verifyReplicas()).isEqualTo(200_100);
   }
 

@@ -9,6 +9,7 @@ import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
@@ -23,6 +24,7 @@ import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.PurgeQuarantineRequest;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
+import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.MetadataHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
@@ -198,6 +200,44 @@ class RestoreScenarioTest extends Scenario {
 
     simulation.runUntil(host::isReady);
     simulation.await(cluster.getDefaultClient().getClient().createDirectories("/later", 0755));
+  }
+
+  @Test
+  void nodeWithoutItsJournalConfirmsNoOldLog() {
+    InMemoryKeyValueStore oldCopy = cluster.backUpMetadata();
+    ScenarioFile newer = new ScenarioFile(cluster, "newer");
+    newer.writeAndFlush(1000);
+    newer.closeAndVerify();
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.getStorageHosts().forEach(StorageHost::crash);
+    cluster.getClientHosts().forEach(ClientHost::crash);
+    StorageHost host = cluster.getStorageHosts().get(0);
+    host.getJournalDisk().removeFile("checkpoint");
+    cluster.rollBackMetadata(oldCopy);
+    host.start();
+
+    ChainFsException error =
+        simulation.awaitFailure(cluster.startClient("reader").locateBlocks(newer.getPath()));
+    assertThat(error.getCode())
+        .as("error for a file that the old log lacks")
+        .isEqualTo(ErrorCode.TIMEOUT);
+    assertThat(error).hasMessageContaining("may be an old copy");
+  }
+
+  @Test
+  @ExpectedFailure("error for a file that the old log lacks.*but was: FILE_NOT_FOUND")
+  void nodeOfThePreviousReleaseWithoutItsJournalConfirmsNoOldLog() {
+    network.addInterceptor(
+        frame -> {
+          // A node of 0.3.0 does not set journal_lost in this response.
+          if (frame.isSuccessfulResponse(StorageMethods.GET_WITNESSED_HISTORY)) {
+            frame.replaceMessage(
+                frame.parseResponse(StorageMethods.GET_WITNESSED_HISTORY).toBuilder()
+                    .clearJournalLost()
+                    .build());
+          }
+        });
+    nodeWithoutItsJournalConfirmsNoOldLog();
   }
 
   private void restartMetadata() {
@@ -397,6 +437,46 @@ class RestoreScenarioTest extends Scenario {
 
     simulation.await(file.startLeaseRecovery());
     assertThat(readFile().length).isEqualTo(1000);
+  }
+
+  @Test
+  @ExpectedFailure("length of a read during the recovery.*but was: 2000")
+  void bytesOfAFencedWriterStayInvisibleDuringTheRecovery() {
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    List<StorageHost> chain = extendHeadAfterLeaseRecovery();
+    chain.forEach(StorageHost::crash);
+    cluster.restoreMetadata(backup);
+    chain.get(0).start();
+    simulation.runUntil(chain.get(0)::isReady);
+
+    CompletableFuture<byte[]> read = cluster.getDefaultClient().readFile(file.getPath());
+    simulation.runFor(Duration.ofSeconds(10));
+    chain.subList(1, 3).forEach(StorageHost::start);
+    simulation.await(file.startLeaseRecovery());
+
+    assertThat(file.verifyContent()).isEqualTo(1000);
+    assertThat(simulation.await(read).length)
+        .as("length of a read during the recovery")
+        .isEqualTo(1000);
+  }
+
+  @Test
+  @ExpectedFailure("length with all seals in the quarantine.*but was: 2000")
+  void bytesOfAFencedWriterStayInvisibleIfAllSealsAreInTheQuarantine() {
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    List<StorageHost> chain = extendHeadAfterLeaseRecovery();
+    for (StorageHost member : chain.subList(1, 3)) {
+      decommissionNode(member);
+      simulation.runUntil(() -> member.listReplicas().isEmpty());
+    }
+    assertThat(file.verifyReplicas()).isEqualTo(1000);
+    cluster.restoreMetadata(backup);
+    chain.get(0).start();
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(readFile().length).as("length with all seals in the quarantine").isEqualTo(1000);
   }
 
   private void declareLost(List<StorageHost> hosts) {
