@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.BandwidthLimit;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -143,6 +144,19 @@ class SlowRebuildScenarioTest extends Scenario {
 
     simulation.runUntil(call::isDone, Duration.ofSeconds(90));
 
+    assertThat(call).isCompleted();
+    log.verifyContent();
+  }
+
+  /** The link needs 26 s for the block. */
+  @Test
+  @ExpectedFailure("the lease recovery after 90 s.*to be done")
+  void leaseRecoveryFinishesOverASlowSharedLink() {
+    var call = startCopyToOnlySpare(/* leaseRecovery= */ true, /* bytesPerSecond= */ 800_000);
+
+    simulation.runFor(Duration.ofSeconds(90));
+
+    assertThat(call).as("the lease recovery after 90 s").isDone();
     assertThat(call).isCompleted();
     log.verifyContent();
   }
