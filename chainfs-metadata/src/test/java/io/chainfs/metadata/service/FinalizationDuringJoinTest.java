@@ -1,0 +1,237 @@
+package io.chainfs.metadata.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import io.chainfs.config.Settings;
+import io.chainfs.metadata.leader.LeaderFactory;
+import io.chainfs.metadata.log.MemberAddresses;
+import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.log.directory.MemberFormatter;
+import io.chainfs.metadata.log.member.GroupMember;
+import io.chainfs.metadata.log.peer.GroupPeers;
+import io.chainfs.metadata.log.peer.RaftMethods;
+import io.chainfs.metadata.message.PeerState;
+import io.chainfs.metadata.server.MetadataServer;
+import io.chainfs.metadata.service.group.ServiceMethods;
+import io.chainfs.metadata.service.runtime.FeatureSet;
+import io.chainfs.metadata.service.runtime.ServiceDependencies;
+import io.chainfs.metadata.service.runtime.ServiceMetrics;
+import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.VersionRange;
+import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.CreateDirectoriesRequest;
+import io.chainfs.protocol.message.ReplaceMemberRequest;
+import io.chainfs.protocol.message.ServerLevel;
+import io.chainfs.protocol.message.UpgradeRequest;
+import io.chainfs.testing.ExpectedFailure;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.netty.LoopbackFixture;
+import io.chainfs.transport.rpc.MetadataChannel;
+import io.chainfs.transport.rpc.RpcClient;
+import io.chainfs.transport.rpc.RpcServer;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class FinalizationDuringJoinTest {
+  private static final int OLD_LEVEL = 3;
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
+  private final String address = MemberAddresses.findFreeAddress();
+  private final LoopbackFixture loopback = new LoopbackFixture("auto");
+  private final Network network = loopback.getTransport().createNetwork(Settings.empty());
+  private final MetadataChannel channel =
+      new MetadataChannel(network.getEventLoop(), new RpcClient(network), List.of(address));
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void closeTransport() {
+    loopback.close();
+  }
+
+  @Test
+  @ExpectedFailure("the committed level during the catch-up.*expected: 3.*but was: 4")
+  void olderJoinerPreventsFinalization() throws IOException {
+    Settings settings =
+        Settings.of(
+            Map.of(
+                "cluster.id",
+                "test-cluster",
+                "listen.address",
+                address,
+                "metadata.addresses",
+                address,
+                "metadata.directory",
+                directory.resolve("metadata").toString()));
+    createClusterAtOldLevel(settings);
+    try (MetadataServer server = MetadataServer.start(settings)) {
+      assertThat(getCommittedLevel()).isEqualTo(OLD_LEVEL);
+      CompletableFuture<Void> catchUpStarted = new CompletableFuture<>();
+      var addition =
+          callLeader(
+              GroupMethods.REPLACE_MEMBER,
+              ReplaceMemberRequest.newBuilder().setNewAddress(startJoiner(catchUpStarted)).build());
+      Tasks.await(CompletableFuture.anyOf(catchUpStarted, addition));
+      assertThat(catchUpStarted).isCompleted();
+
+      Tasks.await(
+          callLeader(GroupMethods.UPGRADE, UpgradeRequest.newBuilder().setFinalize(true).build())
+              .handle((status, refusal) -> true));
+
+      assertThat(getCommittedLevel())
+          .as("the committed level during the catch-up")
+          .isEqualTo(OLD_LEVEL);
+    }
+  }
+
+  private int getCommittedLevel() throws IOException {
+    return Tasks.await(callLeader(GroupMethods.UPGRADE, UpgradeRequest.getDefaultInstance()))
+        .getCommittedLevel();
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
+      RpcMethod<Q, R> method, Q request) {
+    return Tasks.startCall(
+        network.getEventLoop(), () -> channel.call(method, request, CALL_TIMEOUT));
+  }
+
+  /** Returns the address of a mock of 0.3.0 that holds the first request of its catch-up. */
+  private String startJoiner(CompletableFuture<Void> catchUpStarted) throws IOException {
+    String joinerAddress = MemberAddresses.findFreeAddress();
+    PeerState state =
+        PeerState.newBuilder().setAddress(joinerAddress).setMemberId("joiner").build();
+    ServerLevel level = ServerLevel.newBuilder().setFeatureLevel(OLD_LEVEL).build();
+    RpcServer server = new RpcServer(network.getEventLoop());
+    server.register(
+        RaftMethods.GET_PEER_STATE, (peer, request) -> CompletableFuture.completedFuture(state));
+    server.register(
+        ServiceMethods.GET_FEATURE_LEVEL,
+        (peer, request) -> CompletableFuture.completedFuture(level));
+    server.register(
+        RaftMethods.GET_TERM,
+        (peer, request) -> {
+          catchUpStarted.complete(null);
+          return new CompletableFuture<>();
+        });
+    network.listen(joinerAddress, server::accept);
+    network.listen(GroupPeers.toRaftAddress(joinerAddress), server::accept);
+    return joinerAddress;
+  }
+
+  private void createClusterAtOldLevel(Settings settings) throws IOException {
+    MemberFormatter.format(settings);
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    LoopbackFixture memberLoopback = new LoopbackFixture("auto");
+    Network serviceNetwork = memberLoopback.getTransport().createNetwork(settings);
+    // The event loops must stop before the member closes its store.
+    try (GroupMember member =
+            new GroupMember(
+                settings,
+                serviceNetwork,
+                memberLoopback.getTransport().createNetwork(settings),
+                serviceNetwork.getEventLoop(),
+                new OldLevelHost(serviceNetwork, settings, address),
+                failure::complete);
+        memberLoopback) {
+      member.start();
+      try {
+        Tasks.await(
+            Tasks.startCall(
+                network.getEventLoop(),
+                () ->
+                    channel.mutate(
+                        NamespaceMethods.CREATE_DIRECTORIES,
+                        call ->
+                            CreateDirectoriesRequest.newBuilder()
+                                .setCall(call)
+                                .setPath("/old")
+                                .build(),
+                        CALL_TIMEOUT)));
+      } finally {
+        member.stop();
+      }
+    }
+    assertThat(failure).isNotDone();
+  }
+
+  /** Runs a service whose highest feature level is {@code OLD_LEVEL}. */
+  private static final class OldLevelHost implements GroupMember.Service {
+    private final Network network;
+    private final Settings settings;
+    private final String address;
+    private MetadataService service;
+
+    OldLevelHost(Network network, Settings settings, String address) {
+      this.network = network;
+      this.settings = settings;
+      this.address = address;
+    }
+
+    @Override
+    public void start(GroupMember member, String clusterId) throws IOException {
+      MeterRegistry registry = new SimpleMeterRegistry();
+      RpcServer server = new RpcServer(network.getEventLoop());
+      service =
+          new MetadataService(
+              new ServiceDependencies(
+                  network,
+                  network,
+                  member.getLog(),
+                  settings,
+                  clusterId,
+                  registry,
+                  new ServiceMetrics(registry),
+                  new Random(1),
+                  new FeatureSet(
+                      new VersionRange(2, OLD_LEVEL), FeatureSet.CURRENT.commandLevels())),
+              member.getStore(),
+              server,
+              new LeaderFactory(settings, registry));
+      service.start();
+      server.register(
+          GroupMethods.GET_MEMBER_STATUS,
+          (peer, request) -> CompletableFuture.completedFuture(member.getStatus()));
+      network.listen(address, server::accept);
+    }
+
+    @Override
+    public List<String> getStorageAddresses() {
+      return service.getStorageAddresses();
+    }
+
+    @Override
+    public String getClusterUuid() {
+      return service.getClusterUuid();
+    }
+
+    @Override
+    public int getFeatureLevel() {
+      return service.getFeatureLevel();
+    }
+
+    @Override
+    public boolean containsEntry(Authority history) {
+      return service.containsEntry(history);
+    }
+
+    @Override
+    public boolean isOwnNode(Authority history) {
+      return service.isOwnNode(history);
+    }
+  }
+}
