@@ -7,3 +7,23 @@ Found by an independent model tester.
 - **Fix:** an idle volume counts as slow if its last write took over 2 s.
 - **Test:** `VolumeFaultTest.slowDiskRefusesNothingIfTheIdleOneIsSlowToo` failed without the fix.
 - **Cost:** if the last write of every other disk was slow, a hung disk refuses its writers after 30 s instead of 2 s. The node reports itself as slow meanwhile.
+
+## Open: a hung directory blocks bulk writes to the others on its file system
+
+An independent model tester reported this as a regression of the fix above. The stall is older than that fix, and 0.3.0 has it too.
+
+- **How it showed:** on three nodes, both data directories of one node, which shared a file system, took 2.5 s per sync for a while. Then one recovered and the other hung. Four new files of 3 MiB failed after `client.write.timeout=60s` with "no disk progress", although the hung volume left service after 30 s.
+- **Cause:** volumes on one file system share a `Device` and its `FairQueue`, where bulk writes get half of `storage.disk.threads`, so two slots by default. A hung write keeps its slot even after its volume has failed; only hung reads release theirs (`detectHungReads`). After two hung bulk writes, none starts on the healthy volume.
+- **The regression:** `WriteLatencyMeter.lastDurationNanos` never expires, so the recovered volume stays slow until its next write, and the hung one is not marked as blocked after 2 s. This is from reading the code. Whether it makes the stall more frequent was not measured: without the fix, the tester's case already fails in its slow period.
+- **Failed attempt:** also marking a failed volume as blocked in `VolumeSet.checkBlockedWrites` did not make the tester's case pass. It frees no slot.
+- **Not tried:** releasing the slots of hung writes, as for reads.
+- **Test:** `VolumeFaultTest.hungWritesOfAFailedVolumeDoNotBlockItsDevice` is an expected failure. It needs no slow period, and fails in the same way on the parent commit of the fix above. `hungWritesOfAFailedVolumeDoNotBlockAnotherDevice` runs the same steps on separate file systems and passes.
+
+Runs with real processes, all with both directories on one file system:
+
+| Case | Code | Failed runs |
+|---|---|---|
+| Slow period, 4 files | With the fix | 3 of 3, two of them the tester's |
+| The same with 1 GiB of direct memory | With the fix | 1 of 2 |
+| The same with 1 GiB and `storage.disk.threads=32` | With the fix | 0 of 3 |
+| No slow period, 16 files | With the fix, before it, and 0.3.0 | 1 of 1 each |

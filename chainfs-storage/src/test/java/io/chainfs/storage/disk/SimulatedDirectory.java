@@ -47,7 +47,7 @@ final class SimulatedDirectory implements Directory {
   LongSupplier clock = () -> 0;
   long startNanos;
 
-  private final String deviceId;
+  String deviceId;
   private final RandomGenerator random;
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Runnable> unsyncedChanges = new ArrayList<>();

@@ -95,6 +95,11 @@ public final class SimulatedDisk implements Disk {
         .forEach(file -> file.modificationNanos = clock.getAsLong());
   }
 
+  /** Disks with one {@code deviceId} count as one file system when a store opens them. */
+  public void setDeviceId(String deviceId) {
+    directory.deviceId = deviceId;
+  }
+
   public long getAllocatedBufferBytes() {
     return allocatedBufferBytes;
   }

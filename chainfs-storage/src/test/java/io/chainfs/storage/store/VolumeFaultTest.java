@@ -9,6 +9,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.volume.VolumeMarker;
+import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,6 +72,42 @@ class VolumeFaultTest {
     StoreFixture.appendContent(first, 9000, true);
     simulation.runFor(Duration.ofSeconds(35));
     assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+  }
+
+  @Test
+  void hungWritesOfAFailedVolumeDoNotBlockAnotherDevice() throws Exception {
+    assertSyncCompletesAfterOtherVolumeHangs();
+  }
+
+  @Test
+  @ExpectedFailure("sync on the healthy volume completed during the hang")
+  void hungWritesOfAFailedVolumeDoNotBlockItsDevice() throws Exception {
+    fixture.dataDisks.forEach(disk -> disk.setDeviceId("shared"));
+    fixture.restartAfterPowerLoss();
+    fixture.registerStore();
+    assertSyncCompletesAfterOtherVolumeHangs();
+  }
+
+  /** Ends the hang before the last assertion, so a stall with another cause fails differently. */
+  private void assertSyncCompletesAfterOtherVolumeHangs() throws ChainFsException {
+    // Bulk writes may occupy two threads with the default storage.disk.threads=4.
+    List<Replica> affected = List.of(createReplicaOn(faultyDisk), createReplicaOn(faultyDisk));
+    Replica healthy = createReplicaOn(fixture.dataDisks.get(1));
+    faultyDisk.setWritesBlocked(true);
+    for (Replica replica : affected) {
+      StoreFixture.appendContent(replica, 9000, true);
+    }
+    simulation.runFor(Duration.ofSeconds(35));
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+
+    StoreFixture.appendContent(healthy, 9000, true);
+    CompletableFuture<Void> sync = healthy.sync();
+    boolean completed = simulation.tryRunUntil(sync::isDone, Duration.ofMinutes(5));
+
+    faultyDisk.setWritesBlocked(false);
+    simulation.await(sync);
+    fixture.assertIntact(healthy.getReplicaId(), 18_000);
+    assertThat(completed).as("sync on the healthy volume completed during the hang").isTrue();
   }
 
   @Test
