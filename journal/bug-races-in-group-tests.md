@@ -31,5 +31,8 @@ under those alone. Its search under all faults is deterministic for a commit, bu
 At a load average of 200, `ExplainIT` once attributed nothing to the frozen node. The likely cause, from reading, is that the benchmark loses a stall if its polls of
 500 ms fail until the run ends. It now polls once more with a timeout of 5 s. The test is unchanged.
 
+`StatusScenarioTest.pathThatIsReplacedDuringACallIsNotAbsent` sent its rename behind the held request on one connection, so retries decided their order.
+At c4091c4b it got all 100 blocks of the old file, which is also a correct answer. Another client now renames; the assertion is unchanged.
+
 `LocalNode.pause` returned when `kill` had exited, although a loaded process can run on until one of its threads handles the signal. It now waits
 for the stopped state. That came from a review of the code; no failure was traced to it. No server or client code changed.

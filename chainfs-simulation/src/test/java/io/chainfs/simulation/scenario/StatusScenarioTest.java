@@ -117,7 +117,9 @@ class StatusScenarioTest extends Scenario {
     SimulatedFrame secondPage =
         holdNextFrame(frame -> frame.isRequest(NamespaceMethods.LOCATE_BLOCKS));
 
-    simulation.await(client.rename("/log", "/replaced", /* overwrite= */ true));
+    // A call of the same client would wait behind the held frame.
+    simulation.await(
+        replaced.getClient().getClient().rename("/log", "/replaced", /* overwrite= */ true));
     secondPage.release();
 
     assertThat(simulation.await(locations)).map(BlockLocation::length).containsExactly(100L);
