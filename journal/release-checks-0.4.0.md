@@ -9,7 +9,7 @@ All ran on one shared machine with 32 cores and a load average of 45 to 300. The
 | Recorded histories, three runs of 180 s (plain, TLS, three racks) that draw from 30 kinds of fault | 3fab3645 | No violation. The runs were too short to draw every kind. |
 | Rolling upgrade from e45dcf6, rollback, second upgrade and finalization, with clients of both releases; by an independent model tester | 3fab3645 | No error in 126,471 flushes with SIGTERM, or 185,863 with SIGKILL and TLS. Longest stalls: 1.1 and 2.2 s. |
 | The tests of the profiles `applications` and `gateway-clients` | 3fab3645 | 152 and 7 passed, none skipped |
-| The 102 reproductions of the defects of 0.3.0, once | 99359238 | 97 held. Four had a port conflict and one exceeded its time limit. |
+| The 102 reproductions of the defects of 0.3.0, once | 99359238 | 97 held. Four had a port conflict and one exceeded its time limit under load. Those five held when run one at a time. |
 
 Seed 31002978 showed a lease recovery that waited for a deleted replica file. The other eight ended a node with `STORAGE_ID_IN_USE`:
 31014386 and 31022211 by a [late registration](bug-late-registration-stops-successor.md), and 31006375, 31009247, 31018587 and 31021969
