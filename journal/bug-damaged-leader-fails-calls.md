@@ -6,4 +6,4 @@ The store failure halted the log at once, but the handler's exception reached th
 `MetadataService` now answers `NOT_LEADER` when a handler fails internally and the log names no leader, for direct and relayed calls.
 The retry cache makes the repetition of a mutation safe.
 
-`DamagedLeaderTest` failed before. The client of a damaged sole member now gets a timeout, and only the member's log names the damage.
+`DamagedLeaderTest` failed before. The cost: the client of a damaged sole member now gets a timeout, and only the member's log names the damage.

@@ -7,3 +7,5 @@
 **Fix.** The message then names the file ID.
 
 **Test.** `OpenFileLengthTest.errorNamesTheFileIdIfTheLeaderWithholdsThePath` failed before.
+
+**Cost.** None; only a message changed.

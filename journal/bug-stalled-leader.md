@@ -9,7 +9,7 @@ if that is less than 10 s ago. The check reads one timestamp, so it works whiche
 
 The file of acknowledgments is written before entries are applied, so the same monitor covers it. A hung snapshot alone stops no commit.
 
-Both cases of `StalledMemberTest` failed before; `ClientPortTest` covers the port. A stalled leader is now replaced by an election instead of a transfer,
+Both cases of `StalledMemberTest` failed before; `ClientPortTest` covers the port. The cost: a stalled leader is now replaced by an election instead of a transfer,
 which adds an election timeout. Each member has one more thread.
 
 ## A slow disk, and a hung management loop

@@ -126,3 +126,5 @@ The verdicts are model-labelled, by a model that had written none of these chang
 | `RecoverLeaseRequest.own_lease` had no test with another user | | `LeaseTest.ownLeaseIsRecoveredOnlyForItsUser` fails without the check of the user. |
 
 95755e09 was read by a model that did not write it: `StoreFixture` and `LocalStoreTest` add the leader's acceptance, and `StoreFaultTest` the new declaration. No assertion changed.
+A further model, which wrote none of them, read the test changes from there to 7157f803 and found them as strict as before. They include
+`StatusScenarioTest`, `StoreFaultTest` and `SimulatedLogGroup.replaceDisks`.
