@@ -68,6 +68,26 @@ class NodeRetirementTest {
   }
 
   @Test
+  void unopenedPipelineFromAfterTheScanDoesNotBlockADecommission() {
+    LeaderFixture small = new LeaderFixture(4);
+    OpenWriterResponse firstWriter = small.createFile("/first");
+    FakeStorageNode retired = small.getMembers(firstWriter.getPipeline()).get(0);
+    FakeStorageNode stopped = small.getMembers(firstWriter.getPipeline()).get(1);
+    stopped.process.crash();
+    small.runForSeconds(5);
+    small.call(
+        AdminMethods.DECOMMISSION_NODE,
+        DecommissionNodeRequest.newBuilder().setNode(retired.address).build());
+    small.runForSeconds(1);
+    assertThat(small.getMembers(small.createFile("/second").getPipeline())).contains(retired);
+
+    stopped.start();
+    small.runForSeconds(15);
+
+    assertThat(small.listNodes(NodeState.NODE_DECOMMISSIONED)).containsExactly(retired);
+  }
+
+  @Test
   void nodeWithQuarantinedReplicasIsNotDecommissioned() {
     FakeStorageNode node = cluster.nodes.get(0);
     node.storeReplica(1000, 2000, 3000, 1, true);

@@ -46,6 +46,30 @@ final class NodeScanner implements NodeRegistry.Listener {
     this.batcher = batcher;
   }
 
+  void start() {
+    runtime.schedulePeriodic(
+        PENDING_PIPELINE_TIMEOUT,
+        () ->
+            registry.getNodes().stream()
+                .filter(node -> node.getRecord().getDecommissioning() && !registry.isVacated(node))
+                .forEach(
+                    node ->
+                        runtime.runAfter(
+                            runtime.loadBlocksOfNode(node.getStorageId(), 0, REPLICAS_PER_STEP),
+                            () -> rescanIfDrained(node))));
+  }
+
+  /**
+   * A decommissioning node gets pipelines as a last resort, also after its scan. They are dropped
+   * only once it has no other replica, because a rebuild that needs it would restart forever.
+   */
+  private void rescanIfDrained(Node node) {
+    if (runtime.getView().listReplicas(node.getStorageId(), 0, REPLICAS_PER_STEP).stream()
+        .allMatch(this::isUncommitted)) {
+      onNodeUpdated(node);
+    }
+  }
+
   @Override
   public void onNodeAdded(Node node) {
     onNodeUpdated(node);
@@ -171,11 +195,10 @@ final class NodeScanner implements NodeRegistry.Listener {
    * No stream can ask a writer to leave a pipeline that it has not opened. It allocates another.
    */
   private CompletableFuture<?> dropUnusedPipeline(ReplicaView.IndexedReplica replica) {
-    BlockRecord block = requireNonNull(runtime.getView().getBlock(replica.blockId()));
-    if (!block.getPendingReplicaIdsList().contains(replica.replicaId())
-        || Blocks.getReplica(block, replica.replicaId()).getState() == ReplicaState.REPLICA_VALID) {
+    if (!isUncommitted(replica)) {
       return CompletableFuture.completedFuture(null);
     }
+    BlockRecord block = requireNonNull(runtime.getView().getBlock(replica.blockId()));
     Command.Builder command =
         Command.newBuilder()
             .setDropPendingPipeline(
@@ -187,6 +210,12 @@ final class NodeScanner implements NodeRegistry.Listener {
         .getEventLoop()
         .sleep(PENDING_PIPELINE_TIMEOUT)
         .thenCompose(elapsed -> runtime.propose(command, RequestClass.BACKGROUND));
+  }
+
+  private boolean isUncommitted(ReplicaView.IndexedReplica replica) {
+    BlockRecord block = requireNonNull(runtime.getView().getBlock(replica.blockId()));
+    return block.getPendingReplicaIdsList().contains(replica.replicaId())
+        && Blocks.getReplica(block, replica.replicaId()).getState() != ReplicaState.REPLICA_VALID;
   }
 
   private CompletableFuture<Void> queueIfUnderReplicated(long blockId) {

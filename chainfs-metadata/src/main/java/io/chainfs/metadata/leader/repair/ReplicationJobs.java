@@ -28,6 +28,7 @@ final class ReplicationJobs {
     registry.addListener(
         new InventoryScheduler(
             runtime, nodeClient, updateSender, batcher, mirror::finishComparison, settings));
+    scanner.start();
     new PlacementScanner(runtime, registry, scanner, scheduler).start();
     new Rebalancer(runtime, registry, selector, copier, scheduler, settings).start();
     new QuarantineScanner(runtime, registry, nodeClient, updateSender, settings).start();
