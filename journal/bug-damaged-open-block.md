@@ -30,8 +30,7 @@ The log was then unreadable and its lease recovery stayed pending, although ever
 - **Rejected.** The shortest length, which a rolled-back disk would decide. A new record type, which 0.3.0 could not read after a rollback.
 - **Tests.** Six cases of `DamagedOpenBlockScenarioTest` fail without the leader's change. `replicasWithoutLoggedBytesKeepTheirLengthAcrossReboots` covers the record, and
   `membersThatDiscardedTheirLoggedBytesDecideNoLength` fails if a shortened member may answer.
-- **Limits.** Recovery stays pending if the longest uncertain member is damaged in bytes that only it holds, because they may have been flushed. Damaged replicas in the quarantine are no sources
-  (`leaseRecoveryCombinesTheIntactChunksOfQuarantinedReplicas`, an expected failure).
+- **Limits.** Recovery stays pending if the longest uncertain member is damaged in bytes that only it holds, because they may have been flushed.
 - **Cost.** One protocol field, and 9 journal bytes per damaged open replica.
 
 ## An uncertain member outranked longer damaged ones
@@ -56,3 +55,20 @@ The log was then unreadable and its lease recovery stayed pending, although ever
 - **Fix.** Damaged members are sources if no valid member confirms the acked length. Two of them must still report damage.
 - **Test.** `DamagedSurvivorsScenarioTest` fails without the fix.
 - **Cost.** With two invalid members, an allocation first queries the valid one.
+
+## Damaged replicas in the quarantine were ignored
+
+- **Found by** a review of the code. The block was rebuilt after the backup, and each new replica had a flipped bit. After the restore the file stayed open, or an unfinished copy decided its length.
+- **Cause.** The search of the quarantine returned only intact replicas.
+- **Fix.** It returns the longest ones. If those are damaged, or refuse their fence, they are queried like damaged members. Every quarantined replica of the block is a source.
+- **Tests.** `leaseRecoveryCombinesTheIntactChunksOfQuarantinedReplicas`, `leaseRecoveryCombinesQuarantinedReplicasThatAreDamagedAfterTheirInventory`,
+  `unfinishedCopyDoesNotOutrankDamagedReplicasInTheQuarantine` and `damagedReplicasInTheQuarantineDoNotWaitForDecommissionedMembers` failed before.
+- **Cost.** If the longest replica is unavailable, or damaged in bytes that only it holds, the recovery waits until all members are declared lost. That gives up the damaged replicas, which stay in the quarantine.
+
+## A reader took an uncertain member's length although damaged ones were longer
+
+- **Found by** an independent model tester. One member lost its last batch, and the other two each had a flipped bit. A read ended 1,000 flushed bytes early, without an error.
+- **Cause.** `ConfirmLength` counted a damaged member as accounted for, and ignored the length in its answer.
+- **Fix.** It refuses a length that a damaged member exceeds. `ContinuationGuard` reads the same answers, but takes the length from the writer.
+- **Test.** `intactMemberThatLostItsLastWriteGivesAReaderNoLength` failed before.
+- **Cost.** The reader waits for the rebuild or the lease recovery.

@@ -19,12 +19,37 @@ member until it answers, is decommissioned or is declared lost. A deletion does 
 **Fourth fix.** An independent model tester found that a sealed member with read errors was not awaited, because it was invalid. An unavailable member is now awaited, and the seal of a
 damaged one counts. `bytesOfAFencedWriterStayInvisibleIfTheSealedMembersAreInvalid` failed before.
 
-**Limits.** If every sealed member has lost its replica or was given up, the open one decides: seals in the quarantine are not consulted. Until that recovery ends, a reader can get the longer member's unflushed bytes, as from any open block. The restored state has no record of the earlier recovery.
-`bytesOfAFencedWriterStayInvisibleIfAllSealsAreInTheQuarantine` and `bytesOfAFencedWriterStayInvisibleDuringTheRecovery` show these two cases, and are expected failures.
-
 **Also checked.** [The export](bug-export-stale-seal.md).
 
 **Tests.** In `RestoreScenarioTest`, `bytesOfAFencedWriterAreQuarantined` and `replicaOfAFencedWriterIsReplacedOnItsOwnNode` failed before.
 So did the three `bytesOfAFencedWriterStayInvisible` tests before the second fix.
 
-**Cost.** One copy of the block, and a second call to each open member of a restored block. A file with a member that is gone stays open, but readable, until an operator says so.
+**Cost.** One copy of the block, and a second call to each open member of a restored block. A file with a member that is gone stays open until an operator says so.
+
+## A reader got those bytes during the recovery
+
+- **Found by** a review of the code.
+- **Cause.** `RecordVisibleLength` accepted the answer of a member that a seal would outrank.
+- **Fix.** The leader refuses an answer with the stamp of a restored block. The recovery raises that stamp once the length is decided. A length that the head has acked needs no leader, and no seal is below it.
+- **Tests.** `bytesOfAFencedWriterStayInvisibleDuringTheRecovery` and `restoredLogIsReadableOnceItsLengthIsDecided` failed before.
+- **Cost.** While the recovery waits for a member, a reader of a restarted member also waits, and then fails with the recovery's reason.
+
+## All seals were in the quarantine
+
+- **Found by** a review of the code.
+- **Cause.** The quarantine was searched only if no member answered.
+- **Fix.** It is also searched if a member is missing and one with the block's own stamp would decide. A shorter seal there outranks that member.
+- **Rejected.** Trusting every quarantined seal. A restore of an older backup can seal a stale member and its copies below the flushed length.
+  A seal counts only if its replica ID is above the members' IDs, and no restore's jump can lie in between.
+  `quarantinedSealOfAnEarlierWrongRestoreOutranksNoFlushedByte` loses 1,000 flushed bytes without that condition.
+- **Tests.** `bytesOfAFencedWriterStayInvisibleIfAllSealsAreInTheQuarantine`, `recoveryWithoutASealWaitsWhileThreeNodesMayHoldOne` and
+  `sealInTheQuarantineAlsoOutranksAMemberThatAFailedAttemptInvalidated` failed before.
+- **Cost.** Such a recovery waits for the inventories of all reachable nodes, and while three other nodes are down and not decommissioned.
+
+## Open cases
+
+- **No seal is reachable** (`bytesOfAFencedWriterStayInvisibleIfNoSealIsReachable`). The sealed members were given up, and the other holders are down. The leader sees the same as after
+  the loss of two members without any seal, where `sealOfAnEarlierWrongRestoreTruncatesNoReplica` requires the declarations to end the wait.
+  A quarantined seal is also ignored if it is damaged, or if a cluster that was restored before has issued over 8 million replica IDs between the pipeline and that copy.
+- **The writer's pipeline is newer than the backup** (`bytesOfAFencedWriterStayInvisibleIfItsPipelineIsNewerThanTheBackup`). Its members have a newer stamp, so no seal outranks them.
+  The seal might come from an earlier wrong restore, and the longer replica would then hold flushed bytes. A sealed replica does not record which history sealed it, so the recovery keeps the bytes.

@@ -117,7 +117,7 @@ final class ClusterLeader implements Leader {
     new QuarantineService(runtime, registry, nodeClient, reporter, settings).registerHandlers();
     leases.registerHandlers(history);
     recoveries.registerHandlers();
-    new LengthService(recoveryContext).registerHandlers();
+    new LengthService(recoveryContext, recoveries).registerHandlers();
     replication.registerHandlers();
     runtime.schedulePeriodic(
         GAUGE_INTERVAL,

@@ -10,7 +10,6 @@ import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.replica.StoredReplica;
-import io.chainfs.testing.ExpectedFailure;
 import io.netty.buffer.Unpooled;
 import java.io.EOFException;
 import java.io.IOException;
@@ -113,21 +112,25 @@ class DamagedOpenBlockScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void intactMemberThatLostItsLastWriteDecidesNoLength(boolean othersRebooted) {
-    StorageHost shortened = chain.get(0);
-    var snapshot = shortened.takeSnapshot();
-    file.writeAndFlush(100);
-    file.getClient().crash();
-    shortened.rollBack(snapshot);
-    List<StorageHost> others = chain.subList(1, 3);
-    others.forEach(this::damageReplica);
-    if (othersRebooted) {
-      others.forEach(StorageHost::losePower);
-    }
-    chain.forEach(StorageHost::start);
-    simulation.runUntil(() -> chain.stream().allMatch(StorageHost::isReady));
+    rollBackHeadAndDamageOthers(othersRebooted);
 
     simulation.await(file.startLeaseRecovery());
     assertThat(file.verifyReplicas()).isEqualTo(200_100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void intactMemberThatLostItsLastWriteGivesAReaderNoLength(boolean rebooted) {
+    rollBackHeadAndDamageOthers(/* othersRebooted= */ false);
+    if (rebooted) {
+      rebootMembers();
+    }
+
+    CompletableFuture<byte[]> read = cluster.getDefaultClient().readFile(file.getPath());
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.await(file.startLeaseRecovery());
+
+    assertThat(simulation.await(read).length).isEqualTo(200_100);
   }
 
   @Test
@@ -184,24 +187,8 @@ class DamagedOpenBlockScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("lease recovery from damaged replicas in the quarantine")
   void leaseRecoveryCombinesTheIntactChunksOfQuarantinedReplicas() {
-    InMemoryKeyValueStore backup = cluster.backUpMetadata();
-    List<Long> backedUpReplicaIds =
-        chain.stream().map(host -> host.listReplicas().get(0).getReplicaId()).toList();
-    // The rebuild moves the block to replicas that the backup does not contain.
-    file.getClient().pause();
-    chain.forEach(this::damageReplica);
-    simulation.runFor(Duration.ofSeconds(1));
-    file.getClient().resume();
-    file.writeAndFlush(100);
-    simulation.runFor(Duration.ofSeconds(20));
-    assertThat(chain)
-        .flatMap(StorageHost::listReplicas)
-        .map(Replica::getReplicaId)
-        .hasSize(3)
-        .doesNotContainAnyElementsOf(backedUpReplicaIds);
-    file.getClient().crash();
+    InMemoryKeyValueStore backup = backUpAndRebuildBlock();
     chain.forEach(this::damageReplica);
     cluster.restoreMetadata(backup);
     simulation.runFor(REPAIR_DURATION);
@@ -212,20 +199,67 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     assertThat(file.verifyReplicas()).isEqualTo(200_100);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unfinishedCopyDoesNotOutrankDamagedReplicasInTheQuarantine(boolean rebooted)
+      throws IOException {
+    InMemoryKeyValueStore backup = backUpAndRebuildBlock();
+    chain.forEach(this::damageReplica);
+    createUnfinishedCopy();
+    simulation.runFor(Duration.ofMillis(100));
+    chain.forEach(rebooted ? StorageHost::losePower : StorageHost::crash);
+    cluster.restoreMetadata(backup);
+    chain.forEach(StorageHost::start);
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(200_100);
+  }
+
+  @Test
+  void leaseRecoveryCombinesQuarantinedReplicasThatAreDamagedAfterTheirInventory() {
+    InMemoryKeyValueStore backup = backUpAndRebuildBlock();
+    cluster.restoreMetadata(backup);
+    Runnable removeInterceptor =
+        network.addInterceptor(
+            frame -> {
+              if (frame.isRequest(StorageMethods.FENCE_REPLICA)) {
+                frame.resetConnection();
+              }
+            });
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.awaitLeader().readState().getNodes())
+        .allMatch(node -> node.getQuarantinedReplicaCount() == 1);
+    chain.forEach(this::damageReplica);
+    removeInterceptor.run();
+
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.awaitLeader().readState().getOpenFiles()).isEmpty();
+    assertThat(file.verifyReplicas()).isEqualTo(200_100);
+  }
+
+  @Test
+  void declarationsGiveUpQuarantinedReplicasThatLackAChunk() {
+    InMemoryKeyValueStore backup = backUpAndRebuildBlock();
+    chain.forEach(host -> damageChunk(host, 0));
+    cluster.restoreMetadata(backup);
+    CompletableFuture<?> recovery = file.startLeaseRecovery();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(recovery).isNotDone();
+
+    chain.forEach(
+        host -> simulation.await(cluster.getDefaultClient().declareLost(host.getAddress())));
+
+    simulation.await(recovery);
+    assertThat(simulation.await(cluster.getDefaultClient().readFile(file.getPath()))).isEmpty();
+    assertThat(chain).allMatch(host -> host.listReplicas().get(0).getLength() == 200_100);
+  }
+
   @Test
   void unfinishedCopyInTheQuarantineDecidesNoLength() throws IOException {
     file.getClient().crash();
     chain.forEach(this::damageReplica);
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
-    // A new member of a rebuild has its stamp before its bytes.
-    Replica member = chain.get(0).listReplicas().get(0);
-    Replica copy =
-        chain
-            .get(0)
-            .getStore()
-            .createReplica(member.getReplicaId() + 100, member.getBlockId(), member.getStamp() + 1);
-    copy.append(Unpooled.wrappedBuffer(file.getContent(1000)), 0, 1000, false);
-    simulation.await(copy.sync());
+    createUnfinishedCopy();
     cluster.restoreMetadata(backup);
 
     simulation.await(file.startLeaseRecovery());
@@ -248,6 +282,53 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     assertThat(file.verifyReplicas()).isEqualTo(200_000);
   }
 
+  private void rollBackHeadAndDamageOthers(boolean othersRebooted) {
+    StorageHost shortened = chain.get(0);
+    var snapshot = shortened.takeSnapshot();
+    file.writeAndFlush(100);
+    file.getClient().crash();
+    shortened.rollBack(snapshot);
+    List<StorageHost> others = chain.subList(1, 3);
+    others.forEach(this::damageReplica);
+    if (othersRebooted) {
+      others.forEach(StorageHost::losePower);
+    }
+    chain.forEach(StorageHost::start);
+    simulation.runUntil(() -> chain.stream().allMatch(StorageHost::isReady));
+  }
+
+  private InMemoryKeyValueStore backUpAndRebuildBlock() {
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    List<Long> backedUpReplicaIds =
+        chain.stream().map(host -> host.listReplicas().get(0).getReplicaId()).toList();
+    // The rebuild moves the block to replicas that the backup does not contain.
+    file.getClient().pause();
+    chain.forEach(this::damageReplica);
+    simulation.runFor(Duration.ofSeconds(1));
+    file.getClient().resume();
+    file.writeAndFlush(100);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(chain)
+        .flatMap(StorageHost::listReplicas)
+        .map(Replica::getReplicaId)
+        .hasSize(3)
+        .doesNotContainAnyElementsOf(backedUpReplicaIds);
+    file.getClient().crash();
+    return backup;
+  }
+
+  /** A new member of a rebuild has its stamp before its bytes. */
+  private void createUnfinishedCopy() throws IOException {
+    Replica member = chain.get(0).listReplicas().get(0);
+    Replica copy =
+        chain
+            .get(0)
+            .getStore()
+            .createReplica(member.getReplicaId() + 100, member.getBlockId(), member.getStamp() + 1);
+    copy.append(Unpooled.wrappedBuffer(file.getContent(1000)), 0, 1000, false);
+    simulation.await(copy.sync());
+  }
+
   private static String findOpenFileName(StorageHost host) {
     return host.getDataDisks().get(0).listFiles().stream()
         .filter(name -> name.endsWith(".open"))
@@ -263,8 +344,12 @@ class DamagedOpenBlockScenarioTest extends Scenario {
   }
 
   private void damageReplica(StorageHost host) {
+    damageChunk(host, chain.indexOf(host));
+  }
+
+  private void damageChunk(StorageHost host, int chunkIndex) {
     SimulatedDisk disk = host.getDataDisks().get(0);
-    disk.flipBit(findOpenFileName(host), chain.indexOf(host) * Checksums.CHUNK_BYTES);
+    disk.flipBit(findOpenFileName(host), chunkIndex * Checksums.CHUNK_BYTES);
     Replica replica = host.getStore().listOpenReplicas().get(0);
     host.getStore().scrubReplica(replica.getReplicaId());
     simulation.runUntil(replica::isDamaged);

@@ -300,6 +300,31 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
+  void damagedReplicasInTheQuarantineDoNotWaitForDecommissionedMembers() {
+    file.writeAndFlush(1000);
+    StorageHost formerMember = file.locateChain().get(0);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    replaceAllMembers();
+    while (file.locateChain().contains(formerMember)) {
+      formerMember.crash();
+      file.writeAndFlush(1000);
+    }
+    formerMember.crash();
+    List<StorageHost> holders = file.locateChain();
+    file.getClient().crash();
+    holders.forEach(StorageHost::losePower);
+    holders.forEach(StorageHost::start);
+    simulation.runUntil(() -> holders.stream().allMatch(StorageHost::isReady));
+    holders.forEach(
+        host -> ((StoredReplica) host.listReplicas().get(0)).markDamaged("injected damage"));
+    cluster.restoreMetadata(backup);
+    decommissionNode(formerMember);
+
+    simulation.await(file.startLeaseRecovery());
+    file.verifyReplicas();
+  }
+
+  @Test
   void logWhosePreparedBlockWasDroppedAfterTheBackupIsRecovered() {
     restoreLogWithDroppedBlock(/* laterByteCount= */ 1, /* openBlockCount= */ 2);
     assertThat(readState().getOpenFiles()).hasSize(1);
@@ -440,7 +465,29 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("length of a read during the recovery.*but was: 2000")
+  void restoredLogIsReadableOnceItsLengthIsDecided() {
+    // The first flush may be in the committed length, which needs no member's answer.
+    file.writeAndFlush(500);
+    file.writeAndFlush(500);
+    List<StorageHost> chain = file.locateChain();
+    file.getClient().crash();
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    cluster.getStorageHosts().forEach(StorageHost::crash);
+    cluster.restoreMetadata(backup);
+    chain.subList(0, 2).forEach(StorageHost::start);
+    assertThat(simulation.awaitFailure(cluster.getDefaultClient().readFile(file.getPath())))
+        .hasMessageContaining("needs an answer from " + chain.get(2).getAddress());
+
+    // With two nodes, the lease recovery cannot finish.
+    cluster.getStorageHosts().stream()
+        .filter(host -> !host.isRunning())
+        .forEach(this::decommissionNode);
+
+    assertThat(readFile()).isEqualTo(file.getContent(1000));
+    assertThat(readState().getOpenFiles()).hasSize(1);
+  }
+
+  @Test
   void bytesOfAFencedWriterStayInvisibleDuringTheRecovery() {
     file.writeAndFlush(1000);
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
@@ -462,21 +509,140 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("length with all seals in the quarantine.*but was: 2000")
   void bytesOfAFencedWriterStayInvisibleIfAllSealsAreInTheQuarantine() {
     file.writeAndFlush(1000);
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    List<StorageHost> chain = extendHeadAndMoveSeals();
+    cluster.restoreMetadata(backup);
+    chain.get(0).start();
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(readFile().length).as("length with all seals in the quarantine").isEqualTo(1000);
+  }
+
+  @Test
+  void recoveryWithoutASealWaitsWhileThreeNodesMayHoldOne() {
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    StorageHost head = extendHeadAndMoveSeals().get(0);
+    List<StorageHost> holders = file.locateChain();
+    holders.forEach(StorageHost::crash);
+    cluster.restoreMetadata(backup);
+    head.start();
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(simulation.awaitFailure(cluster.getDefaultClient().readFile(file.getPath())))
+        .hasMessageContaining("needs the inventory of nodeCount=3 nodes");
+
+    holders.get(0).start();
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(1000);
+  }
+
+  @Test
+  void sealInTheQuarantineAlsoOutranksAMemberThatAFailedAttemptInvalidated() {
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    StorageHost head = extendHeadAndMoveSeals().get(0);
+    cluster.restoreMetadata(backup);
+    head.start();
+    List<String> copyTargets = new ArrayList<>();
+    Runnable removeInterceptor =
+        network.addInterceptor(
+            frame -> {
+              if (frame.isRequest(StorageMethods.COPY_REPLICA)) {
+                copyTargets.add(frame.getDestination());
+                frame.drop();
+              }
+            });
+    simulation.runUntil(() -> !copyTargets.isEmpty());
+    cluster.awaitLeader().crash();
+    removeInterceptor.run();
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(1000);
+  }
+
+  @Test
+  void quarantinedSealOfAnEarlierWrongRestoreOutranksNoFlushedByte() {
+    file.writeAndFlush(1000);
+    // A simulated restore raises the identifiers far less than a real one.
+    InMemoryKeyValueStore wrongBackup =
+        backUpWithSummary(readState().getSummary().toBuilder().setLastReplicaId(1L << 32));
+    List<StorageHost> chain = file.locateChain();
+    chain.get(2).crash();
+    simulation.runFor(Duration.ofSeconds(5));
+    file.writeAndFlush(0);
+    file.writeAndFlush(1000);
+    assertThat(simulation.await(cluster.getDefaultClient().locateBlocks(file.getPath())))
+        .as("a committed length that the stale member covers")
+        .allMatch(block -> block.getLength() <= 1000);
+    InMemoryKeyValueStore rightBackup = cluster.backUpMetadata();
+    List<StorageHost> members = file.locateChain();
+    members.forEach(StorageHost::crash);
+    cluster.restoreMetadata(wrongBackup);
+    chain.get(2).start();
+    simulation.runFor(Duration.ofSeconds(5));
+    declareLost(chain.subList(0, 2));
+    simulation.await(file.startLeaseRecovery());
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(readFile()).hasSize(1000);
+
+    cluster.restoreMetadata(rightBackup);
+    members.get(0).start();
+    simulation.runFor(Duration.ofSeconds(5));
+    declareLost(members.subList(1, 3));
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(2000);
+  }
+
+  @Test
+  @ExpectedFailure("length without any reachable seal.*but was: 2000")
+  void bytesOfAFencedWriterStayInvisibleIfNoSealIsReachable() {
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    List<StorageHost> chain = extendHeadAfterLeaseRecovery();
+    List<StorageHost> holders = file.locateChain();
+    holders.forEach(StorageHost::crash);
+    cluster.restoreMetadata(backup);
+    chain.get(0).start();
+    simulation.runFor(Duration.ofSeconds(5));
+    declareLost(chain.subList(1, 3));
+    simulation.runFor(Duration.ofSeconds(10));
+    holders.stream().filter(host -> !chain.contains(host)).forEach(StorageHost::start);
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(readFile().length).as("length without any reachable seal").isEqualTo(1000);
+  }
+
+  @Test
+  @ExpectedFailure("length after a fence of a later pipeline.*but was: 2000")
+  void bytesOfAFencedWriterStayInvisibleIfItsPipelineIsNewerThanTheBackup() {
+    file.writeAndFlush(500);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    StorageHost replacedMember = file.locateChain().get(2);
+    replacedMember.crash();
+    file.writeAndFlush(500);
+    replacedMember.start();
+    simulation.runFor(Duration.ofSeconds(3));
+    StorageHost head = extendHeadAfterLeaseRecovery().get(0);
+    cluster.restoreMetadata(backup);
+    head.start();
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(readFile().length).as("length after a fence of a later pipeline").isEqualTo(1000);
+  }
+
+  /** Returns the original chain, whose sealed members have been decommissioned. */
+  private List<StorageHost> extendHeadAndMoveSeals() {
     List<StorageHost> chain = extendHeadAfterLeaseRecovery();
     for (StorageHost member : chain.subList(1, 3)) {
       decommissionNode(member);
       simulation.runUntil(() -> member.listReplicas().isEmpty());
     }
     assertThat(file.verifyReplicas()).isEqualTo(1000);
-    cluster.restoreMetadata(backup);
-    chain.get(0).start();
-
-    simulation.await(file.startLeaseRecovery());
-    assertThat(readFile().length).as("length with all seals in the quarantine").isEqualTo(1000);
+    return chain;
   }
 
   private void declareLost(List<StorageHost> hosts) {
@@ -972,12 +1138,13 @@ class RestoreScenarioTest extends Scenario {
   }
 
   private InMemoryKeyValueStore backUpAtLevel3() {
+    return backUpWithSummary(readState().getSummary().toBuilder().setFormatVersion(3));
+  }
+
+  private InMemoryKeyValueStore backUpWithSummary(StateSummary.Builder summary) {
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     RecordStore records = new RecordStore(backup, 0);
-    records.put(
-        Table.SUMMARY,
-        Table.SUMMARY.prefix(),
-        readState().getSummary().toBuilder().setFormatVersion(3).build());
+    records.put(Table.SUMMARY, Table.SUMMARY.prefix(), summary.build());
     records.flush(backup, backup.getAppliedIndex());
     return backup;
   }

@@ -3,6 +3,7 @@ package io.chainfs.metadata.leader.lease;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.lease.QuarantineSearch.Candidate;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
@@ -11,6 +12,7 @@ import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.lease.RecoveryCommands;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FenceReplicaRequest;
 import io.chainfs.protocol.message.ReplicaLength;
@@ -99,6 +101,9 @@ final class BlockFence {
 
   private final Set<ReplicaRecord> queriedReplicas = new HashSet<>();
 
+  /** The longest answer of an open member that had the stamp of its restored block. */
+  private long provisionalLength;
+
   BlockFence(
       RecoveryContext context, BlockRecord block, long recoveryStamp, Runnable answerListener) {
     this.context = context;
@@ -117,9 +122,9 @@ final class BlockFence {
   void fenceMembers() {
     BlockRecord current = requireNonNull(runtime.getView().getBlock(block.getBlockId()));
     List<ReplicaRecord> currentReplicas = new ArrayList<>(Blocks.getValidReplicas(current));
-    if (needsQuarantine()) {
-      currentReplicas.addAll(context.quarantine().findLongestReplicas(current));
-    }
+    List<Candidate> successors =
+        needsQuarantine() ? context.quarantine().findLongestReplicas(current) : List.of();
+    currentReplicas.addAll(listIntactReplicas(successors));
     members.removeIf(member -> !currentReplicas.contains(member.replica));
     long nowMillis = runtime.getTimeMillis();
     for (ReplicaRecord replica : currentReplicas) {
@@ -139,6 +144,11 @@ final class BlockFence {
         fenceMember(member, isRestored() ? block.getStamp() : recoveryStamp);
       }
     }
+    if (needsQuarantinedSeal()) {
+      context.quarantine().findSeals(current).stream()
+          .filter(seal -> seal.report().getLength() < provisionalLength)
+          .forEach(this::recordSeal);
+    }
     if (isRestored() && hasSufficientAnswers()) {
       listUnfencedHolders().stream()
           .filter(member -> !member.calling)
@@ -147,10 +157,89 @@ final class BlockFence {
     if (isUncertain() || isRestored()) {
       listAwaitedMembers().stream().filter(this::isFailing).forEach(this::checkLoss);
     }
+    if (listFenceAnswers().isEmpty()) {
+      successors.stream()
+          .filter(this::needsLossCheck)
+          .forEach(successor -> checkLoss(successor.replica()));
+    }
+  }
+
+  private List<ReplicaRecord> listIntactReplicas(List<Candidate> candidates) {
+    return candidates.stream()
+        .filter(Candidate::isIntact)
+        .map(Candidate::replica)
+        .filter(replica -> !lostReplicas.contains(replica))
+        .toList();
+  }
+
+  /** A replica that refuses its fence may have been damaged since its node's inventory. */
+  private boolean needsLossCheck(Candidate successor) {
+    return !lostReplicas.contains(successor.replica())
+        && (successor.isIntact()
+            ? members.stream()
+                .anyMatch(
+                    member -> member.replica.equals(successor.replica()) && member.hasRefused())
+            : !isCoveredByDamagedAnswer(successor));
+  }
+
+  private boolean isCoveredByDamagedAnswer(Candidate candidate) {
+    return damagedAnswers.values().stream()
+        .anyMatch(answer -> answer.length() >= candidate.report().getLength());
+  }
+
+  /**
+   * Returns whether a provisional answer would decide the length, although the discarded history
+   * may have sealed a member that has not answered. The copies of that member are quarantined.
+   */
+  private boolean needsQuarantinedSeal() {
+    return provisionalLength > block.getLength()
+        && listCommittedAnswers().size() < Limits.REPLICA_COUNT
+        && listSilentRestoredMembers().stream()
+            .noneMatch(replica -> replica.getState() == ReplicaState.REPLICA_VALID)
+        && Stream.concat(listFenceAnswers().stream(), damagedAnswers.values().stream())
+            .noneMatch(
+                answer ->
+                    answer.sealed()
+                        || (answer.previousStamp() != block.getStamp()
+                            && answer.length() >= provisionalLength));
+  }
+
+  /** Like a damaged member, the replica gives a length, but cannot stay in the block. */
+  private void recordSeal(Candidate seal) {
+    damagedAnswers.put(
+        seal.replica(),
+        createDamagedAnswer(
+            seal.replica(),
+            ReplicaLength.newBuilder()
+                .setSealed(true)
+                .setLength(seal.report().getLength())
+                .build()));
+  }
+
+  /** A sealed block has three replicas, so two unreachable nodes cannot hold all of them. */
+  private boolean awaitsQuarantinedSeal() {
+    if (!needsQuarantinedSeal()) {
+      return false;
+    }
+    List<Node> unsearchedNodes = context.quarantine().listUnsearchedNodes(getCurrentBlock());
+    return unsearchedNodes.size() >= Limits.REPLICA_COUNT
+        || unsearchedNodes.stream().anyMatch(Node::isReachable)
+        || context.quarantine().findSeals(getCurrentBlock()).stream()
+            .anyMatch(seal -> seal.report().getLength() < provisionalLength);
+  }
+
+  private void recordProvisionalLength(ReplicaLength answer) {
+    if (isProvisional(answer)) {
+      provisionalLength = Math.max(provisionalLength, answer.getLength());
+    }
+  }
+
+  private boolean isProvisional(ReplicaLength answer) {
+    return isRestored() && !answer.getSealed() && answer.getStamp() == block.getStamp();
   }
 
   boolean isRestored() {
-    return block.getStamp() <= runtime.getView().getSummary().getRestoreFloor();
+    return Blocks.isRestored(block, runtime.getView().getSummary());
   }
 
   /** Returns whether the history that a restore discarded may have replaced every member. */
@@ -218,6 +307,7 @@ final class BlockFence {
           .thenAccept(
               answer -> {
                 queriedReplicas.remove(replica);
+                answer.ifPresent(this::recordProvisionalLength);
                 answer
                     .filter(
                         loss ->
@@ -247,9 +337,7 @@ final class BlockFence {
 
   /** An earlier attempt may have invalidated such a member, to replace it. */
   private boolean isOutrankedBySeal(ReplicaLength answer) {
-    return isRestored()
-        && !answer.getSealed()
-        && answer.getStamp() == block.getStamp()
+    return isProvisional(answer)
         && Stream.concat(listFenceAnswers().stream(), damagedAnswers.values().stream())
             .anyMatch(FencedReplica::sealed);
   }
@@ -289,11 +377,12 @@ final class BlockFence {
   /** Returns whether the longest answer covers every flushed byte and no other is worth a wait. */
   private boolean hasSufficientAnswers() {
     List<FencedReplica> answers = listAnswers();
-    if (answers.isEmpty() || awaitsRestoredMembers()) {
+    if (answers.isEmpty() || awaitsRestoredMembers() || awaitsQuarantinedSeal()) {
       return false;
     }
     if (isUncertain()) {
-      return listAwaitedMembers().isEmpty() && queriedReplicas.isEmpty();
+      return (listAwaitedMembers().isEmpty() || usesDamagedSuccessor())
+          && queriedReplicas.isEmpty();
     }
     long nowMillis = runtime.getTimeMillis();
     Stream<Member> awaited = streamUnanswered().filter(member -> !member.hasRefused());
@@ -365,8 +454,16 @@ final class BlockFence {
     return !damagedAnswers.isEmpty()
         && queriedReplicas.isEmpty()
         && ((isRestored() && listCommittedAnswers().isEmpty())
-            ? lacksQuarantinedSuccessor()
+            ? lacksIntactSuccessor()
             : listCommittedAnswers().stream().allMatch(this::isOutrankedByDamagedMember));
+  }
+
+  /** Members on retired nodes are then not awaited, because their declarations give it up. */
+  private boolean usesDamagedSuccessor() {
+    return needsQuarantine()
+        && usesDamagedMembers()
+        && context.quarantine().findLongestReplicas(getCurrentBlock()).stream()
+            .anyMatch(successor -> damagedAnswers.containsKey(successor.replica()));
   }
 
   private boolean isOutrankedByDamagedMember(FencedReplica answer) {
@@ -383,29 +480,39 @@ final class BlockFence {
 
   /**
    * The discarded history may have replaced the damaged members. An open replica in the quarantine
-   * that is shorter than each of them is an unfinished copy.
+   * that is shorter than each of them is an unfinished copy. A damaged successor counts as one of
+   * them once it has answered.
    */
-  private boolean lacksQuarantinedSuccessor() {
-    return needsQuarantine()
-        && context.quarantine().listUnsearchedNodes(getCurrentBlock()).isEmpty()
+  private boolean lacksIntactSuccessor() {
+    if (!needsQuarantine()) {
+      return false;
+    }
+    List<Candidate> successors = context.quarantine().findLongestReplicas(getCurrentBlock());
+    return context.quarantine().listUnsearchedNodes(getCurrentBlock()).isEmpty()
+        && successors.stream().allMatch(this::isCoveredByDamagedAnswer)
         && listFenceAnswers().stream()
             .filter(
                 answer ->
                     !answer.sealed() && answer.length() < getMinLength(damagedAnswers.values()))
             .map(FencedReplica::replica)
             .toList()
-            .containsAll(context.quarantine().findLongestReplicas(getCurrentBlock()));
+            .containsAll(listIntactReplicas(successors));
   }
 
   private static long getMinLength(Collection<FencedReplica> answers) {
     return answers.stream().mapToLong(FencedReplica::length).min().orElseThrow();
   }
 
-  /** Returns the members that may hold intact chunks. Each checks its stamp when it is read. */
+  /** Returns the replicas that may hold intact chunks. Each checks its stamp when it is read. */
   List<ReplicaRecord> listDamagedSources() {
-    return Stream.concat(
+    List<Candidate> quarantined =
+        isRestored() ? context.quarantine().findCandidates(getCurrentBlock()) : List.of();
+    return Stream.of(
             listCommittedAnswers().stream().map(FencedReplica::replica),
-            lostReplicas.stream().sorted(Comparator.comparingLong(ReplicaRecord::getReplicaId)))
+            lostReplicas.stream().sorted(Comparator.comparingLong(ReplicaRecord::getReplicaId)),
+            quarantined.stream().map(Candidate::replica))
+        .flatMap(replicas -> replicas)
+        .distinct()
         .toList();
   }
 
@@ -498,11 +605,13 @@ final class BlockFence {
                   .map(this::describeMember)
                   .collect(Collectors.joining(" and ")));
     }
-    if (!listAnswers().isEmpty()) {
+    if (!listAnswers().isEmpty() && !awaitsQuarantinedSeal()) {
       return "blockId=%d is fenced".formatted(block.getBlockId());
     }
     List<Node> unsearchedNodes =
-        needsQuarantine() ? context.quarantine().listUnsearchedNodes(getCurrentBlock()) : List.of();
+        needsQuarantine() || needsQuarantinedSeal()
+            ? context.quarantine().listUnsearchedNodes(getCurrentBlock())
+            : List.of();
     if (!unsearchedNodes.isEmpty()) {
       return "blockId=%d may have moved since the restored state, and needs the inventory of nodeCount=%d nodes, such as %s; run 'chainfs admin decommission' for those that are gone"
           .formatted(
@@ -510,11 +619,16 @@ final class BlockFence {
     }
     if (isAbsent()) {
       return "no node holds blockId=%d of the restored state; start all storage nodes, and then run 'chainfs admin declare-lost NODE' for each of %s to end the file before that block"
+          .formatted(block.getBlockId(), listAddresses(getCurrentBlock().getReplicasList()));
+    }
+    List<Candidate> successors =
+        needsQuarantine() ? context.quarantine().findLongestReplicas(getCurrentBlock()) : List.of();
+    if (!successors.isEmpty() && listIntactReplicas(successors).isEmpty()) {
+      return "the longest quarantined replicas of blockId=%d, on %s, are damaged or unavailable; repair their disks, or give them up with 'chainfs admin declare-lost NODE' for each of %s"
           .formatted(
               block.getBlockId(),
-              getCurrentBlock().getReplicasList().stream()
-                  .map(replica -> context.registry().getNode(replica).getAddress())
-                  .toList());
+              listAddresses(successors.stream().map(Candidate::replica).toList()),
+              listAddresses(block.getReplicasList()));
     }
     if (awaitedMembers.isEmpty()) {
       return "blockId=%d has no valid replica: all members lost or damaged it"
@@ -525,6 +639,12 @@ final class BlockFence {
             block.getBlockId(),
             awaitedMembers.stream().map(this::describeMember).collect(Collectors.joining(" or ")),
             isRestored() ? "; run 'chainfs admin decommission' for those that are gone" : "");
+  }
+
+  private List<String> listAddresses(List<ReplicaRecord> replicas) {
+    return replicas.stream()
+        .map(replica -> context.registry().getNode(replica).getAddress())
+        .toList();
   }
 
   private Stream<Member> streamUnanswered() {
@@ -554,6 +674,7 @@ final class BlockFence {
     runtime.handleResult(
         context.nodeClient().fenceReplica(member.node, request),
         response -> {
+          recordProvisionalLength(response);
           if (member.answer == null) {
             member.answerMillis = runtime.getTimeMillis();
           }

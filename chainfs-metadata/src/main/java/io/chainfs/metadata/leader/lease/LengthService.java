@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.service.runtime.RequestClass;
+import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
@@ -22,8 +23,10 @@ import java.util.concurrent.CompletableFuture;
 public final class LengthService {
   private final LeaderRuntime runtime;
   private final MemberQueries queries;
+  private final LeaseRecoveryService recoveries;
 
-  public LengthService(RecoveryContext context) {
+  public LengthService(RecoveryContext context, LeaseRecoveryService recoveries) {
+    this.recoveries = recoveries;
     runtime = context.runtime();
     queries = new MemberQueries(context);
   }
@@ -48,6 +51,12 @@ public final class LengthService {
     new BlockTokens(runtime.getView().getSummary().getTokenKey())
         .verifyLength(blockId, request.getAnswer());
     long length = request.getAnswer().getLength();
+    BlockRecord block = runtime.getView().getBlock(blockId);
+    if (block != null && isProvisional(block, request.getAnswer())) {
+      return refuseAnswer(
+          "the lease recovery after the restore has not confirmed length=%d: %s"
+              .formatted(length, recoveries.getPendingReason(block.getFileId())));
+    }
     Command.Builder command =
         Command.newBuilder()
             .setRecordVisibleLength(
@@ -60,6 +69,16 @@ public final class LengthService {
         .thenCompose(unused -> runtime.propose(command, RequestClass.NAMESPACE))
         .thenCompose(recorded -> checkBlockEnd(blockId, length))
         .thenApply(unused -> Empty.getDefaultInstance());
+  }
+
+  /**
+   * A replica with the stamp of its restored block may have bytes of a writer that the discarded
+   * history has fenced. The lease recovery raises that stamp once it has ruled this out.
+   */
+  private boolean isProvisional(BlockRecord block, ReplicaLength answer) {
+    return !block.getSealed()
+        && Blocks.isRestored(block, runtime.getView().getSummary())
+        && answer.getStamp() == block.getStamp();
   }
 
   /**
@@ -114,6 +133,12 @@ public final class LengthService {
     if (answers.isEmpty() || answers.stream().anyMatch(answer -> answer.getLength() > length)) {
       return refuseAnswer(blockId, length);
     }
+    if (answersByReplicaId.values().stream()
+        .anyMatch(answer -> answer.getDamagedReplica().getLength() > length)) {
+      return refuseAnswer(
+          "a damaged member of blockId=%d exceeds length=%d, so the block needs a rebuild by its writer or a lease recovery"
+              .formatted(blockId, length));
+    }
     List<ReplicaRecord> awaitedMembers =
         queries.listPossibleHolders(block).stream()
             .filter(replica -> !answersByReplicaId.containsKey(replica.getReplicaId()))
@@ -131,7 +156,7 @@ public final class LengthService {
   }
 
   /** Uses the code of a refused signature, on which readers of every release ask again. */
-  private static CompletableFuture<Void> refuseAnswer(String message) {
+  private static <T> CompletableFuture<T> refuseAnswer(String message) {
     return CompletableFuture.failedFuture(
         new ChainFsException(ErrorCode.PERMISSION_DENIED, message));
   }

@@ -1,7 +1,5 @@
 package io.chainfs.metadata.leader.lease;
 
-import static java.util.Objects.requireNonNull;
-
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
@@ -9,6 +7,7 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.lease.RecoveryCommands;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.metadata.state.replica.Quarantine;
 import io.chainfs.protocol.message.ReplicaReport;
@@ -21,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the replicas onto which the history that a restore discarded has rebuilt an open block. Any
@@ -29,6 +29,19 @@ import java.util.stream.Collectors;
 public final class QuarantineSearch {
   private static final int PAGE_SIZE = 250;
   private static final Duration PAGE_DELAY = Duration.ofMillis(5);
+
+  /** No restore continues the identifiers below this value. */
+  private static final long MIN_RESTORE_FLOOR = 1L << 32;
+
+  /** Two restores that are 8 s apart continue the identifiers at least this far apart. */
+  private static final long MIN_RESTORE_JUMP = 8_000 * 1024;
+
+  /** A quarantined replica, as its node's last inventory reported it. */
+  record Candidate(ReplicaRecord replica, ReplicaReport report) {
+    boolean isIntact() {
+      return !report.getDamaged();
+    }
+  }
 
   /** A node's quarantined replicas of open blocks, as of one of its inventory comparisons. */
   private record NodeResult(
@@ -45,25 +58,65 @@ public final class QuarantineSearch {
   }
 
   /** Continues the search, and returns nothing until it has covered every node. */
-  List<ReplicaRecord> findLongestReplicas(BlockRecord block) {
-    List<Node> unsearchedNodes = listUnsearchedNodes(block);
-    if (!unsearchedNodes.isEmpty()) {
-      startScan(unsearchedNodes);
+  List<Candidate> findLongestReplicas(BlockRecord block) {
+    List<Candidate> candidates = findCandidates(block);
+    if (!listUnsearchedNodes(block).isEmpty()) {
       return List.of();
     }
-    NavigableMap<Long, List<ReplicaRecord>> replicasByLength = new TreeMap<>();
+    // A damaged replica may be longer than any intact one, which is then an unfinished copy.
+    boolean intactOnly =
+        RecoveryCommands.areMembersDeclaredLost(block) || !findSeals(block).isEmpty();
+    List<Candidate> longest =
+        selectLongest(candidates.stream().filter(found -> !intactOnly || found.isIntact()));
+    return longest.stream().anyMatch(Candidate::isIntact)
+        ? longest.stream().filter(Candidate::isIntact).toList()
+        : longest;
+  }
+
+  /**
+   * Continues the search, and returns the longest intact seals so far that cover the flushes of the
+   * committed pipeline. An earlier restore of an older backup may have sealed a member that had
+   * left before that pipeline, and its copies. Their IDs are below the newest member's, or beyond
+   * that restore's jump.
+   */
+  List<Candidate> findSeals(BlockRecord block) {
+    long newestMemberId =
+        Blocks.dropUncommittedReplicas(block).getReplicasList().stream()
+            .mapToLong(ReplicaRecord::getReplicaId)
+            .max()
+            .orElseThrow();
+    long endReplicaId = Math.max(MIN_RESTORE_FLOOR, newestMemberId + MIN_RESTORE_JUMP);
+    return selectLongest(
+        findCandidates(block).stream()
+            .filter(found -> found.isIntact() && found.report().getSealed())
+            .filter(found -> found.report().getReplicaId() > newestMemberId)
+            .filter(found -> found.report().getReplicaId() < endReplicaId));
+  }
+
+  /** Continues the search, and returns the replicas so far that cover the block's commit. */
+  List<Candidate> findCandidates(BlockRecord block) {
+    startScan(listUnsearchedNodes(block));
+    List<Candidate> candidates = new ArrayList<>();
     for (Node node : listPossibleHolders(block)) {
-      NodeResult result = requireNonNull(resultsByStorageId.get(node.getStorageId()));
-      for (ReplicaReport replica :
-          result.replicasByBlockId().getOrDefault(block.getBlockId(), List.of())) {
-        if (Blocks.isIntact(block, replica)) {
-          replicasByLength
-              .computeIfAbsent(replica.getLength(), unused -> new ArrayList<>())
-              .add(Quarantine.createRecord(node.getStorageId(), replica));
-        }
+      NodeResult result = resultsByStorageId.get(node.getStorageId());
+      if (result != null) {
+        result.replicasByBlockId().getOrDefault(block.getBlockId(), List.of()).stream()
+            .filter(report -> Blocks.isIntact(block, report.toBuilder().clearDamaged().build()))
+            .map(
+                report ->
+                    new Candidate(Quarantine.createRecord(node.getStorageId(), report), report))
+            .forEach(candidates::add);
       }
     }
-    return replicasByLength.isEmpty() ? List.of() : replicasByLength.lastEntry().getValue();
+    return candidates;
+  }
+
+  private static List<Candidate> selectLongest(Stream<Candidate> candidates) {
+    NavigableMap<Long, List<Candidate>> candidatesByLength =
+        candidates.collect(
+            Collectors.groupingBy(
+                found -> found.report().getLength(), TreeMap::new, Collectors.toList()));
+    return candidatesByLength.isEmpty() ? List.of() : candidatesByLength.lastEntry().getValue();
   }
 
   List<Node> listUnsearchedNodes(BlockRecord block) {

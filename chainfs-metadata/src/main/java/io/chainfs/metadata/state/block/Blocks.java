@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.Arguments;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -29,6 +30,11 @@ public final class Blocks {
         && (report.getSealed()
             ? !block.getSealed() || report.getLength() == block.getLength()
             : report.getStamp() >= block.getStamp());
+  }
+
+  /** Returns whether the committed pipeline of an open block precedes the latest restore. */
+  public static boolean isRestored(BlockRecord block, StateSummary summary) {
+    return block.getStamp() <= summary.getRestoreFloor();
   }
 
   public static @Nullable ReplicaRecord findReplica(List<ReplicaRecord> replicas, long replicaId) {
