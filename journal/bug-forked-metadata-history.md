@@ -56,13 +56,13 @@ Each test failed before its fix. The first three are in `GroupOperationsTest`, t
 | An independent model tester | `decommission --wait` approved a node that was empty only in the old copy. | Decommissions, maintenance and key rotation wait. | `unconfirmedGroupServesStatusButNoBackupOrNamespaceAdminCall` |
 | An independent model tester | A node with a replaced journal confirmed an old copy with the outdated index of its volume marker. | It confirms only a restored log, and registers only after a confirmation. | `nodeWithoutItsJournalConfirmsOnlyARestoredLog` |
 | An independent model tester | After a restore, only nodes that had registered before the election could confirm, so a healthy cluster served nothing. | Every known node can. | `nodesThatRegisterAfterTheElectionConfirmTheRestoredLog` |
+| A review of the code | A node of 0.3.0 does not report its lost journal to the leader's query, so it still confirmed an old copy. | An answer without that field confirms only a restored log. | `nodeOfThePreviousReleaseWithoutItsJournalConfirmsNoOldLog` |
 
 The second gap had been judged unfixable, because such a copy equals a restore with all nodes gone, which must serve. But `admin decommission` already
 is the input that tells them apart. So a restored log accepts that command without a confirmation, and serves once it covers every node.
 
 **Cost.** A restored group serves no namespace until one node runs, or all are decommissioned. If every node has lost its journal and the leader has restarted, the cluster needs a restore.
-A node of 0.3.0 does not report its lost journal to the leader's query, and can still confirm.
-`nodeOfThePreviousReleaseWithoutItsJournalConfirmsNoOldLog` is an expected failure. The same scenario passes with a current node (`nodeWithoutItsJournalConfirmsNoOldLog`).
+If all nodes run 0.3.0, a member's first leadership waits for the first heartbeat or registration instead of one round trip.
 
 ## Open: a node that has been down since the copy
 
@@ -77,3 +77,5 @@ In general, let W of N nodes record an entry before it is acknowledged, and R co
 R <= N - 2, so W >= 3. Today W is 0, because nodes learn entries from heartbeats, and then not even R = N is a proof. With W = 3, each mutation would wait for
 syncs on three storage nodes, and no member could start serving while any three of 400 nodes are down. A larger R alone makes the trigger rarer but does not remove it,
 and blocks ordinary starts, so it was rejected.
+
+Refusing only the nodes that the log records as down does not help either: A can stop between the copy and the `mkdir`. Nor does a wait for more nodes, because run 2 must end it.

@@ -106,7 +106,7 @@ final class FakeStorageNode {
         StorageMethods.GET_WITNESSED_HISTORY,
         (peer, request) ->
             CompletableFuture.completedFuture(
-                Authority.newBuilder().setStorageId(storageId).build()));
+                Authority.newBuilder().setStorageId(storageId).setJournalLost(false).build()));
     server.register(StorageMethods.FENCE_REPLICA, (peer, request) -> fenceReplica(request));
     server.register(StorageMethods.COPY_REPLICA, (peer, request) -> copyReplica(request));
     server.register(StorageMethods.UPDATE_REPLICAS, (peer, request) -> updateReplicas(request));

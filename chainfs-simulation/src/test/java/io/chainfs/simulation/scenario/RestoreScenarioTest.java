@@ -1,6 +1,7 @@
 package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.message.StateSummary;
@@ -225,8 +226,12 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("error for a file that the old log lacks.*but was: FILE_NOT_FOUND")
   void nodeOfThePreviousReleaseWithoutItsJournalConfirmsNoOldLog() {
+    emulatePreviousReleaseHistories();
+    nodeWithoutItsJournalConfirmsNoOldLog();
+  }
+
+  private void emulatePreviousReleaseHistories() {
     network.addInterceptor(
         frame -> {
           // A node of 0.3.0 does not set journal_lost in this response.
@@ -237,7 +242,18 @@ class RestoreScenarioTest extends Scenario {
                     .build());
           }
         });
-    nodeWithoutItsJournalConfirmsNoOldLog();
+  }
+
+  @Test
+  void nodesOfThePreviousReleaseConfirmTheLogThroughTheirHeartbeats() {
+    emulatePreviousReleaseHistories();
+    cluster.getMetadataHosts().forEach(MetadataHost::restart);
+
+    assertThatCode(
+            () ->
+                simulation.await(
+                    cluster.getDefaultClient().getClient().createDirectories("/confirmed", 0755)))
+        .doesNotThrowAnyException();
   }
 
   private void restartMetadata() {

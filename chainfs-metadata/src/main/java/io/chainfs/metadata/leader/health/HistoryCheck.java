@@ -130,7 +130,8 @@ public final class HistoryCheck {
             history.getStorageId(),
             history.getLogIndex(),
             history.getLogTerm(),
-            history.getJournalLost());
+            // A node of 0.3.0 reports the loss only in its registration.
+            !history.hasJournalLost() || history.getJournalLost());
       } catch (ChainFsException e) {
         // The witness has been reported, so this member stops unless it was deposed.
       }
