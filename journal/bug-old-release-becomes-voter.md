@@ -8,6 +8,18 @@ The level is in `PeerState`, because a rejoining member keeps its client port cl
 
 Both cases of `JoinerLevelTest` failed before.
 
-**Open: a finalization during the catch-up.** The check precedes the catch-up, and `UpgradeHandler` asks only the current members, which exclude the joiner.
-`FinalizationDuringJoinTest` is an expected failure: a real server commits level 4 while a mock of 0.3.0 holds the first request of its catch-up.
-The mock never becomes a voter, so the test does not show the joiner's exit. No fix was attempted.
+## A finalization during the catch-up
+
+A review of the code found that the check precedes the catch-up, and that `UpgradeHandler` asked only the current members.
+
+| Order | Fix |
+|---|---|
+| The addition starts first | The leader lists the joiner from before its check until the change ends, and the finalization queries it |
+| It starts during the finalization's queries | The finalization fails with `UNAVAILABLE` if it has not queried every member and joiner, and the client repeats it |
+| It starts while the new level is uncommitted | The joiner is checked against the proposed level |
+
+A new leader drops an unfinished catch-up, and a joint configuration already lists the joiner as a member.
+
+Both tests of `FinalizationDuringJoinTest` failed before. They cover the first two rows; the third has no test.
+
+**Cost.** A joiner that does not answer prevents finalization until its addition fails.

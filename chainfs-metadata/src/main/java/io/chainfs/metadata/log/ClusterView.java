@@ -10,7 +10,7 @@ public interface ClusterView {
 
   List<String> getStorageAddresses();
 
-  /** Returns the feature level that the log entries use. */
+  /** Returns the feature level that the log entries use, including uncommitted ones. */
   int getFeatureLevel();
 
   /** Returns whether the storage node that reports {@code history} belongs to this cluster. */

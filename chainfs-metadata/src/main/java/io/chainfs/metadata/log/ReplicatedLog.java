@@ -61,6 +61,11 @@ public interface ReplicatedLog {
   /** Returns the RPC addresses of all members. */
   List<String> getMemberAddresses();
 
+  /** Returns the RPC addresses of the servers that this member is adding to the group. */
+  default List<String> getJoinerAddresses() {
+    return List.of();
+  }
+
   /** Returns the term of the last applied entry. */
   long getAppliedTerm();
 }

@@ -87,6 +87,10 @@ final class Leadership {
     return leader;
   }
 
+  int getProposedFeatureLevel() {
+    return context.getProposedFeatureLevel();
+  }
+
   /** Fails with NOT_LEADER if the leadership ends first. */
   CompletableFuture<Void> awaitHistoryConfirmation() {
     CompletableFuture<Void> confirmation = leader.awaitHistoryConfirmation().copy();

@@ -177,7 +177,9 @@ public final class MetadataService {
   }
 
   public int getFeatureLevel() {
-    return dependencies.features().getLevel(getState().getSummary());
+    return leadership == null
+        ? dependencies.features().getLevel(getState().getSummary())
+        : leadership.getProposedFeatureLevel();
   }
 
   /** Returns the clock of the retry cache. */

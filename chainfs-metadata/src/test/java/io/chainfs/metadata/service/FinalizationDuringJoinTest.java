@@ -1,6 +1,7 @@
 package io.chainfs.metadata.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.MessageLite;
 import io.chainfs.config.Settings;
@@ -18,15 +19,18 @@ import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.service.runtime.ServiceMetrics;
 import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
+import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
 import io.chainfs.protocol.message.ServerLevel;
 import io.chainfs.protocol.message.UpgradeRequest;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.netty.LoopbackFixture;
 import io.chainfs.transport.rpc.MetadataChannel;
@@ -65,19 +69,8 @@ class FinalizationDuringJoinTest {
   }
 
   @Test
-  @ExpectedFailure("the committed level during the catch-up.*expected: 3.*but was: 4")
   void olderJoinerPreventsFinalization() throws IOException {
-    Settings settings =
-        Settings.of(
-            Map.of(
-                "cluster.id",
-                "test-cluster",
-                "listen.address",
-                address,
-                "metadata.addresses",
-                address,
-                "metadata.directory",
-                directory.resolve("metadata").toString()));
+    Settings settings = createSettings();
     createClusterAtOldLevel(settings);
     try (MetadataServer server = MetadataServer.start(settings)) {
       assertThat(getCommittedLevel()).isEqualTo(OLD_LEVEL);
@@ -97,6 +90,73 @@ class FinalizationDuringJoinTest {
           .as("the committed level during the catch-up")
           .isEqualTo(OLD_LEVEL);
     }
+  }
+
+  @Test
+  void olderServerThatJoinsDuringTheQueryOfTheServersPreventsFinalization() throws IOException {
+    Settings settings = createSettings();
+    createClusterAtOldLevel(settings);
+    try (MetadataServer server = MetadataServer.start(settings)) {
+      CompletableFuture<Void> catchUpStarted = new CompletableFuture<>();
+      String joinerAddress = startJoiner(catchUpStarted);
+      CompletableFuture<Authority> history = new CompletableFuture<>();
+      CompletableFuture<Void> queryStarted = new CompletableFuture<>();
+      registerStorageNode(
+          (peer, request) -> {
+            queryStarted.complete(null);
+            return history;
+          });
+      var finalization =
+          callLeader(GroupMethods.UPGRADE, UpgradeRequest.newBuilder().setFinalize(true).build());
+      Tasks.await(CompletableFuture.anyOf(queryStarted, finalization));
+      var addition =
+          callLeader(
+              GroupMethods.REPLACE_MEMBER,
+              ReplaceMemberRequest.newBuilder().setNewAddress(joinerAddress).build());
+      Tasks.await(CompletableFuture.anyOf(catchUpStarted, addition));
+
+      network
+          .getEventLoop()
+          .execute(
+              () ->
+                  history.complete(
+                      Authority.newBuilder()
+                          .setFeatureLevel(VersionRange.FEATURE_LEVELS.max())
+                          .build()));
+
+      assertThatThrownBy(() -> Tasks.await(finalization)).hasMessageContaining("cannot finalize");
+      assertThat(getCommittedLevel()).isEqualTo(OLD_LEVEL);
+    }
+  }
+
+  private void registerStorageNode(RpcServer.Handler<Empty, Authority> historyHandler)
+      throws IOException {
+    String nodeAddress = MemberAddresses.findFreeAddress();
+    RpcServer server = new RpcServer(network.getEventLoop());
+    server.register(StorageMethods.GET_WITNESSED_HISTORY, historyHandler);
+    network.listen(nodeAddress, server::accept);
+    Tasks.await(
+        callLeader(
+            MembershipMethods.REGISTER_NODE,
+            RegisterNodeRequest.newBuilder()
+                .setStorageId(1)
+                .setBootId(1)
+                .setAddress(nodeAddress)
+                .setHost("storage-host")
+                .build()));
+  }
+
+  private Settings createSettings() {
+    return Settings.of(
+        Map.of(
+            "cluster.id",
+            "test-cluster",
+            "listen.address",
+            address,
+            "metadata.addresses",
+            address,
+            "metadata.directory",
+            directory.resolve("metadata").toString()));
   }
 
   private int getCommittedLevel() throws IOException {

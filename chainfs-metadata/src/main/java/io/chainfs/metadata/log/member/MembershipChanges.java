@@ -123,7 +123,11 @@ final class MembershipChanges {
     }
     List<GroupPeer> newVoters = new ArrayList<>(remaining);
     newVoters.add(GroupPeers.create(state.getMemberId(), address));
-    return checkFeatureLevel(state).thenCompose(unused -> changeVoters(node, voters, newVoters));
+    // A finalization either precedes the check of the level, or finds the joiner.
+    return log.trackJoiner(
+        address,
+        () ->
+            checkFeatureLevel(state).thenCompose(unused -> changeVoters(node, voters, newVoters)));
   }
 
   /** A server exits when it applies an entry of a level that it does not support. */

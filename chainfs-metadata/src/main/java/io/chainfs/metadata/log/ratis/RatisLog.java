@@ -25,6 +25,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ public final class RatisLog implements ReplicatedLog {
   private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_ENTRIES);
   private final AtomicLong appliedBytes = new AtomicLong();
   private final AtomicLong applyNanos = new AtomicLong();
+  private final Queue<String> joinerAddresses = new ConcurrentLinkedQueue<>();
   private volatile @Nullable RaftNode node;
   private volatile TermIndex appliedPosition = TermIndex.valueOf(0, 0);
   private volatile long resignedTerm;
@@ -172,6 +174,18 @@ public final class RatisLog implements ReplicatedLog {
   public List<String> getMemberAddresses() {
     RaftNode currentNode = getNode();
     return currentNode == null ? List.of() : GroupPeers.getAddresses(currentNode.getVoters());
+  }
+
+  @Override
+  public List<String> getJoinerAddresses() {
+    return List.copyOf(joinerAddresses);
+  }
+
+  /** Lists {@code address} as a joiner until the result of {@code addition} completes. */
+  public <T> CompletableFuture<T> trackJoiner(
+      String address, Supplier<CompletableFuture<T>> addition) {
+    joinerAddresses.add(address);
+    return addition.get().whenComplete((result, error) -> joinerAddresses.remove(address));
   }
 
   public static ChainFsException createLostHistoryError(

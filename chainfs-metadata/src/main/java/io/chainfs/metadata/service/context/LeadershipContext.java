@@ -61,6 +61,14 @@ public final class LeadershipContext implements LeaderContext {
     return closed ? dependencies.createNotLeaderFuture() : batcher.commitFeatureLevel(level);
   }
 
+  public int getProposedFeatureLevel() {
+    return batcher.getFeatureLevel();
+  }
+
+  public List<String> getJoinerAddresses() {
+    return dependencies.log().getJoinerAddresses();
+  }
+
   public boolean isClosed() {
     return closed;
   }

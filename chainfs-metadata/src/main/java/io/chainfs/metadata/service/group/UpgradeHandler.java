@@ -15,7 +15,9 @@ import io.chainfs.protocol.message.UpgradeStatus;
 import io.chainfs.transport.rpc.RpcClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Reports the servers' feature levels, and commits a level once all of them support it. */
@@ -69,14 +71,30 @@ public final class UpgradeHandler {
                             : "supports only featureLevel=" + server.getFeatureLevel())));
       }
     }
+    List<String> queriedAddresses = servers.stream().map(ServerLevel::getAddress).toList();
+    if (!queriedAddresses.containsAll(listMetadataAddresses())) {
+      return CompletableFuture.failedFuture(
+          new ChainFsException(
+              ErrorCode.UNAVAILABLE,
+              "cannot finalize featureLevel=%d: a member was added during the query of the servers"
+                  .formatted(level)));
+    }
     return context.commitFeatureLevel(level);
+  }
+
+  /** Reads the joiners first, because another thread turns them into members. */
+  private Set<String> listMetadataAddresses() {
+    List<String> joinerAddresses = context.getJoinerAddresses();
+    Set<String> addresses = new LinkedHashSet<>(context.getMemberAddresses());
+    addresses.addAll(joinerAddresses);
+    return addresses;
   }
 
   private CompletableFuture<List<ServerLevel>> queryServers() {
     RpcClient client = context.getRpcClient();
     Empty empty = Empty.getDefaultInstance();
     List<CompletableFuture<ServerLevel>> calls = new ArrayList<>();
-    for (String address : context.getMemberAddresses()) {
+    for (String address : listMetadataAddresses()) {
       calls.add(
           describeServer(
               address,

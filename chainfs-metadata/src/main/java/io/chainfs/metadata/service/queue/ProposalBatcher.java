@@ -109,6 +109,10 @@ public final class ProposalBatcher {
     return appendEntry(List.of()).committed();
   }
 
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
   public void completeBatch(LogEntry entry, List<CommandResult> results) {
     Batch batch = batchesInFlight.poll();
     if (batch == null || batch.proposalId() != entry.getProposalId()) {
