@@ -16,7 +16,11 @@ would be refused although every clock is right.
 **Remaining.** With a wrong clock and no running node, the restore has no evidence. Nodes that start later and have witnessed a higher
 index stop the leader, and a second restore then succeeds. A clock that lands between that index and the highest identifier is
 noticed only through an open replica at registration, or a quarantined one.
-That window is 1 ms per 1,024 discarded identifiers. No rule can close it: two restores with equal sources, answers and clock readings have the same inputs.
+That window is 1 ms per 1,024 discarded identifiers.
+`MetadataServerTest.restoreOfAnOlderBackupWithoutAWitnessSkipsTheDiscardedIdentifiers` is an expected failure. There, the first restore had a clock that was a day ahead,
+and no running machine knows its history. The second has the same inputs as if the first had never happened, and the first one's clock can be ahead by any amount,
+so no rule makes the second floor the higher one. A random offset does not either: for two restores with equal inputs, each order is equally likely. It would only make an overlap
+rarer, and would run ahead of the clock like the rejected increment. Reporting sealed replicas at registration was not built: it helps only if a holder registers before the first allocation.
 A refusal without a witness does not help either, because an answering node may have missed the discarded history.
 
 **Second fix.** With a clock behind the source, every restore of one backup chose the same floor, so the reuse was certain. The jump now also has the clock's
