@@ -10,7 +10,7 @@
 | `--age 6M` meant six minutes | It is refused as ambiguous, as in `trash.retention` and `quarantine.retention` |
 | The slewed clock gains 10% at level 2 | None. Members of 0.2.0 apply these entries, so their effect cannot change. Finalization ends it |
 
-A file from before finalization has no recorded age, and a time that a client has set is meant to count. Both use the slewed clock, as before.
+A time that a client has set is meant to count, so it uses the slewed clock, as before.
 
 **Wrong guess.** Not resetting the slewed clock was not enough. It advanced only with a retention rule, so its 0.1% allowance for drift
 had accumulated, and the test's file expired early after one day without a rule.
@@ -24,11 +24,21 @@ so a rule would have ignored the age of existing files. The leader now adds an e
 
 **Cost.** One more field in each file's inode. Downtime now also delays expiry into the trash, and `retention set` no longer ends the lag of the slewed clock.
 
-## Open: files from before finalization
+## Files from before finalization
 
-A review of the code found that the first fault remains for a file that was last changed below level 4, also after finalization.
-`RetentionClockTest.fileClosedBeforeFinalizationWhileTheClockWasBehindKeepsItsFullAge` is an expected failure. The file's only stored time is the wrong one,
-so its inode equals that of an old file, and the format of level 3 cannot gain a field.
+A review of the code found that the first fault remained for a file that was last changed below level 4, before and after finalization.
+The file's only stored time is the wrong one, so its inode equals that of an old file, and the format of level 3 cannot gain a field.
 
-Counting every such file's age from the finalization would be safe. It was rejected without being built: in each upgraded cluster nothing would expire
-for a whole retention period, so the logs would need up to twice their space and would stop at their quotas.
+| Period | Fix |
+|---|---|
+| At level 4 | The summary records the monotonic clock at finalization, and such a file's age counts from then, also for the trash. A time that a client sets afterward counts as for any other file. |
+| Below level 4 | The command's effect cannot change, so the leader proposes fewer files. It must have led for the policy's age, which covers earlier leaders' clocks. For its own, `RetentionClock` uses the lowest offset between wall and monotonic time among its entries. |
+
+Stopping retention until finalization was rejected, because a cluster can stay unfinalized for weeks. Below level 4 the leader's scan is the only check of that age,
+so a file that changes or gets a longer policy between the scan and its command is checked as in 0.3.0.
+
+**Tests.** `RetentionClockTest.fileClosedBeforeFinalizationWhileTheClockWasBehindKeepsItsFullAge`, `fileFromBeforeFinalizationAgesFromTheFinalization` and
+`RollingUpgradeTest.fileClosedWhileTheClockWasBehindKeepsItsFullAgeBeforeFinalization` failed before.
+
+**Cost.** Nothing expires for one period after finalization, nor after each election before it, so logs need twice their space or more and can reach their quotas.
+Below level 4, a clock that was behind delays expiry by that offset for the rest of the leadership.

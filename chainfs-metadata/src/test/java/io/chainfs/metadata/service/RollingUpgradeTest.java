@@ -12,6 +12,7 @@ import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.service.runtime.ServiceMetrics;
+import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Role;
@@ -19,6 +20,7 @@ import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.CommitRequest;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
@@ -30,6 +32,7 @@ import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.protocol.message.SetRetentionRequest;
 import io.chainfs.protocol.message.UpgradeRequest;
 import io.chainfs.protocol.message.UpgradeStatus;
+import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
@@ -47,6 +50,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs two releases side by side under load. In the newer one, rename needs feature level 3. */
 class RollingUpgradeTest {
@@ -167,6 +172,44 @@ class RollingUpgradeTest {
         .hasMessageContaining("needs write access");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileClosedWhileTheClockWasBehindKeepsItsFullAgeBeforeFinalization(boolean newLeader)
+      throws IOException {
+    Duration maxAge = Duration.ofMinutes(5);
+    restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    setRetention("/", maxAge);
+    simulation.runFor(maxAge.multipliedBy(2));
+    processes.values().forEach(process -> process.jumpClock(maxAge.negated()));
+    WriterHandle handle =
+        simulation
+            .await(
+                channel.mutate(
+                    NamespaceMethods.CREATE,
+                    call -> CreateRequest.newBuilder().setCall(call).setPath("/log").build(),
+                    TIMEOUT))
+            .getHandle();
+    simulation.await(
+        channel.mutate(
+            NamespaceMethods.COMMIT,
+            call ->
+                CommitRequest.newBuilder()
+                    .setCall(call)
+                    .setHandle(handle)
+                    .setCloseFile(true)
+                    .build(),
+            TIMEOUT));
+    processes.values().forEach(process -> process.jumpClock(maxAge));
+    if (newLeader) {
+      restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    }
+
+    simulation.runFor(maxAge.minusMinutes(1));
+    assertThat(((MetadataState) leaderContext.getView()).isDeleted(handle.getFileId())).isFalse();
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(((MetadataState) leaderContext.getView()).isDeleted(handle.getFileId())).isTrue();
+  }
+
   @Test
   void oldOrSilentStorageNodePreventsFinalization() throws IOException {
     SimulatedProcess node = simulation.startProcess("storage-1");
@@ -202,16 +245,7 @@ class RollingUpgradeTest {
                       .build(),
               TIMEOUT));
     }
-    simulation.await(
-        channel.mutate(
-            NamespaceMethods.SET_RETENTION,
-            call ->
-                SetRetentionRequest.newBuilder()
-                    .setCall(call)
-                    .setPath("/expiring")
-                    .setRetention(RetentionRule.newBuilder().setMaxAgeMillis(1000))
-                    .build(),
-            TIMEOUT));
+    setRetention("/expiring", Duration.ofSeconds(1));
     SimulatedProcess user = simulation.startProcess("user");
     user.setIdentity(new PeerIdentity("user", List.of(), Role.USER, true));
     MetadataChannel userChannel =
@@ -219,6 +253,19 @@ class RollingUpgradeTest {
     // Finds the leader, so that later calls arrive together.
     simulation.await(renamePath(userChannel, "/shared/own", "/shared/own"));
     return userChannel;
+  }
+
+  private void setRetention(String path, Duration maxAge) {
+    simulation.await(
+        channel.mutate(
+            NamespaceMethods.SET_RETENTION,
+            call ->
+                SetRetentionRequest.newBuilder()
+                    .setCall(call)
+                    .setPath(path)
+                    .setRetention(RetentionRule.newBuilder().setMaxAgeMillis(maxAge.toMillis()))
+                    .build(),
+            TIMEOUT));
   }
 
   private static CompletableFuture<Empty> renamePath(

@@ -9,7 +9,6 @@ import io.chainfs.protocol.message.RetentionRule;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.protocol.message.SetRetentionRequest;
 import io.chainfs.protocol.message.TruncateRequest;
-import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,7 +95,6 @@ class RetentionClockTest {
   }
 
   @Test
-  @ExpectedFailure("the expiry of a file from before finalization")
   void fileClosedBeforeFinalizationWhileTheClockWasBehindKeepsItsFullAge() {
     fixture = new StateFixture(3);
     advanceTime(Duration.ofDays(1));
@@ -107,6 +105,43 @@ class RetentionClockTest {
     fixture.timeMillis += JUMP.toMillis();
 
     assertThat(tryExpiry()).as("the expiry of a file from before finalization").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileFromBeforeFinalizationAgesFromTheFinalization(boolean skipTrash) {
+    writeOldFileAndFinalize(skipTrash);
+    fixture.reloadState();
+
+    assertExpiryAfter(MAX_AGE);
+  }
+
+  @Test
+  void fileFromBeforeFinalizationExpiresByATimeThatIsSetAfterIt() {
+    writeOldFileAndFinalize(/* skipTrash= */ true);
+    setModificationTime(fixture.timeMillis - Duration.ofMinutes(50).toMillis());
+
+    assertExpiryAfter(Duration.ofMinutes(10));
+  }
+
+  @Test
+  void expiryAtLevel3IsAppliedAsInThePreviousRelease() {
+    fixture = new StateFixture(3);
+    writeFile();
+    fixture.timeMillis += JUMP.toMillis();
+    setRetention(/* skipTrash= */ true);
+
+    assertThat(tryExpiry()).isTrue();
+    assertThat(fixture.state.getSummary().hasFileAgeStartMillis()).isFalse();
+  }
+
+  private void writeOldFileAndFinalize(boolean skipTrash) {
+    fixture = new StateFixture(3);
+    setRetention(skipTrash);
+    writeFile();
+    advanceTime(Duration.ofDays(1));
+    fixture.formatVersion = MetadataState.FORMAT_VERSION;
+    advanceTime(Duration.ZERO);
   }
 
   private void assertExpiryAfter(Duration delay) {

@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.ExpireFilesCommand;
 import io.chainfs.metadata.message.ExpireTrashCommand;
+import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
@@ -37,6 +38,7 @@ public final class NamespaceMaintenance {
   private final NamespaceReader reader;
   private final Duration interval;
   private final Duration trashRetention;
+  private final RetentionClock clock;
   private final List<Job> jobs;
   private @Nullable RetentionScan retentionScan;
   private long clockCheckIndex = -1;
@@ -47,12 +49,17 @@ public final class NamespaceMaintenance {
     this.reader = reader;
     interval = context.getSettings().get(ServiceSettings.EXPIRY_INTERVAL);
     trashRetention = context.getSettings().get(ServiceSettings.TRASH_RETENTION);
+    clock = new RetentionClock(context.getEventLoop());
     jobs =
         List.of(
             new Job(this::countUsage),
             new Job(this::expireTrash),
             new Job(this::expireFiles),
             new Job(this::advanceClock));
+  }
+
+  public void recordEntryTime(long timeMillis) {
+    clock.recordEntryTime(timeMillis);
   }
 
   public void close() {
@@ -84,8 +91,13 @@ public final class NamespaceMaintenance {
       retentionScan = reader.createRetentionScan();
     }
     boolean hasRules = !retentionScan.isFinished();
+    StateSummary summary = context.getView().getSummary();
     List<Long> fileIds =
-        retentionScan.findExpiredFileIds(context.getEventLoop().currentTimeMillis());
+        summary.getFormatVersion() < Counters.FILE_AGE_LEVEL
+            ? retentionScan.findExpiredFileIds(clock.getTimeMillis(), clock.getLeadershipMillis())
+            : retentionScan.findExpiredFileIds(
+                context.getEventLoop().currentTimeMillis(),
+                Counters.getMinUnrecordedAgeMillis(summary));
     Duration delay = retentionScan.isFinished() ? interval : SCAN_PAGE_DELAY;
     // Each pass ends with a command, because only log entries advance the state's clock.
     if (fileIds.isEmpty() && !(hasRules && retentionScan.isFinished())) {

@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.state.Arguments;
 import io.chainfs.metadata.state.Tables;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.RetentionRule;
 import io.chainfs.protocol.message.SetRetentionRequest;
@@ -70,6 +71,11 @@ public final class RetentionCommands {
 
   /** A leader's wall clock may have been behind when it set the modification time. */
   private boolean isAgeConfirmed(Inode file, RetentionRule rule, long trustedTimeMillis) {
+    if (tables.counters.recordsFileAges()
+        && RetentionTable.mayBeTooYoung(
+            file, rule, Counters.getMinUnrecordedAgeMillis(tables.counters.getSummary()))) {
+      return false;
+    }
     boolean expiredByTime = RetentionTable.isExpired(file, rule, trustedTimeMillis);
     // The age of the content does not apply to a time that a client has set.
     if (!file.hasModificationElapsedMillis() || file.getExplicitModificationTime()) {

@@ -25,8 +25,11 @@ public final class RetentionScan {
     return directoryId == 0;
   }
 
-  /** Returns the IDs of the closed and expired files in the next page of entries. */
-  public List<Long> findExpiredFileIds(long timeMillis) {
+  /**
+   * Returns the IDs of the closed and expired files in the next page of entries. A file without a
+   * recorded age counts as at most {@code minUnrecordedAgeMillis} old.
+   */
+  public List<Long> findExpiredFileIds(long timeMillis, long minUnrecordedAgeMillis) {
     List<Long> fileIds = new ArrayList<>();
     RetentionRule rule = tables.retention.findRule(directoryId);
     walk.visitEntries(
@@ -36,6 +39,7 @@ public final class RetentionScan {
             return false;
           }
           if (RetentionTable.isExpired(child.inode(), rule, timeMillis)
+              && !RetentionTable.mayBeTooYoung(child.inode(), rule, minUnrecordedAgeMillis)
               && !tables.leases.isOpen(child.getFileId())) {
             fileIds.add(child.getFileId());
           }

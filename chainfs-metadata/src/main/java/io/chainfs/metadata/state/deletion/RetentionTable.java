@@ -24,6 +24,13 @@ public final class RetentionTable {
         && inode.getModificationTimeMillis() <= timeMillis - rule.getMaxAgeMillis();
   }
 
+  /** The modification time of a file from below feature level 4 may be from a wrong wall clock. */
+  static boolean mayBeTooYoung(Inode file, RetentionRule rule, long minUnrecordedAgeMillis) {
+    return !file.hasModificationElapsedMillis()
+        && !file.getExplicitModificationTime()
+        && minUnrecordedAgeMillis < rule.getMaxAgeMillis();
+  }
+
   public @Nullable RetentionRule findRule(long directoryId) {
     return records.get(Table.RETENTION_RULES, Table.RETENTION_RULES.createKey(directoryId));
   }

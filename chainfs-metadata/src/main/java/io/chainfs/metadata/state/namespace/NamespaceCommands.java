@@ -326,7 +326,7 @@ public final class NamespaceCommands {
     if (request.hasModificationTimeMillis()) {
       inode
           .setModificationTimeMillis(request.getModificationTimeMillis())
-          .setExplicitModificationTime(inode.hasModificationElapsedMillis());
+          .setExplicitModificationTime(tables.counters.recordsFileAges() && !entry.isDirectory());
     }
     if (request.hasAccessTimeMillis()) {
       inode.setAccessTimeMillis(request.getAccessTimeMillis());

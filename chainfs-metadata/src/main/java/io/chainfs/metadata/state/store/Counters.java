@@ -106,6 +106,9 @@ public final class Counters {
   public void beginEntry(LogEntry entry) {
     summary.setFormatVersion(Math.max(summary.getFormatVersion(), entry.getFormatVersion()));
     summary.setElapsedMillis(summary.getElapsedMillis() + entry.getElapsedMillis());
+    if (recordsFileAges() && !summary.hasFileAgeStartMillis()) {
+      summary.setFileAgeStartMillis(getElapsedMillis());
+    }
     if (recordsFileAges() && summary.getSlewedTimeMillis() == 0) {
       setSlewedTime(entry.getTimeMillis());
     } else if (recordsFileAges()
@@ -162,6 +165,11 @@ public final class Counters {
    */
   public boolean recordsFileAges() {
     return getFeatureLevel() >= FILE_AGE_LEVEL;
+  }
+
+  /** Returns the least age of a file that was last changed below {@link #FILE_AGE_LEVEL}. */
+  public static long getMinUnrecordedAgeMillis(StateSummary summary) {
+    return summary.getElapsedMillis() - summary.getFileAgeStartMillis();
   }
 
   /** Records that the content of {@code file} changes in this log entry. */
