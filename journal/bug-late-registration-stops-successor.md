@@ -12,5 +12,9 @@ of the old disks, and recorded the replacement as hidden beneath them.
 
 **Test.** `MountPointScenarioTest.lateRegistrationOfAReplacedNodeDoesNotStopItsSuccessor` failed without the fix.
 
-**Cost.** One probe for a registration that takes another node's address. A successor that is down or unreachable when the late request arrives still needs a declaration;
-`lateRegistrationOfAReplacedNodeDoesNotDisplaceAStoppedSuccessor` is an expected failure.
+**Cost.** One probe for a registration that takes another node's address.
+
+**Second fix.** A successor that was down or unreachable when the late request arrived was still displaced, because `expected_boot_id` covered only the sender's own record.
+If other nodes have the address or have replaced the sender, the leader now expects the XOR of their boot IDs and the sender's recorded one, and answers any other request with that value.
+Only a live sender repeats it, as nodes of 0.3.0 already do. The logged command is unchanged. `lateRegistrationOfAReplacedNodeDoesNotDisplaceAStoppedSuccessor` and
+`lateRepeatedRegistrationDoesNotDisplaceAStoppedSuccessor` failed without it. It costs a new node one more round trip and probe at another node's address.

@@ -103,28 +103,74 @@ class UnrecordedDirectoriesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void heartbeatRecordsTheEvidenceAgainstMountPoints(boolean staleDeclaration) {
-    fixture.call(
-        MembershipMethods.HEARTBEAT,
-        createHeartbeat()
-            .addDirectories("/data")
-            .addMountedDirectories("/data")
-            .setStartTimeNanos(START_TIME_NANOS)
-            .build());
+    fixture.call(MembershipMethods.HEARTBEAT, createMountedHeartbeat());
     fixture.runForSeconds(60);
 
     assertRefused(fixture, createMountPointRequest(staleDeclaration));
   }
 
   @Test
-  @ExpectedFailure("refusal of the bare mount point")
   void copiedOriginalIsRefusedBeforeFinalization() {
     assertRefused(createUnfinalizedCluster(), createMountPointRequest(false));
   }
 
   @Test
-  @ExpectedFailure("refusal of the bare mount point")
   void staleDeclarationIsRefusedBeforeFinalization() {
     assertRefused(createUnfinalizedCluster(), createMountPointRequest(true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heartbeatGivesANewLeaderTheEvidenceBeforeFinalization(boolean staleDeclaration) {
+    LeaderFixture cluster = createUnfinalizedCluster();
+    cluster.changeLeader();
+    cluster.call(MembershipMethods.HEARTBEAT, createMountedHeartbeat());
+    cluster.runForSeconds(60);
+
+    assertRefused(cluster, createMountPointRequest(staleDeclaration));
+  }
+
+  @Test
+  void startOfANodeWithOtherDirectoriesOutdatesNoDeclarationBeforeFinalization() {
+    RegisterNodeRequest request =
+        createMountPointRequest(true).setAddress("new:1").setDirectories(0, "/other").build();
+
+    assertThat(
+            createUnfinalizedCluster()
+                .call(MembershipMethods.REGISTER_NODE, request)
+                .hasAuthority())
+        .isTrue();
+  }
+
+  @Test
+  void registrationOfAnOlderReleaseDiscardsTheEvidence() {
+    LeaderFixture cluster = createUnfinalizedCluster();
+    cluster.call(
+        MembershipMethods.REGISTER_NODE, createRequest(11, "old:1", "first").setBootId(3).build());
+
+    assertThat(
+            cluster
+                .call(MembershipMethods.REGISTER_NODE, createMountPointRequest(false).build())
+                .hasAuthority())
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("refusal of the bare mount point")
+  void copiedOriginalIsRefusedByANewLeaderBeforeFinalization() {
+    LeaderFixture cluster = createUnfinalizedCluster();
+    cluster.changeLeader();
+
+    assertRefused(cluster, createMountPointRequest(false));
+  }
+
+  @Test
+  @ExpectedFailure("refusal of the bare mount point")
+  void staleDeclarationIsRefusedByANewLeaderBeforeFinalization() {
+    LeaderFixture cluster = createUnfinalizedCluster();
+    cluster.changeLeader();
+
+    assertRefused(cluster, createMountPointRequest(true));
   }
 
   private static LeaderFixture createUnfinalizedCluster() {
@@ -161,6 +207,14 @@ class UnrecordedDirectoriesTest {
 
   private HeartbeatRequest.Builder createHeartbeat() {
     return fixture.nodes.get(0).createHeartbeat().setStorageId(11).setBootId(1);
+  }
+
+  private HeartbeatRequest createMountedHeartbeat() {
+    return createHeartbeat()
+        .addDirectories("/data")
+        .addMountedDirectories("/data")
+        .setStartTimeNanos(START_TIME_NANOS)
+        .build();
   }
 
   private void reportDirectoryAndStop(String directory) {

@@ -13,12 +13,16 @@ import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node starts while some or all of its disks are not mounted. */
 class MountPointScenarioTest extends Scenario {
+  private static final Duration SEQUENCE_COMMIT_DURATION = Duration.ofSeconds(2);
+
   private final StorageHost host;
 
   MountPointScenarioTest() {
@@ -93,7 +97,6 @@ class MountPointScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("STORAGE_ID_IN_USE")
   void lateRegistrationOfAReplacedNodeDoesNotDisplaceAStoppedSuccessor() {
     List<SimulatedFrame> registrations = replaceNodeDuringRegistration();
     host.crash();
@@ -106,14 +109,41 @@ class MountPointScenarioTest extends Scenario {
     assertThat(host.getExitCause().map(cause -> cause.getCode())).isEmpty();
   }
 
+  @Test
+  void lateRepeatedRegistrationDoesNotDisplaceAStoppedSuccessor() {
+    List<SimulatedFrame> registrations = holdRegistrations(bootId -> bootId != 0);
+    host.wipe();
+    assertAccepted(host);
+    host.crash();
+
+    registrations.forEach(SimulatedFrame::release);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertAccepted(host);
+  }
+
   /** Returns the held requests of the replaced node. */
   private List<SimulatedFrame> replaceNodeDuringRegistration() {
     long replacedStorageId = host.getStore().getStorageId();
+    List<SimulatedFrame> registrations = holdRegistrations(bootId -> true);
+    host.wipe();
+    assertAccepted(host);
+    assertAccepted(host);
+    // While the record exists, the leader only answers with its boot ID.
+    simulation.runUntil(
+        () -> cluster.getMetadataHosts().get(0).readState().getNode(replacedStorageId) == null);
+    return registrations;
+  }
+
+  /** Restarts the node, and returns its held requests. */
+  private List<SimulatedFrame> holdRegistrations(LongPredicate expectedBootIdFilter) {
     List<SimulatedFrame> registrations = new ArrayList<>();
     Runnable removeInterceptor =
         network.addInterceptor(
             frame -> {
-              if (frame.isRequest(MembershipMethods.REGISTER_NODE)) {
+              if (frame.isRequest(MembershipMethods.REGISTER_NODE)
+                  && expectedBootIdFilter.test(
+                      frame.parseRequest(MembershipMethods.REGISTER_NODE).getExpectedBootId())) {
                 frame.hold();
                 registrations.add(frame);
               }
@@ -123,12 +153,6 @@ class MountPointScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(registrations).isNotEmpty();
     removeInterceptor.run();
-    host.wipe();
-    assertAccepted(host);
-    assertAccepted(host);
-    // While the record exists, the leader only answers with its boot ID.
-    simulation.runUntil(
-        () -> cluster.getMetadataHosts().get(0).readState().getNode(replacedStorageId) == null);
     return registrations;
   }
 
@@ -184,15 +208,93 @@ class MountPointScenarioTest extends Scenario {
 
   @Test
   @ExpectedFailure("refusal of the bare mount points")
-  void copiedOriginalsOutsideTheRootFileSystemAreRefused() {
+  void copiedOriginalsAreRefusedBeforeASequenceNumberOfTheCopyIsCommitted() {
+    List<SimulatedDisk.Snapshot> originals = startOnCopies();
+
+    mountFileSystems(host.getDisks(), originals, "parent");
+    restartHost(host);
+    assertThat(host.getExitCause()).as("refusal of the bare mount points").isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void copiedOriginalsOutsideTheRootFileSystemAreRefused(int unmountedDiskCount) {
+    List<SimulatedDisk> disks = host.getDisks().subList(0, unmountedDiskCount);
+    List<SimulatedDisk.Snapshot> originals = startOnCopies();
+    simulation.runFor(SEQUENCE_COMMIT_DURATION);
+    host.crash();
+    List<SimulatedDisk.Snapshot> copies = host.takeSnapshot();
+
+    mountFileSystems(disks, originals, "parent");
+    assertRefused(host, "Mount its disks");
+    assertRefused(host, "Mount its disks");
+    mountFileSystems(disks, copies, "renumbered");
+    assertAccepted(host);
+
+    mountFileSystems(disks, originals, "parent");
+    disks.forEach(SimulatedDisk::declareReplaced);
+    assertAccepted(host);
+    assertAccepted(host);
+    file.closeAndVerify();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void rollbackWithinSeparateMountsNeedsNoDeclaration(int rolledBackDiskCount) {
+    List<SimulatedDisk.Snapshot> images = startOnCopies();
+    simulation.runFor(SEQUENCE_COMMIT_DURATION);
+
+    mountFileSystems(host.getDisks().subList(0, rolledBackDiskCount), images, "disk");
+    assertAccepted(host);
+    file.closeAndVerify();
+  }
+
+  @Test
+  void powerLossesDuringStartsWithRenumberedDevicesNeedNoDeclaration() {
+    file.getClient().crash();
+    startOnCopies();
+    int delayMicros = 0;
+    for (boolean interrupted = true; interrupted; delayMicros += 500) {
+      host.losePower();
+      host.getJournalDisk().setDeviceId("device-" + delayMicros);
+      host.start();
+      simulation.runFor(Duration.ofNanos(1000L * delayMicros));
+      assertThat(host.getExitCause()).as("delayMicros=%d", delayMicros).isEmpty();
+      interrupted = !host.isReady();
+    }
+  }
+
+  @Test
+  void replacedJournalDiskNeedsOneDeclarationAlthoughItsFirstStartIsInterrupted() {
+    startOnCopies();
+    simulation.runFor(SEQUENCE_COMMIT_DURATION);
+    host.crash();
+    host.getJournalDisk().mountEmptyFileSystem();
+    host.getJournalDisk().setDeviceId("replacement");
+    host.getDisks().forEach(SimulatedDisk::declareReplaced);
+    host.start();
+    simulation.runUntil(host::hasOpenedStore);
+
+    assertAccepted(host);
+  }
+
+  /** Returns the originals, whose mount points are outside the root file system too. */
+  private List<SimulatedDisk.Snapshot> startOnCopies() {
     host.crash();
     host.getDisks().forEach(SimulatedDisk::mountCopy);
     List<SimulatedDisk.Snapshot> originals = host.takeSnapshot();
+    mountFileSystems(host.getDisks(), originals, "disk");
     assertAccepted(host);
+    return originals;
+  }
 
-    host.rollBack(originals);
-    restartHost(host);
-    assertThat(host.getExitCause()).as("refusal of the bare mount points").isPresent();
+  private void mountFileSystems(
+      List<SimulatedDisk> disks, List<SimulatedDisk.Snapshot> contents, String devicePrefix) {
+    host.crash();
+    for (int index = 0; index < disks.size(); index++) {
+      disks.get(index).rollBack(contents.get(index));
+      disks.get(index).setDeviceId(devicePrefix + index);
+    }
   }
 
   @ParameterizedTest

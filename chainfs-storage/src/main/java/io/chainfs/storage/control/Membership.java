@@ -227,6 +227,7 @@ final class Membership {
             .setDraining(draining)
             .addAllDirectories(store.listDirectories())
             .addAllMountedDirectories(store.listMountedDirectories())
+            .setJournalFileSystem(store.getJournalFileSystem())
             .setStartTimeNanos(store.getStartNanos())
             .addAllDamagedReplicaIds(mergeIds(reports, HeartbeatRequest::getDamagedReplicaIdsList))
             .addAllIdleOpenBlockIds(mergeIds(reports, HeartbeatRequest::getIdleOpenBlockIdsList))

@@ -84,6 +84,7 @@ final class Registration {
             .setStartTimeNanos(store.getStartNanos())
             .setDeclarationTimeNanos(store.getDeclarationNanos())
             .addAllMountedDirectories(store.listMountedDirectories())
+            .setJournalFileSystem(store.getJournalFileSystem())
             .addAllDeclaredDirectories(store.listDeclaredDirectories())
             .addAllDirectories(store.listDirectories())
             .setUsesSeparateMount(store.usesSeparateMount())
@@ -119,6 +120,7 @@ final class Registration {
         request.toBuilder()
             .setBootId(request.getBootId() % Long.MAX_VALUE + 1)
             .setDurableSequence(sequence)
+            .setJournalSuperseded(true)
             .build();
     return sendPages(loss, List.of(), 0, RegisterNodeResponse.newBuilder())
         .thenApply(recorded -> request.toBuilder().setJournalLost(false).build());

@@ -30,6 +30,7 @@ record MountCheck(
   record Result(
       Set<Long> replacedVolumeIds,
       boolean mayHideJournal,
+      String journalFileSystem,
       List<String> mountedDirectories,
       List<String> declaredDirectories) {}
 
@@ -128,6 +129,8 @@ record MountCheck(
         listReplacedVolumes(),
         journal.isOnSeparateMount()
             && (journal.isDeclaredReplaced() || journal.hasUsedDeclaration()),
+        // After a reboot without the disk, another file system can have its device number.
+        journal.deviceId() + "/" + journal.space().capacityBytes(),
         listDirectories(journal.isOnSeparateMount(), VolumeScan::isOnSeparateMount),
         listDirectories(journal.isDeclaredReplaced(), VolumeScan::isDeclaredReplaced));
   }

@@ -72,6 +72,9 @@ public interface ReplicaStore {
   /** Returns whether a directory was outside the root file system at the start. */
   boolean usesSeparateMount();
 
+  /** Returns the device number and capacity that the journal's file system had at the start. */
+  String getJournalFileSystem();
+
   /** Returns the directories that were outside the root file system at the start. */
   List<String> listMountedDirectories();
 

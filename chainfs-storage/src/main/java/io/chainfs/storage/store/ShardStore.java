@@ -84,6 +84,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private boolean started;
   private boolean declaredReplacement;
   private List<Long> declarationTimes = List.of();
+  private String journalFileSystem = "";
   private List<String> mountedDirectories = List.of();
   private List<String> declaredDirectories = List.of();
   private List<Disk> declaredDisks = List.of();
@@ -188,6 +189,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   CompletableFuture<Void> commitRestoredState(MountCheck.Result mounts) {
     nodeState.addReplacedVolumes(mounts.replacedVolumeIds());
     nodeState.setMayHideJournal(mounts.mayHideJournal());
+    journalFileSystem = mounts.journalFileSystem();
     mountedDirectories = mounts.mountedDirectories();
     declaredDirectories = mounts.declaredDirectories();
     return checkpointer
@@ -354,6 +356,11 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   @Override
   public boolean usesSeparateMount() {
     return !mountedDirectories.isEmpty();
+  }
+
+  @Override
+  public String getJournalFileSystem() {
+    return journalFileSystem;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader.health;
 
+import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.node.NodeSuccession;
@@ -19,13 +20,25 @@ record LocationCheck(LeaderContext context, NodeRegistry registry, LivenessMonit
   CompletableFuture<Void> checkAddressUnused(RegisterNodeRequest request) {
     return CompletableFuture.allOf(
         registry.getNodes().stream()
-            .filter(
-                node ->
-                    node.getStorageId() != request.getStorageId()
-                        && !node.record.getReplaced()
-                        && node.getAddress().equals(request.getAddress()))
+            .filter(node -> ownsAddress(node, request))
             .map(this::requireStopped)
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Returns the other nodes that have the request's address, or have replaced its node. */
+  List<Node> listSuccessors(RegisterNodeRequest request) {
+    return registry.getNodes().stream()
+        .filter(
+            node ->
+                ownsAddress(node, request)
+                    || node.record.getPredecessorStorageIdsList().contains(request.getStorageId()))
+        .toList();
+  }
+
+  private static boolean ownsAddress(Node node, RegisterNodeRequest request) {
+    return node.getStorageId() != request.getStorageId()
+        && !node.record.getReplaced()
+        && node.getAddress().equals(request.getAddress());
   }
 
   private CompletableFuture<Void> requireStopped(Node owner) {
@@ -64,15 +77,33 @@ record LocationCheck(LeaderContext context, NodeRegistry registry, LivenessMonit
     if (node == null) {
       return List.of();
     }
+    NodeRecord record = node.getRecordWithDirectories();
     List<String> declared =
-        request.getDeclarationTimeNanos() >= node.record.getStartTimeNanos()
+        request.getDeclarationTimeNanos() >= record.getStartTimeNanos()
             ? request.getDeclaredDirectoriesList()
             : List.of();
-    return node.record.getMountedDirectoriesList().stream()
-        .filter(request.getDirectoriesList()::contains)
+    return record.getMountedDirectoriesList().stream()
+        .filter(path -> request.getDirectoriesList().contains(path) && !declared.contains(path))
         .filter(
-            path -> !request.getMountedDirectoriesList().contains(path) && !declared.contains(path))
+            path ->
+                !request.getMountedDirectoriesList().contains(path)
+                    || (path.equals(request.getDirectories(0))
+                        && hasOldJournalOnOtherFileSystem(record, request)))
         .toList();
+  }
+
+  /**
+   * Neither condition suffices: a disk can be rolled back, and a reboot can renumber devices. The
+   * node itself checks its data directories against the journal, and a lost journal against them.
+   */
+  private boolean hasOldJournalOnOtherFileSystem(NodeRecord record, RegisterNodeRequest request) {
+    // A committed sequence number does not refresh the registry's record.
+    NodeRecord committed = context.getView().getNode(record.getStorageId());
+    boolean old =
+        request.getJournalLost()
+            ? request.getJournalSuperseded()
+            : committed != null && request.getDurableSequence() < committed.getDurableSequence();
+    return old && !request.getJournalFileSystem().equals(record.getJournalFileSystem());
   }
 
   private CompletableFuture<Void> requireMounts(RegisterNodeRequest request) {
@@ -82,7 +113,7 @@ record LocationCheck(LeaderContext context, NodeRegistry registry, LivenessMonit
     }
     return createRefusal(
         ErrorCode.STORAGE_ID_IN_USE,
-        "directories=%s of storageId=%d were on separate mounts, but are on the root file system now. Mount its disks. If they have been moved, create the file 'replaced' in each of these directories"
+        "directories=%s of storageId=%d were on separate mounts, but are on the root file system now, or have an older journal on another file system. Mount its disks. If they have been moved or restored, create the file 'replaced' in each of these directories"
             .formatted(unmounted, request.getStorageId()));
   }
 
@@ -124,9 +155,11 @@ record LocationCheck(LeaderContext context, NodeRegistry registry, LivenessMonit
 
   /** A declaration that precedes the node's last start was hidden by one of its mounts. */
   private static boolean isDeclaredReplaced(Node node, RegisterNodeRequest request) {
+    NodeRecord record = node.getRecordWithDirectories();
     return request.getDeclaredReplacement()
         && (request.getDeclarationTimeNanos() == 0
-            || request.getDeclarationTimeNanos() >= node.record.getStartTimeNanos());
+            || request.getDeclarationTimeNanos() >= record.getStartTimeNanos()
+            || !NodeSuccession.sharesLocation(record, request));
   }
 
   /**
@@ -174,7 +207,7 @@ record LocationCheck(LeaderContext context, NodeRegistry registry, LivenessMonit
                 request.getDirectoriesList(),
                 request.getHost(),
                 owner.getStorageId(),
-                owner.record.getStartTimeNanos() / 1_000_000_000);
+                owner.getRecordWithDirectories().getStartTimeNanos() / 1_000_000_000);
     return createRefusal(code, message);
   }
 

@@ -88,8 +88,34 @@ public final class MembershipService {
     return confirmation
         .thenCompose(confirmed -> locations.checkLocationUnused(request))
         .thenCompose(unused -> locations.checkAddressUnused(request))
-        .thenCompose(unused -> checkStorageIdUnused(request))
-        .thenCompose(unused -> commitRegistration(request));
+        .thenCompose(unused -> registerIfCurrent(request));
+  }
+
+  /**
+   * Makes the request conditional on the boots of the nodes that it would displace, as the command
+   * is on the node's own boot. The sender of a delayed request has ended, and does not repeat it.
+   */
+  private CompletableFuture<RegisterNodeResponse> registerIfCurrent(RegisterNodeRequest request) {
+    Node node = registry.findNode(request.getStorageId());
+    long ownBootId = node == null ? 0 : node.record.getBootId();
+    long combinedBootId =
+        locations.listSuccessors(request).stream()
+            .mapToLong(successor -> successor.record.getBootId())
+            .reduce(ownBootId, (first, second) -> first ^ second);
+    if (!request.hasExpectedBootId()
+        || request.getBootId() == ownBootId
+        || combinedBootId == ownBootId
+        || combinedBootId == 0) {
+      return registerIfUnused(request);
+    }
+    return request.getExpectedBootId() == combinedBootId
+        ? registerIfUnused(request.toBuilder().setExpectedBootId(ownBootId).build())
+        : CompletableFuture.completedFuture(
+            RegisterNodeResponse.newBuilder().setRecordedBootId(combinedBootId).build());
+  }
+
+  private CompletableFuture<RegisterNodeResponse> registerIfUnused(RegisterNodeRequest request) {
+    return checkStorageIdUnused(request).thenCompose(unused -> commitRegistration(request));
   }
 
   /** A process serves only after its registration, so one that answers the probe is another. */
@@ -130,6 +156,7 @@ public final class MembershipService {
               // A later command of the same log entry may have removed the node.
               Node node = registry.findNode(storageId);
               if (node != null && node.record.getBootId() == request.getBootId()) {
+                node.reportedDirectories = describeDirectories(request);
                 logRegistration(node);
               }
               return result.getRegistration().toBuilder()
@@ -137,6 +164,17 @@ public final class MembershipService {
                   .setLastReplicaId(runtime.getView().getSummary().getLastReplicaId())
                   .build();
             });
+  }
+
+  private static RecordDirectoriesCommand describeDirectories(RegisterNodeRequest request) {
+    return RecordDirectoriesCommand.newBuilder()
+        .setStorageId(request.getStorageId())
+        .setBootId(request.getBootId())
+        .addAllDirectories(request.getDirectoriesList())
+        .addAllMountedDirectories(request.getMountedDirectoriesList())
+        .setJournalFileSystem(request.getJournalFileSystem())
+        .setStartTimeNanos(request.getStartTimeNanos())
+        .build();
   }
 
   private void logRegistration(Node node) {
@@ -229,15 +267,16 @@ public final class MembershipService {
     if (current || request.getDirectoriesCount() == 0) {
       return;
     }
-    Command.Builder command =
-        Command.newBuilder()
-            .setRecordDirectories(
-                RecordDirectoriesCommand.newBuilder()
-                    .setStorageId(request.getStorageId())
-                    .setBootId(request.getBootId())
-                    .addAllDirectories(request.getDirectoriesList())
-                    .addAllMountedDirectories(request.getMountedDirectoriesList())
-                    .setStartTimeNanos(request.getStartTimeNanos()));
+    node.reportedDirectories =
+        RecordDirectoriesCommand.newBuilder()
+            .setStorageId(request.getStorageId())
+            .setBootId(request.getBootId())
+            .addAllDirectories(request.getDirectoriesList())
+            .addAllMountedDirectories(request.getMountedDirectoriesList())
+            .setJournalFileSystem(request.getJournalFileSystem())
+            .setStartTimeNanos(request.getStartTimeNanos())
+            .build();
+    Command.Builder command = Command.newBuilder().setRecordDirectories(node.reportedDirectories);
     if (FeatureSet.CURRENT.getLevel(runtime.getView().getSummary())
         >= FeatureSet.CURRENT.getRequiredLevel(command.build())) {
       runtime.propose(command, RequestClass.MEMBERSHIP);

@@ -28,15 +28,19 @@ public final class NodeSuccession {
   public static void recordDirectories(NodeTable nodes, RecordDirectoriesCommand command) {
     NodeRecord node = nodes.findNode(command.getStorageId());
     if (node != null && node.getBootId() == command.getBootId()) {
-      nodes.updateNode(
-          node.toBuilder()
-              .clearDirectories()
-              .addAllDirectories(command.getDirectoriesList())
-              .clearMountedDirectories()
-              .addAllMountedDirectories(command.getMountedDirectoriesList())
-              .setStartTimeNanos(Math.max(node.getStartTimeNanos(), command.getStartTimeNanos()))
-              .build());
+      nodes.updateNode(mergeDirectories(node, command));
     }
+  }
+
+  public static NodeRecord mergeDirectories(NodeRecord node, RecordDirectoriesCommand command) {
+    return node.toBuilder()
+        .clearDirectories()
+        .addAllDirectories(command.getDirectoriesList())
+        .clearMountedDirectories()
+        .addAllMountedDirectories(command.getMountedDirectoriesList())
+        .setJournalFileSystem(command.getJournalFileSystem())
+        .setStartTimeNanos(Math.max(node.getStartTimeNanos(), command.getStartTimeNanos()))
+        .build();
   }
 
   /** Returns {@code node} with its directories and its relation to their other users. */
@@ -70,6 +74,7 @@ public final class NodeSuccession {
             .addAllDirectories(request.getDirectoriesList())
             .clearMountedDirectories()
             .addAllMountedDirectories(request.getMountedDirectoriesList())
+            .setJournalFileSystem(request.getJournalFileSystem())
             .setStartTimeNanos(request.getStartTimeNanos()),
         predecessorIds,
         hiddenIds,
