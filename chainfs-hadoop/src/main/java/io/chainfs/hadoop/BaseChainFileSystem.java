@@ -11,6 +11,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.ErrorCode;
+import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
@@ -517,13 +518,14 @@ public class BaseChainFileSystem extends FileSystem {
         };
   }
 
-  /** Closes the output streams that are still open, as HDFS does. */
+  /** Closes the open output streams before it processes {@link #deleteOnExit}, as HDFS does. */
   @Override
   public void close() throws IOException {
     ContextClients.removeFileSystemClient(client);
     try (ChainFsClient closingClient = client;
+        Closeable deletionOnExit = super::close;
         OutputStreams closingStreams = outputStreams) {
-      super.close();
+      // The resources are closed in reverse order, also after a failure.
     }
   }
 

@@ -120,6 +120,19 @@ class ChainFileSystemIT {
   }
 
   @Test
+  void closeEndsTheStreamsBeforeItDeletesTheirFiles() throws IOException {
+    try (FileSystem instance = FileSystem.newInstance(fileSystem.getUri(), fileSystem.getConf())) {
+      FSDataOutputStream output = instance.create(path);
+      output.write(1);
+      output.hflush();
+      output.write(2);
+      instance.deleteOnExit(path);
+    }
+
+    assertThat(fileSystem.exists(path)).isFalse();
+  }
+
+  @Test
   void locationsFollowTheBlockSizeAndIncludeTheOpenBlock() throws IOException {
     try (FSDataOutputStream output = fileSystem.create(path, false, 4096, (short) 3, 8192)) {
       output.write(new byte[20_000]);
