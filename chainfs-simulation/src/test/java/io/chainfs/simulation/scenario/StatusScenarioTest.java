@@ -12,6 +12,7 @@ import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -56,6 +57,41 @@ class StatusScenarioTest extends Scenario {
             });
 
     assertThat(entries).map(FileStatus::path).containsExactly("/log");
+  }
+
+  @Test
+  void repeatedListingHasNoLengthFromBeforeItsNames() {
+    file.writeAndFlush(100);
+    simulation.await(client.create("/temporary", CreateOptions.DEFAULT));
+    CompletableFuture<DirectoryPage> page =
+        cluster.startClient("lister").getClient().listDirectory("/", "", 0, LengthMode.FLUSHED);
+    SimulatedFrame lengthQuery =
+        holdNextFrame(frame -> frame.isRequest(NamespaceMethods.LOCATE_BLOCKS));
+    simulation.await(client.delete("/temporary", /* recursive= */ false));
+    lengthQuery.release();
+    SimulatedFrame secondListing =
+        holdNextFrame(frame -> frame.isRequest(NamespaceMethods.LIST_DIRECTORY));
+
+    file.writeAndFlush(1);
+    new ScenarioFile(cluster, "marker").closeAndVerify();
+    secondListing.release();
+
+    assertThat(simulation.await(page).entries()).map(FileStatus::length).containsExactly(101L, 0L);
+  }
+
+  @Test
+  @ExpectedFailure("lengths beside the names of the listing")
+  void listingHasNoLengthFromAfterItsNames() {
+    List<FileStatus> entries =
+        listRootDuring(
+            () -> {
+              new ScenarioFile(cluster, "marker").closeAndVerify();
+              file.writeAndFlush(1);
+            });
+
+    assertThat(entries.stream().map(FileStatus::length).toList())
+        .as("lengths beside the names of the listing")
+        .isIn(List.of(100L), List.of(100L, 0L), List.of(101L, 0L));
   }
 
   @Test

@@ -147,7 +147,8 @@ final class StatusReader {
 
   /**
    * Lists again if an open file changes before its length is known, because that length and the
-   * other entries may never have existed together. The lengths found so far are reused.
+   * other entries may never have existed together. Each attempt queries all lengths, so that none
+   * is older than the names. An earlier length is used only for a file that has changed again.
    *
    * @param lastFileId no file with a higher ID existed when the call started
    */
@@ -161,7 +162,7 @@ final class StatusReader {
         .call(NamespaceMethods.LIST_DIRECTORY, request, timeout)
         .thenCompose(
             page ->
-                resolveLengths(page.getEntriesList(), lengthMode, this::queryListedLength, lengths)
+                refreshLengths(page.getEntriesList(), lengthMode, lengths)
                     .thenCompose(
                         complete -> {
                           if (!complete && attempt < MAX_ATTEMPT_COUNT) {
@@ -177,6 +178,25 @@ final class StatusReader {
                           addLengthsOfNewFiles(page, lastFileId, lengths);
                           return completedFuture(createPage(request, page, lengths));
                         }));
+  }
+
+  /** Like {@link #resolveLengths}, but also replaces the known lengths. */
+  private CompletableFuture<Boolean> refreshLengths(
+      List<FileInfo> files, LengthMode lengthMode, Map<FileVersion, ResolvedLength> lengths) {
+    Map<FileVersion, ResolvedLength> newLengths = new HashMap<>();
+    return resolveLengths(files, lengthMode, this::queryListedLength, newLengths)
+        .thenApply(
+            complete -> {
+              files.stream()
+                  .filter(file -> findLength(file, newLengths).isPresent())
+                  .map(FileVersion::new)
+                  .forEach(version -> lengths.put(version, newLengths.get(version)));
+              return complete || files.stream().noneMatch(file -> lacksLength(file, lengths));
+            });
+  }
+
+  private static boolean lacksLength(FileInfo file, Map<FileVersion, ResolvedLength> lengths) {
+    return file.getOpen() && findLength(file, lengths).isEmpty();
   }
 
   /** No flush of a file that is newer than the call has preceded the call. */
@@ -201,7 +221,7 @@ final class StatusReader {
     if (lengthMode == LengthMode.SEALED) {
       return completedFuture(true);
     }
-    Predicate<FileInfo> lacksLength = file -> file.getOpen() && findLength(file, lengths).isEmpty();
+    Predicate<FileInfo> lacksLength = file -> lacksLength(file, lengths);
     return resolveBatches(files.stream().filter(lacksLength).toList(), source, lengths)
         .thenApply(resolved -> files.stream().noneMatch(lacksLength));
   }
