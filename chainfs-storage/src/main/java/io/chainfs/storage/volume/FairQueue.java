@@ -50,6 +50,7 @@ public final class FairQueue {
   private final Map<WorkClass, Flow> flows = new EnumMap<>(WorkClass.class);
   private final Map<Disk.Queue, Integer> runningCounts = new EnumMap<>(Disk.Queue.class);
   private final List<Request> runningReads = new ArrayList<>();
+  private final List<Request> countedWrites = new ArrayList<>();
   private volatile long logActivityEndNanos;
   private long virtualNanos;
   private long lastUpdateNanos;
@@ -127,7 +128,20 @@ public final class FairQueue {
     dispatchRequests(loop);
   }
 
-  private void dispatchRequests(EventLoop currentLoop) {
+  /** Stops counting the writes of failed volumes, which may never return. */
+  private void releaseFailedWrites() {
+    for (int index = countedWrites.size() - 1; index >= 0; index--) {
+      Request write = countedWrites.get(index);
+      if (write.volume.isFailed()) {
+        countedWrites.remove(index);
+        write.hung = true;
+        write.flow.addRunningTasks(-1);
+      }
+    }
+  }
+
+  /** Starts the requests that may run. Must be called on {@code currentLoop}. */
+  void dispatchRequests(EventLoop currentLoop) {
     for (Request request = takeRequest(currentLoop);
         request != null;
         request = takeRequest(currentLoop)) {
@@ -142,6 +156,7 @@ public final class FairQueue {
   private synchronized @Nullable Request takeRequest(EventLoop loop) {
     long nowNanos = loop.nanoTime();
     advanceVirtualTime(nowNanos);
+    releaseFailedWrites();
     boolean logBusy = isLogBusy(nowNanos);
     Flow next = null;
     long minDelayNanos = Long.MAX_VALUE;
@@ -169,6 +184,8 @@ public final class FairQueue {
     if (next.queue == Disk.Queue.READ) {
       request.dispatchNanos = nowNanos;
       runningReads.add(request);
+    } else {
+      countedWrites.add(request);
     }
     return request;
   }
@@ -203,6 +220,7 @@ public final class FairQueue {
     flow.virtualNanos += flow.lastCharge - request.estimatedCharge;
     flow.addRunningTasks(request.hung ? 0 : -1);
     runningReads.remove(request);
+    countedWrites.remove(request);
   }
 
   /** The state of one work class. */

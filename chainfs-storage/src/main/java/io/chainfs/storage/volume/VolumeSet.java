@@ -270,6 +270,8 @@ public final class VolumeSet {
                 cause.getMessage(),
                 volume.getDisk().getName(),
                 KnownDirectories.REPLACEMENT_FILE_NAME);
+            // The volume's writes no longer count against the other volumes of its device.
+            volume.getQueue().dispatchRequests(loop);
             boolean repeated = loop.nanoTime() - restoreNanos < MAX_RESTORE_DELAY.toNanos();
             restoreDelay =
                 repeated

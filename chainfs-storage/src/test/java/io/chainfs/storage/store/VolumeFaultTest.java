@@ -9,7 +9,6 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.volume.VolumeMarker;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,12 +79,35 @@ class VolumeFaultTest {
   }
 
   @Test
-  @ExpectedFailure("sync on the healthy volume completed during the hang")
   void hungWritesOfAFailedVolumeDoNotBlockItsDevice() throws Exception {
+    placeVolumesOnOneDevice();
+    assertSyncCompletesAfterOtherVolumeHangs();
+  }
+
+  @Test
+  void queuedWriteStartsWhenTheHungVolumeOfItsDeviceFails() throws Exception {
+    placeVolumesOnOneDevice();
+    List<Replica> affected = List.of(createReplicaOn(faultyDisk), createReplicaOn(faultyDisk));
+    Replica healthy = createReplicaOn(fixture.dataDisks.get(1));
+    faultyDisk.setWritesBlocked(true);
+    for (Replica replica : affected) {
+      StoreFixture.appendContent(replica, 9000, true);
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+    StoreFixture.appendContent(healthy, 9000, true);
+    CompletableFuture<Void> sync = healthy.sync();
+
+    simulation.runFor(Duration.ofSeconds(34));
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(sync).isCompleted();
+  }
+
+  private void placeVolumesOnOneDevice() throws Exception {
     fixture.dataDisks.forEach(disk -> disk.setDeviceId("shared"));
     fixture.restartAfterPowerLoss();
     fixture.registerStore();
-    assertSyncCompletesAfterOtherVolumeHangs();
   }
 
   /** Ends the hang before the last assertion, so a stall with another cause fails differently. */
