@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
-import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,12 +21,24 @@ class UnreachableHolderScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("(?s).*flush after the failures.*")
   void writerRebuildsItsChainWithThreeSpares() {
     assertWriterRebuildsItsChain(3);
   }
 
-  private void assertWriterRebuildsItsChain(int spareCount) {
+  @Test
+  void leaseRecoveryEndsWithThreeSpares() {
+    isolateOnlySurvivor(3);
+    file.getClient().crash();
+
+    var recovery = file.startLeaseRecovery();
+    simulation.tryRunUntil(recovery::isDone, Duration.ofMinutes(2));
+
+    assertThat(recovery).as("lease recovery after the failures").isCompleted();
+    assertThat(file.verifyReplicas()).isEqualTo(1000);
+  }
+
+  /** Leaves the writer paused. */
+  private void isolateOnlySurvivor(int spareCount) {
     file.writeAndFlush(1000);
     List<StorageHost> chain = file.locateChain();
     List<StorageHost> spares = new ArrayList<>(cluster.getStorageHosts());
@@ -43,6 +54,10 @@ class UnreachableHolderScenarioTest extends Scenario {
     file.getClient().pause();
     chain.subList(1, 3).forEach(StorageHost::crash);
     simulation.runFor(Duration.ofSeconds(20));
+  }
+
+  private void assertWriterRebuildsItsChain(int spareCount) {
+    isolateOnlySurvivor(spareCount);
     file.getClient().resume();
 
     var flush = file.startFlush(500);

@@ -25,16 +25,14 @@ public final class MemberConfirmation {
     this.suspicions = suspicions;
     router =
         new NodeCallRouter(
-            runtime.getContext().getRpcClient(),
-            registry,
-            runtime.getContext()::getMemberAddresses);
+            runtime.getContext().getRpcClient(), runtime.getContext()::getMemberAddresses);
   }
 
   /** Only the answer to a new query confirms. */
   public CompletableFuture<Boolean> queryLength(
       BlockRecord block, ReplicaRecord member, long length) {
     Node node = registry.getNode(member);
-    if (!node.isReachable() && !registry.needsRelay(node)) {
+    if (!node.isReachable() && !node.isRunningButUnreachable()) {
       return CompletableFuture.completedFuture(false);
     }
     GetReplicaLengthRequest query =
@@ -52,11 +50,13 @@ public final class MemberConfirmation {
   }
 
   /**
-   * Like {@link #queryLength}, but a node with a hung disk, which answers from memory, gives false.
+   * Like {@link #queryLength}, but gives false for a node with a hung disk, which answers from
+   * memory, and for an unreachable node that another can replace.
    */
   public CompletableFuture<Boolean> queryStoredLength(
       BlockRecord block, ReplicaRecord member, long length) {
-    return registry.getNode(member).hasHungDisk()
+    Node node = registry.getNode(member);
+    return node.hasHungDisk() || (!node.isReachable() && !registry.needsRelay(node))
         ? CompletableFuture.completedFuture(false)
         : queryLength(block, member, length);
   }

@@ -9,12 +9,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Calls a node directly, or through one of {@code memberAddresses} if it needs a relay. */
-record NodeCallRouter(
-    RpcClient rpcClient, NodeRegistry registry, Supplier<List<String>> memberAddresses) {
+/**
+ * Calls a node directly, or through one of {@code memberAddresses} if it runs but is unreachable.
+ */
+record NodeCallRouter(RpcClient rpcClient, Supplier<List<String>> memberAddresses) {
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callNode(
       Node node, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    return registry.needsRelay(node) && StorageCallRelay.METHODS.contains(method)
+    return node.isRunningButUnreachable() && StorageCallRelay.METHODS.contains(method)
         ? new StorageCallRelay(rpcClient)
             .callNode(memberAddresses.get(), node.getAddress(), method, request, timeout)
         : rpcClient.call(node.getAddress(), method, request, timeout);

@@ -59,7 +59,7 @@ public final class NodeClient implements NodeRegistry.Listener {
       NodeRegistry registry,
       Consumer<Node> suspicionHandler,
       Supplier<List<String>> memberAddresses) {
-    router = new NodeCallRouter(runtime.getContext().getRpcClient(), registry, memberAddresses);
+    router = new NodeCallRouter(runtime.getContext().getRpcClient(), memberAddresses);
     this.runtime = runtime;
     this.suspicionHandler = suspicionHandler;
     registry.addListener(this);

@@ -385,7 +385,7 @@ public final class ChainPlanner {
     long requiredLength = Math.max(ackedLength, block.getLength());
     // The new members copy from a holder without a call from the leader.
     if (requiredLength > 0
-        && holders.stream().noneMatch(node -> node.isServing() || registry.needsRelay(node))) {
+        && holders.stream().noneMatch(node -> node.isServing() || node.isRunningButUnreachable())) {
       throw new ChainFsException(
           ErrorCode.BLOCK_UNAVAILABLE,
           "no reachable node holds ackedLength=%d of blockId=%d; its valid replicas are on %s"
