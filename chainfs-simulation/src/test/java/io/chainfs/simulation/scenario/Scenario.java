@@ -7,6 +7,7 @@ import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.Frames;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.SimulatedHost;
+import io.chainfs.transport.simulation.BandwidthLimit;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import io.chainfs.transport.simulation.SimulatedNetwork;
 import io.chainfs.transport.simulation.Simulation;
@@ -20,6 +21,7 @@ import java.util.function.Predicate;
 abstract class Scenario {
   static final int BLOCK_BYTES = 64 << 10;
   static final Duration REPAIR_DURATION = Duration.ofSeconds(60);
+  private static final int SEGMENT_BYTES = 16 << 10;
 
   final Simulation simulation;
   final SimulatedCluster cluster;
@@ -58,6 +60,17 @@ abstract class Scenario {
   /** Runs until a matching frame is sent, and holds it. */
   SimulatedFrame holdNextFrame(Predicate<SimulatedFrame> filter) {
     return simulation.await(interceptOnce(filter, SimulatedFrame::hold));
+  }
+
+  /** Delivers the frame at the rate of {@code limit}, and reports each segment's arrival. */
+  void sendInSegments(SimulatedFrame frame, BandwidthLimit limit) {
+    frame.hold();
+    for (int byteCount = frame.getBytes().length; byteCount > 0; byteCount -= SEGMENT_BYTES) {
+      simulation.schedule(
+          Duration.ofNanos(
+              limit.reserveBytes(simulation.nanoTime(), Math.min(byteCount, SEGMENT_BYTES))),
+          byteCount > SEGMENT_BYTES ? frame::reportPartialArrival : frame::release);
+    }
   }
 
   /** Flushes all logs every 5 ms and returns the longest flush. */

@@ -6,7 +6,6 @@ import io.chainfs.protocol.FrameType;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.BandwidthLimit;
-import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,8 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every chain that a bulk writer can get is slow. */
 class SlowWriteScenarioTest extends Scenario {
-  private static final int SEGMENT_BYTES = 16 << 10;
-
   SlowWriteScenarioTest() {
     super(new ClusterOptions().setStorageNodeCount(3).setSeparateDataDiskCount(1));
   }
@@ -58,16 +55,6 @@ class SlowWriteScenarioTest extends Scenario {
         });
 
     assertWriteFinishes(16 << 20);
-  }
-
-  private void sendInSegments(SimulatedFrame frame, BandwidthLimit limit) {
-    frame.hold();
-    for (int byteCount = frame.getBytes().length; byteCount > 0; byteCount -= SEGMENT_BYTES) {
-      simulation.schedule(
-          Duration.ofNanos(
-              limit.reserveBytes(simulation.nanoTime(), Math.min(byteCount, SEGMENT_BYTES))),
-          byteCount > SEGMENT_BYTES ? frame::reportPartialArrival : frame::release);
-    }
   }
 
   private void assertWriteFinishes(int fileBytes) {

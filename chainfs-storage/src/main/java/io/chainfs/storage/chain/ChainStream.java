@@ -55,6 +55,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private CreditWindow window;
   private boolean bulk;
   private boolean unflushed;
+  private boolean keepalive;
   private boolean ended;
 
   private long ackedLength = AckFrames.NOT_ACKED;
@@ -350,6 +351,10 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     return upstream;
   }
 
+  boolean needsKeepalive() {
+    return keepalive;
+  }
+
   boolean hasEnded() {
     return ended;
   }
@@ -357,6 +362,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private void attachLinks(OpenStream request) {
     bulk = request.getBulk();
     unflushed = request.getUnflushed();
+    keepalive = request.getKeepalive();
     upstream.addStream(this);
     standbyRelease.run();
     standbyRelease = context.links().keepStandbyLinks(request, memberIndex);

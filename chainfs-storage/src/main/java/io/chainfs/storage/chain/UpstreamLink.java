@@ -20,9 +20,7 @@ import java.util.Set;
 
 /** An accepted connection with its streams. The acks of one loop iteration share a frame. */
 final class UpstreamLink implements Runnable {
-  /**
-   * Above a writer's initial timeout, so that it first tries to replace a member on a slow link.
-   */
+  /** Below the final timeout of a writer at its longest backoff. */
   private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final EventLoop loop;
@@ -76,7 +74,8 @@ final class UpstreamLink implements Runnable {
   /** Sends an empty ack frame, because the peer's ping may be queued behind the arriving packet. */
   void sendKeepalive() {
     long nowNanos = loop.nanoTime();
-    if (!streams.isEmpty() && nowNanos - lastKeepaliveNanos >= KEEPALIVE_INTERVAL_NANOS) {
+    if (nowNanos - lastKeepaliveNanos >= KEEPALIVE_INTERVAL_NANOS
+        && streams.stream().anyMatch(ChainStream::needsKeepalive)) {
       lastKeepaliveNanos = nowNanos;
       sendAckFrame(0);
       closeIfNotReading();

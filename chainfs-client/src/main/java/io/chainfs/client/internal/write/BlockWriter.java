@@ -278,7 +278,12 @@ final class BlockWriter {
 
   private PipelineStream createStream(Pipeline pipeline) {
     return new PipelineStream(
-        context, file, range, pipeline, isContinuation(pipeline) ? 0 : getAckedBlockBytes());
+        context,
+        file,
+        range,
+        pipeline,
+        isContinuation(pipeline) ? 0 : getAckedBlockBytes(),
+        /* keepalive= */ failures.getBackoffMillis() > 0);
   }
 
   private void sendPackets(long length, boolean lengthFinal) {

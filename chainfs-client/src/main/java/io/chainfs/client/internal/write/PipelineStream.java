@@ -59,7 +59,8 @@ final class PipelineStream implements StreamLinks.Listener {
       BlockSequence file,
       BlockRange range,
       Pipeline pipeline,
-      long startLength) {
+      long startLength,
+      boolean keepalive) {
     this.context = context;
     this.file = file;
     this.range = range;
@@ -73,6 +74,7 @@ final class PipelineStream implements StreamLinks.Listener {
             .setStartLength(startLength)
             .setBulk(bulk)
             .setUnflushed(!file.getDemand().flushed)
+            .setKeepalive(keepalive)
             .setClientId(context.clientId())
             .setFanOut(context.options().fanOut() && !bulk)
             .build();
