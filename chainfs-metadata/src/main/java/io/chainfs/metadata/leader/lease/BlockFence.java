@@ -132,9 +132,13 @@ final class BlockFence {
         members.add(new Member(context.registry().getNode(replica), replica));
       }
     }
+    boolean noneServing = members.stream().noneMatch(member -> member.node.isServing());
     for (Member member : members) {
       member.serving = member.node.isServing();
-      boolean relayed = context.registry().needsRelay(member.node);
+      boolean relayed =
+          noneServing
+              ? member.node.isRunningButUnreachable()
+              : context.registry().needsRelay(member.node);
       if (member.answer != null && !member.node.isReachable() && !relayed) {
         member.answer = null;
       } else if (member.answer == null
