@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.BandwidthLimit;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -150,7 +149,6 @@ class SlowRebuildScenarioTest extends Scenario {
 
   /** The link needs 26 s for the block. */
   @Test
-  @ExpectedFailure("the lease recovery after 90 s.*to be done")
   void leaseRecoveryFinishesOverASlowSharedLink() {
     var call = startCopyToOnlySpare(/* leaseRecovery= */ true, /* bytesPerSecond= */ 800_000);
 

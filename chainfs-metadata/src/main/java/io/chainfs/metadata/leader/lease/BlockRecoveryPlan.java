@@ -143,6 +143,10 @@ final class BlockRecoveryPlan {
                 members.stream().filter(node -> !copyingNodes.contains(node)).toList());
   }
 
+  boolean hasShorterSafeLength() {
+    return minSafeLength < length;
+  }
+
   long getLength() {
     return length;
   }

@@ -181,10 +181,7 @@ final class RecoveryAttempt {
     if (targets.isEmpty() || result.isDone() || !isCurrent()) {
       return;
     }
-    // Suspects were chosen for lack of other targets, so they keep their copy until there is one.
-    if (abandonedCopyCount > 0
-        && suspects.containsAll(targets)
-        && plans.stream().noneMatch(plan -> plan.hasAlternativeTarget(List.copyOf(suspects)))) {
+    if (wouldRepeatCopies(plans, targets)) {
       runtime.schedule(MAX_POLL_INTERVAL, () -> abandonSlowCopies(plans));
       return;
     }
@@ -195,6 +192,17 @@ final class RecoveryAttempt {
     result.completeExceptionally(
         new ChainFsException(
             ErrorCode.TIMEOUT, "the copies to targets=%s are too slow".formatted(targets)));
+  }
+
+  /** Returns whether the next attempt could only copy the same bytes to the same targets. */
+  private boolean wouldRepeatCopies(List<BlockRecoveryPlan> plans, List<Node> targets) {
+    if (abandonedCopyCount == 0) {
+      return plans.stream()
+          .noneMatch(plan -> plan.hasShorterSafeLength() || plan.hasAlternativeTarget(List.of()));
+    }
+    // Suspects were chosen for lack of other targets, so they keep their copy until there is one.
+    return suspects.containsAll(targets)
+        && plans.stream().noneMatch(plan -> plan.hasAlternativeTarget(List.copyOf(suspects)));
   }
 
   /** Ends the attempt if a target's disk blocks, which no ping shows. */
