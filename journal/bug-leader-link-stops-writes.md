@@ -25,4 +25,7 @@ Repair, inventories, and the delivery of seals and deletions still need the link
 
 **A rebuild whose only holder the leader could not call** was still refused, as an independent model tester suspected. `ChainPlanner.listHolders` now accepts a holder whose calls are relayed,
 because the new members copy from it directly. `UnreachableHolderScenarioTest.writerRebuildsItsChainWithTwoSpares` failed without the fix.
-With three spares no call is relayed, and the flush still does not succeed, which is an expected failure of that test. Accepting every holder whose heartbeats arrive did not fix it.
+With three spares no call was relayed, and the flush still stalled. Accepting every holder whose heartbeats arrive did not suffice, because `ContinuationGuard` refuses an allocation that no member confirms.
+That query is now relayed to any such holder. A close still counts it as a member only if no other node can replace it.
+A lease recovery had the same gap, and now relays its fence if the leader can call no member. `writerRebuildsItsChainWithThreeSpares` and `leaseRecoveryEndsWithThreeSpares` failed without these changes.
+Neither case was run on real processes.

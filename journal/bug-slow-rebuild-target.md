@@ -24,12 +24,15 @@ A lease recovery now checks for another node every 500 ms. A writer asks at leas
 Both cases of `returnedMemberReplacesTheOnlyTarget` failed without the fix. A leader of 0.3.0 never declines, so the writer abandons three copies there and keeps the fourth.
 A node that has itself stalled during the chain change does not count as another node.
 
-**Open: a slow shared link.** The simulator found that a lease recovery takes 101 s to copy 20 MiB to its only target over one FIFO link of 0.8 MB/s, which needs 26 s for them.
-`leaseRecoveryFinishesOverASlowSharedLink` allows 90 s and is an expected failure. A trace shows that redundant responses fill the link:
+**A slow shared link.** The simulator found that a lease recovery took 101 s to copy 20 MiB to its only target over one FIFO link of 0.8 MB/s, which needs 26 s for them.
+A trace showed that redundant responses filled the link:
 
 1. At 1.1 s, `ReplicaCopy` hedges all eight reads, because the first 1 MiB response takes longer than the read timeout of 1 s. That queues 16 MiB.
-2. At 5.8 s, `RecoveryAttempt` has abandoned the copy and restarts it on the same target, behind that queue. The first abandonment needs no alternative target.
+2. At 5.8 s, `RecoveryAttempt` has abandoned the copy and restarts it on the same target, behind that queue. The first abandonment needed no alternative target.
 3. Reads time out behind other connections' responses, and their hedges and retries lengthen the queue. At 66.5 s one range has no attempt left, and the copy fails.
 4. A third copy starts at offset 0 and takes 34 s.
 
-The simulated link also carries the backlog of closed connections; see the limit in [bug-copies-collapse-on-slow-network.md](bug-copies-collapse-on-slow-network.md). The case was not run on real processes, and no fix was attempted.
+The simulated link also carries the backlog of closed connections; see the limit in [bug-copies-collapse-on-slow-network.md](bug-copies-collapse-on-slow-network.md). The case was not run on real processes.
+
+The first copy is now abandoned only if another target exists or a shorter length is safe. `leaseRecoveryFinishesOverASlowSharedLink`, which allows 90 s, failed without that.
+The hedges of step 1 remain. A copy to the only target that hangs is no longer restarted after 5 s, but when it fails or its call times out.
