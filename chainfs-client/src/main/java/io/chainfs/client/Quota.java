@@ -1,5 +1,6 @@
 package io.chainfs.client;
 
+import io.chainfs.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,4 +11,21 @@ import org.jspecify.annotations.Nullable;
  */
 public record Quota(@Nullable Long maxBytes, @Nullable Long maxEntries) {
   public static final Quota UNLIMITED = new Quota(null, null);
+
+  private static final long HDFS_NO_QUOTA = -1;
+
+  /** Returns the name quota as HDFS reports it: with the directory itself, or -1. */
+  public long getHdfsNameQuota() {
+    return maxEntries == null ? HDFS_NO_QUOTA : Math.min(maxEntries, Long.MAX_VALUE - 1) + 1;
+  }
+
+  /** Returns the space quota as HDFS reports it: with all replicas, or -1. */
+  public long getHdfsSpaceQuota() {
+    return maxBytes == null ? HDFS_NO_QUOTA : convertToSpace(maxBytes);
+  }
+
+  /** Returns the size of all replicas of {@code byteCount} bytes, without overflow. */
+  public static long convertToSpace(long byteCount) {
+    return Math.min(byteCount, Long.MAX_VALUE / Limits.REPLICA_COUNT) * Limits.REPLICA_COUNT;
+  }
 }

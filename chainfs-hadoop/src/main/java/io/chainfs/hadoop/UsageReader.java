@@ -4,7 +4,6 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.DirectoryUsage;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.Quota;
-import io.chainfs.protocol.Limits;
 import java.io.IOException;
 import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.QuotaUsage;
@@ -14,8 +13,6 @@ import org.apache.hadoop.fs.QuotaUsage;
  * entries include the directory itself.
  */
 final class UsageReader {
-  private static final long NO_QUOTA = -1;
-
   private final ChainFsClient client;
 
   UsageReader(ChainFsClient client) {
@@ -27,9 +24,9 @@ final class UsageReader {
     DirectoryUsage usage = client.getUsage(path);
     return new QuotaUsage.Builder()
         .fileAndDirectoryCount(usage.fileCount() + usage.directoryCount())
-        .spaceConsumed(convertToSpace(usage.getChargedBytes()))
-        .quota(getEntryQuota(usage.quota()))
-        .spaceQuota(getSpaceQuota(usage.quota()))
+        .spaceConsumed(Quota.convertToSpace(usage.getChargedBytes()))
+        .quota(usage.quota().getHdfsNameQuota())
+        .spaceQuota(usage.quota().getHdfsSpaceQuota())
         .build();
   }
 
@@ -40,23 +37,9 @@ final class UsageReader {
         .length(usage.length())
         .fileCount(usage.fileCount())
         .directoryCount(usage.directoryCount())
-        .spaceConsumed(convertToSpace(usage.length()))
-        .quota(getEntryQuota(usage.quota()))
-        .spaceQuota(getSpaceQuota(usage.quota()))
+        .spaceConsumed(Quota.convertToSpace(usage.length()))
+        .quota(usage.quota().getHdfsNameQuota())
+        .spaceQuota(usage.quota().getHdfsSpaceQuota())
         .build();
-  }
-
-  private static long getEntryQuota(Quota quota) {
-    return quota.maxEntries() == null
-        ? NO_QUOTA
-        : Math.min(quota.maxEntries(), Long.MAX_VALUE - 1) + 1;
-  }
-
-  private static long getSpaceQuota(Quota quota) {
-    return quota.maxBytes() == null ? NO_QUOTA : convertToSpace(quota.maxBytes());
-  }
-
-  private static long convertToSpace(long byteCount) {
-    return Math.min(byteCount, Long.MAX_VALUE / Limits.REPLICA_COUNT) * Limits.REPLICA_COUNT;
   }
 }

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.GatewayProcess;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.Quota;
 import io.chainfs.transport.netty.PortReservations;
 import java.io.DataInputStream;
 import java.io.InputStream;
@@ -33,6 +34,7 @@ import java.util.zip.CheckedInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WebHdfsIT extends GatewayTestBase {
   @Test
@@ -341,6 +343,18 @@ class WebHdfsIT extends GatewayTestBase {
       assertThat(getJson("/summarized?op=GETCONTENTSUMMARY").findValue("spaceConsumed").asLong())
           .isEqualTo(18);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GETQUOTAUSAGE", "GETCONTENTSUMMARY"})
+  void largestQuotaDoesNotOverflow(String operation) throws Exception {
+    client.createDirectories("/largest-quota");
+    client.setQuota("/largest-quota", new Quota(Long.MAX_VALUE, Long.MAX_VALUE));
+
+    JsonNode usage = getJson("/largest-quota?op=" + operation);
+
+    assertThat(usage.findValue("quota").asLong()).isEqualTo(Long.MAX_VALUE);
+    assertThat(usage.findValue("spaceQuota").asLong()).isEqualTo(Long.MAX_VALUE / 3 * 3);
   }
 
   private static JsonNode getJson(String target) throws Exception {

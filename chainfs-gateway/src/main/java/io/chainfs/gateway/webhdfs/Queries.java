@@ -8,6 +8,7 @@ import io.chainfs.client.DirectoryPage;
 import io.chainfs.client.DirectoryUsage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.Quota;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Denials;
 import io.chainfs.gateway.support.Exchange;
@@ -69,8 +70,6 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
     DirectoryUsage usage = client.getUsage(path, lengthMode);
     long consumedBytes =
         lengthMode == LengthMode.FLUSHED ? usage.length() : usage.getChargedBytes();
-    Long maxEntries = usage.quota().maxEntries();
-    Long maxBytes = usage.quota().maxBytes();
     exchange.sendJson(
         fieldName,
         createObject()
@@ -79,9 +78,9 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
             .put("fileCount", usage.fileCount())
             .put("directoryCount", usage.directoryCount())
             .put("fileAndDirectoryCount", usage.fileCount() + usage.directoryCount())
-            .put("spaceConsumed", Limits.REPLICA_COUNT * consumedBytes)
-            .put("quota", maxEntries == null ? -1 : maxEntries + 1)
-            .put("spaceQuota", maxBytes == null ? -1 : Limits.REPLICA_COUNT * maxBytes));
+            .put("spaceConsumed", Quota.convertToSpace(consumedBytes))
+            .put("quota", usage.quota().getHdfsNameQuota())
+            .put("spaceQuota", usage.quota().getHdfsSpaceQuota()));
   }
 
   void sendChecksum() throws IOException {
