@@ -7,11 +7,15 @@ import io.chainfs.cli.support.FileModes;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.protocol.ChainFsException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -24,6 +28,8 @@ import picocli.CommandLine.Parameters;
       "  chainfs append part-1 part-2 /data/all"
     })
 public final class AppendCommand extends ClientCommand {
+  private static final long SIGNAL_CLOSE_TIMEOUT_SECONDS = 10;
+
   @Parameters(
       arity = "1..*",
       paramLabel = "[LOCAL...] PATH",
@@ -47,10 +53,26 @@ public final class AppendCommand extends ClientCommand {
     RemotePath file = parsePath(arguments.get(sourceCount));
     ChainFsOutputStream output = openOrCreate(file);
     // Closing after a signal releases the lease for the next writer.
-    try (Cleanup unused = Cleanup.register(output)) {
+    try (Cleanup unused = Cleanup.register(() -> closeWithinTimeout(output));
+        output) {
       for (String source : sources) {
         appendSource(source, output);
       }
+    }
+  }
+
+  /** A stalled stream would otherwise delay the exit until {@code client.write.timeout}. */
+  private static void closeWithinTimeout(ChainFsOutputStream output) throws IOException {
+    try {
+      output.closeAsync().get(SIGNAL_CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      throw ChainFsException.from(e);
+    } catch (TimeoutException | InterruptedException e) {
+      output.abort();
+      throw new IOException(
+          "the file was not closed within %d s: its unflushed bytes may be lost, and it stays open until its lease is recovered"
+              .formatted(SIGNAL_CLOSE_TIMEOUT_SECONDS),
+          e);
     }
   }
 

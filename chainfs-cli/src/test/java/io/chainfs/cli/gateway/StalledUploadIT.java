@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.chainfs.cli.testing.CommandRunner;
+import io.chainfs.cli.testing.CommandRunner.Execution;
 import io.chainfs.cli.testing.GatewayProcess;
 import io.chainfs.client.AbandonableAppend;
 import io.chainfs.client.ChainFsOutputStream;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,29 @@ class StalledUploadIT extends GatewayTestBase {
 
     awaitOpenFileCount(0);
     assertThat(client.getStatus(path).length()).isZero();
+  }
+
+  /** At the end of its input, the command is already waiting for the close. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stalledAppendCommandEndsAfterSigterm(boolean inputEnds) throws Exception {
+    String path = "/terminated-" + inputEnds;
+    CommandRunner runner = new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()));
+    try (Execution append = runner.startCommand("append", path)) {
+      // Exceeds the pipe's buffer, so the command has written to its stream on return.
+      append.writeInput("x".repeat(4 << 20));
+      if (inputEnds) {
+        append.process().getOutputStream().close();
+      }
+
+      append.process().toHandle().destroy();
+
+      assertThat(append.process().onExit()).succeedsWithin(TIMEOUT);
+      assertThat(append.awaitResult().errorOutput()).contains("was not closed");
+    } finally {
+      client.delete(path, false);
+    }
+    awaitOpenFileCount(0);
   }
 
   @Test
