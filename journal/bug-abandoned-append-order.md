@@ -51,14 +51,13 @@ A review of the code found that it opened its file before it read the body. That
 so a slow client delays no other change. `largeAppendTakesNoLeaseAfterALaterWriter` failed without it. A spool can now reach 32 MiB.
 A close that is still in the network, or behind more than 16 MiB, comes too late: the request is then an interrupted append with an empty prefix.
 
-## A close behind more than the spool (open)
+## A close behind more than the spool
 
-The gateway then stores a prefix, possibly after the client's later changes. `appendThatAProxyHasBufferedDoesNotFollowALaterChange` shows it as an expected failure, with 40 MiB in a proxy.
-A direct connection did not: after 576 MiB of uploads on it, the socket buffers of a paused gateway held 4 to 7 MiB in seven rounds on loopback.
-That kernel lets them grow to 36 MiB, which a link with a long round trip may reach; none was tested.
+With 40 MiB in a proxy, the gateway stored a prefix after the client's later changes. Until the close arrives, it receives the same bytes as from a connected client, so no smaller
+spool than the whole body is safe. An `APPEND` now spools all of it once the file is open. `appendThatAProxyHasBufferedDoesNotFollowALaterChange` failed without that.
 
-Until the close arrives, the gateway receives the same bytes as from a connected client. Only a spool of the whole body would avoid the prefix. That was not built,
-because an `APPEND` larger than `java.io.tmpdir` would then fail, and a proxy that delays the close of a complete request defeats it too.
+The body must fit into `java.io.tmpdir`, or the request fails without storing anything. Its bytes reach the cluster only after its end, so the client's response timeout, 60 s by default in Hadoop, must cover that copy; not timed.
+A complete request whose close is still in the network is executed, like any other request.
 
 ## Streams
 

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.testing.StreamClient;
 import io.chainfs.client.ChainFsOutputStream;
-import io.chainfs.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -120,7 +119,6 @@ class AbandonedRequestIT extends GatewayTestBase {
   }
 
   @Test
-  @ExpectedFailure("length of /buffered")
   void appendThatAProxyHasBufferedDoesNotFollowALaterChange() throws Exception {
     writeText("/buffered", "kept-partial");
     byte[] bufferedBytes;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class InputSpool implements Closeable {
-  /** Exceeds the socket buffers of both ends, so a client that sends more is still connected. */
+  /** The initial capacity, which exceeds the usual socket buffers of both ends. */
   private static final int MAX_BYTES = 16 << 20;
 
   // Guarded by this.
@@ -47,9 +47,9 @@ public final class InputSpool implements Closeable {
     return !sealed;
   }
 
-  /** Accepts as many more bytes as an empty spool, even if it was sealed. */
-  public synchronized void extendCapacity() {
-    capacity = length + MAX_BYTES;
+  /** Accepts any number of further bytes, even if the spool was sealed. */
+  public synchronized void removeCapacityLimit() {
+    capacity = Long.MAX_VALUE;
     sealed = false;
   }
 

@@ -42,10 +42,10 @@ final class PrefetchingSource extends Request.Wrapper implements Closeable {
     }
   }
 
-  /** Only bytes that are read from now on can prove that the client is still connected. */
+  /** The reader spools the rest, because a proxy can hold any number of bytes before a close. */
   synchronized void stopPrefetching() {
     prefetching = false;
-    spool.extendCapacity();
+    spool.removeCapacityLimit();
   }
 
   @Override
