@@ -26,19 +26,24 @@ first of several, and need not be ChainFS. A copy between two local paths shows 
 So the connector makes `OpenFileCopyListing` the default of `distcp.copy.listing.class`. It runs DistCp's own listing, and gives ChainFS's open files an
 unbounded chunk length. A first attempt failed with `-blocksperchunk`, whose committer also needs the listed length to match.
 DistCp's defect remains for a closed file that is changed after the listing, as on HDFS, and where that class does not apply: with another listing class,
-a `webhdfs://` source, or a DistCp jar that the connector's class loader cannot see.
+or a DistCp jar that the connector's class loader cannot see.
 
 The class first skipped `viewfs://` sources, as two cases of `GrowingSourceIT` showed. It now resolves each of their files to its mount, with one more status call.
 
-A `webhdfs://` source stays open, with the expected failure `distCpCopiesAGrowingLogFromTheGateway`. No ChainFS code need run in that DistCp, and the gateway cannot tell
-its `GETFILESTATUS` from one that must include the latest flush. With the connector's jar present, Hadoop's client still drops the field `open`.
-Unbounded chunks for every WebHDFS file would give most of them to one map task, also in copies from HDFS, so that was not built.
+With a `webhdfs://` source, Hadoop's client drops the gateway's field `open`. The class therefore compares each file's `GETQUOTAUSAGE`, which includes the capacity of an open block, with its listed length.
+It recognizes the gateway by its trash root, so copies from HDFS get no call per file. An open file that has no open block at that moment counts as closed.
+Unbounded chunks for every WebHDFS file would give most of them to one map task, so that was not built.
+
+## Without the connector (open)
+
+ChainFS cannot fix a DistCp that runs none of its code; `distCpCopiesAGrowingLogWithItsOwnListing` is the expected failure. That DistCp misnames the copy whenever its `LISTSTATUS` and its later `GETFILESTATUS` differ in length.
+The first cannot predict the flushes between them. The second is the same request as that of any Hadoop reader, whose answer must include them and must not fail just because the file has grown.
 
 ## Test
 
 `locationsEndAtTheLengthOfTheStatus` of `ChainFileSystemIT` and `FlinkFileSystemIT` failed without the fix.
-`GrowingSourceIT` shows the second cause, and failed without the listing class.
+`GrowingSourceIT` shows the second cause, and failed without the listing class. Its `distCpCopiesAGrowingLogFromTheGateway` failed without the comparison.
 
 ## Cost
 
-One more metadata call per source file, and one more sort of every DistCp listing; not timed. By default, one map task copies nearly all open files.
+One more metadata or gateway call per source file, and one more sort of every DistCp listing; not timed. By default, one map task copies nearly all open files.

@@ -1,5 +1,6 @@
 package io.chainfs.hadoop;
 
+import io.chainfs.client.ChainFsTrash;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
@@ -49,7 +50,9 @@ public final class OpenFileCopyListing extends CopyListing {
             .distinct()
             .toList()) {
       FileSystem source = new Path(root).getFileSystem(getConf());
-      if (source instanceof BaseChainFileSystem || source instanceof ViewFileSystem) {
+      if (source instanceof BaseChainFileSystem
+          || source instanceof ViewFileSystem
+          || isGateway(source)) {
         sources.put(root, source);
       }
     }
@@ -107,6 +110,17 @@ public final class OpenFileCopyListing extends CopyListing {
     }
   }
 
+  /** Recognizes the gateway by its trash root, so other WebHDFS servers get no call per file. */
+  private static boolean isGateway(FileSystem source) {
+    try {
+      return List.of("webhdfs", "swebhdfs").contains(source.getUri().getScheme())
+          && ChainFsTrash.ROOT_PATH.equals(source.getTrashRoot(new Path("/")).toUri().getPath());
+    } catch (IllegalArgumentException | UnsupportedOperationException e) {
+      // The server does not implement GETTRASHROOT.
+      return false;
+    }
+  }
+
   private boolean isGrowingFile(FileSystem source, CopyListingFileStatus status)
       throws IOException {
     Path path = status.getPath();
@@ -114,6 +128,11 @@ public final class OpenFileCopyListing extends CopyListing {
       return !chainFs.isClosedAtLength(path, status.getLen());
     }
     try {
+      if (!(source instanceof ViewFileSystem)) {
+        // Hadoop's client drops the gateway's field "open", but an open block reserves space.
+        return source.getQuotaUsage(path).getSpaceConsumed()
+            != status.getReplication() * status.getLen();
+      }
       Path target = source.resolvePath(path);
       return BaseChainFileSystem.SCHEME.equals(target.toUri().getScheme())
           && target.getFileSystem(getConf()) instanceof BaseChainFileSystem chainFs

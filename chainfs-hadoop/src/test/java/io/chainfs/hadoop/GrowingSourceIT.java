@@ -16,6 +16,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.tools.DistCp;
+import org.apache.hadoop.tools.GlobbedCopyListing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,8 +43,22 @@ class GrowingSourceIT {
   }
 
   @Test
-  @ExpectedFailure("a successful DistCp creates the copy")
   void distCpCopiesAGrowingLogFromTheGateway(@TempDir File directory) throws Exception {
+    assertGrowingLogIsCopiedFromGateway(directory, SharedCluster.createConfiguration());
+  }
+
+  /** DistCp uses its own listing class if the connector is not on its class path. */
+  @Test
+  @ExpectedFailure("a successful DistCp creates the copy")
+  void distCpCopiesAGrowingLogWithItsOwnListing(@TempDir File directory) throws Exception {
+    Configuration configuration = SharedCluster.createConfiguration();
+    configuration.set("distcp.copy.listing.class", GlobbedCopyListing.class.getName());
+
+    assertGrowingLogIsCopiedFromGateway(directory, configuration);
+  }
+
+  private static void assertGrowingLogIsCopiedFromGateway(
+      File directory, Configuration configuration) throws Exception {
     try (PortReservations ports = new PortReservations()) {
       String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
       try (GatewayServer unused =
@@ -52,13 +67,18 @@ class GrowingSourceIT {
         assertGrowingLogIsCopied(
             directory,
             "-update -skipcrccheck webhdfs://%s/growing/%s/logs"
-                .formatted(address, directory.getName()));
+                .formatted(address, directory.getName()),
+            configuration);
       }
     }
   }
 
   private static void assertGrowingLogIsCopied(File directory, String arguments) throws Exception {
-    Configuration configuration = SharedCluster.createConfiguration();
+    assertGrowingLogIsCopied(directory, arguments, SharedCluster.createConfiguration());
+  }
+
+  private static void assertGrowingLogIsCopied(
+      File directory, String arguments, Configuration configuration) throws Exception {
     String root = FileSystem.getDefaultUri(configuration) + "/growing/" + directory.getName();
     FileSystem.setDefaultUri(configuration, "file:///");
     configuration.set("fs.viewfs.mounttable.mounts.link./mount", root);
