@@ -7,5 +7,8 @@
 - **Regression.** Another independent model tester showed that the monitor failed a slow resend, whose acks only the loop counted as progress. Both count them now, and `SlowWriteScenarioTest` runs the monitor's check.
 - **Rejected.** A timed park in `flush` would add a kernel timer to every flush, and leave the futures pending.
 - **Test.** All three cases of `TerminatedLoopTest` failed without the fix.
-- **Open.** In one of two further runs of the script, a `create` and an `open` stayed pending, but no stream. A `CompletableFuture` swallows an `Error` in its callback, and such operations have no overall deadline for the monitor to enforce. `LoopCallsTest.errorInTheCallbackOfAFutureFailsTheCall` is an expected failure.
+- **Other calls.** In one of two further runs of the script, a `create` and an `open` stayed pending, but no stream. A `CompletableFuture` swallows an `Error` in its callback, which loses the call's completion and its timer.
+  Each call now has a `CallTimeout`, which each of its steps extends. Once the JVM has cleared a soft reference, as it must before it reports a full heap, the monitor fails every call that is 10 s overdue.
+  Other JVMs keep their slow reads, which may legitimately outlast `client.read.timeout`. A collector may also clear the reference without a full heap; such a read then fails too.
+- **Its test.** `LoopCallsTest.errorInTheCallbackOfAFutureFailsTheCall` threw a constructed error, which nothing outside the future can observe, and allowed no timeout. It now exhausts the heap of a child JVM, and failed without the check.
 - **Cost.** One thread per JVM, and one empty task per open stream and second. A blocking flush takes its lock once more. The loop is not restarted.

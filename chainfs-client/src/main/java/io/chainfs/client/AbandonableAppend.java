@@ -30,6 +30,6 @@ public final class AbandonableAppend {
   public CompletableFuture<LeaseRecoveryStatus> abandonAsync() {
     output.abort();
     return LoopCalls.translateFailure(
-        LoopCalls.submit(loop, () -> client.startOwnRecovery(writer)));
+        LoopCalls.submit(loop, client.getMetadataTimeout(), () -> client.startOwnRecovery(writer)));
   }
 }

@@ -131,10 +131,10 @@ public final class ChainFsAdmin {
    * @param node as in {@link #decommissionNode}
    */
   public DeclareLostResponse declareLost(String node) throws IOException {
-    return LoopCalls.call(
-        loop,
-        () ->
-            client.mutate(
+    return LoopCalls.callCancelable(
+        client,
+        scope ->
+            scope.mutate(
                 AdminMethods.DECLARE_LOST,
                 call -> DeclareLostRequest.newBuilder().setCall(call).setNode(node).build()));
   }
@@ -177,7 +177,8 @@ public final class ChainFsAdmin {
               .setOffset(offset)
               .setLength(Limits.MAX_READ_BYTES)
               .build();
-      byte[] bytes = LoopCalls.call(loop, () -> exportRange(replica.getAddress(), request));
+      byte[] bytes =
+          LoopCalls.call(loop, READ_TIMEOUT, () -> exportRange(replica.getAddress(), request));
       output.write(bytes);
       byteCount = bytes.length;
     }
@@ -215,6 +216,7 @@ public final class ChainFsAdmin {
       String address, RpcMethod<Q, R> method, Q request, Duration timeout) throws IOException {
     return LoopCalls.call(
         loop,
+        LoopCalls.clampTimeout(timeout),
         () ->
             client.getRpcClient().call(address, method, request, LoopCalls.clampTimeout(timeout)));
   }

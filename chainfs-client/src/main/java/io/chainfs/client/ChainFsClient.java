@@ -95,7 +95,9 @@ public final class ChainFsClient implements Closeable {
       Network network = ClientRuntime.getInstance().createNetwork(parsedSettings);
       return new ChainFsClient(
           LoopCalls.call(
-              loop, () -> CompletableFuture.completedFuture(client.confineNetwork(network))),
+              loop,
+              metadataTimeout,
+              () -> CompletableFuture.completedFuture(client.confineNetwork(network))),
           parsedSettings);
     } catch (ConfigurationException e) {
       throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, requireNonNull(e.getMessage()), e);

@@ -97,7 +97,11 @@ public final class ChainFsInputStream extends InputStream {
       long offset = position.get();
       if (!buffer.data.isReadable() && (offset < getLength() || isFileOpen())) {
         buffer.data =
-            LoopCalls.call(loop, () -> cursor.read(offset, expectedBytes), ByteBuf::release);
+            LoopCalls.call(
+                loop,
+                reader.getReadTimeout(),
+                () -> cursor.read(offset, expectedBytes),
+                ByteBuf::release);
       }
       int byteCount = copyBytes(buffer.data, target);
       position.lazySet(offset + byteCount);
@@ -128,7 +132,10 @@ public final class ChainFsInputStream extends InputStream {
         int byteCount =
             copyAndRelease(
                 LoopCalls.call(
-                    loop, () -> rangeCursor.read(offset, expectedBytes), ByteBuf::release),
+                    loop,
+                    reader.getReadTimeout(),
+                    () -> rangeCursor.read(offset, expectedBytes),
+                    ByteBuf::release),
                 target);
         if (byteCount == 0) {
           return totalBytes == 0 ? -1 : totalBytes;
@@ -233,6 +240,7 @@ public final class ChainFsInputStream extends InputStream {
     long endOffset = offset + Math.min(length, Long.MAX_VALUE - offset);
     return LoopCalls.call(
         loop,
+        reader.getReadTimeout(),
         () -> reader.listBlocks(offset, endOffset, maxCount, AsyncClient::createBlockLocation));
   }
 
@@ -243,7 +251,7 @@ public final class ChainFsInputStream extends InputStream {
 
   /** Extends the length to every flush that returned before this call, and returns it. */
   public long refreshLength() throws IOException {
-    return LoopCalls.call(loop, reader::refreshLength);
+    return LoopCalls.call(loop, reader.getReadTimeout(), reader::refreshLength);
   }
 
   /**
@@ -268,7 +276,10 @@ public final class ChainFsInputStream extends InputStream {
       }
     }
     return (reader.isFollowing() && offset < reader.getReplicatedLength())
-        || LoopCalls.call(loop, () -> reader.awaitGrowth(offset, LoopCalls.clampTimeout(timeout)))
+        || LoopCalls.call(
+                loop,
+                LoopCalls.clampTimeout(timeout).plus(reader.getReadTimeout()),
+                () -> reader.awaitGrowth(offset, LoopCalls.clampTimeout(timeout)))
             > offset;
   }
 
@@ -325,6 +336,7 @@ public final class ChainFsInputStream extends InputStream {
     LoopCalls.translateFailure(
             LoopCalls.submit(
                 loop,
+                reader.getReadTimeout(),
                 () ->
                     fill.isDone()
                         ? completedFuture(Unpooled.EMPTY_BUFFER)

@@ -61,7 +61,7 @@ final class LeasedStagedFile implements StagedFile {
     output.abort();
     leaseRelease.complete(null);
     try {
-      LoopCalls.call(loop, () -> client.discard(handle));
+      LoopCalls.call(loop, client.getMetadataTimeout(), () -> client.discard(handle));
     } catch (LeaseLostException e) {
       // The file was freed with its lease, or published by a call whose response was lost.
     }

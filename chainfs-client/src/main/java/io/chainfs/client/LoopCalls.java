@@ -4,14 +4,16 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.client.error.Errors;
 import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.client.internal.async.CallTimeout;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -30,24 +32,44 @@ final class LoopCalls {
   private static final Duration MAX_TIMEOUT = Duration.ofDays(36_500);
 
   private static final long LOOP_CHECK_INTERVAL_SECONDS = 1;
-  private static final Set<CompletableFuture<?>> pendingCalls = ConcurrentHashMap.newKeySet();
+  private static final Map<CompletableFuture<?>, CallTimeout> pendingCalls =
+      new ConcurrentHashMap<>();
 
   /** Stays set if the heap was too full to fail the pending calls. */
   private static volatile @Nullable Error unreportedError;
 
   private record StartedCall<T>(CompletableFuture<T> result, CompletableFuture<T> trackedResult) {}
 
+  static {
+    LoopMonitor.startThread();
+  }
+
   private LoopCalls() {}
 
-  static <T> T call(EventLoop loop, Supplier<CompletableFuture<T>> operation) throws IOException {
-    return call(loop, operation, result -> {});
+  /** {@code operation} must enforce {@code timeout} itself; see {@link #checkTimeouts}. */
+  static <T> T call(EventLoop loop, Duration timeout, Supplier<CompletableFuture<T>> operation)
+      throws IOException {
+    return call(loop, timeout, operation, result -> {});
   }
 
   /** Passes the result to {@code disposer} if an interrupt keeps it from the caller. */
-  static <T> T call(EventLoop loop, Supplier<CompletableFuture<T>> operation, Consumer<T> disposer)
+  static <T> T call(
+      EventLoop loop,
+      Duration timeout,
+      Supplier<CompletableFuture<T>> operation,
+      Consumer<T> disposer)
+      throws IOException {
+    return call(loop, new CallTimeout(timeout), operation, disposer);
+  }
+
+  private static <T> T call(
+      EventLoop loop,
+      CallTimeout timeout,
+      Supplier<CompletableFuture<T>> operation,
+      Consumer<T> disposer)
       throws IOException {
     checkMayBlock(loop);
-    StartedCall<T> call = start(loop, operation);
+    StartedCall<T> call = start(loop, timeout, operation);
     try {
       return await(loop, call.trackedResult());
     } catch (IOException e) {
@@ -73,25 +95,27 @@ final class LoopCalls {
       throws IOException {
     AsyncClient scope = client.createScope();
     try {
-      return call(client.getEventLoop(), () -> operation.apply(scope), disposer);
+      return call(
+          client.getEventLoop(), scope.getCallTimeout(), () -> operation.apply(scope), disposer);
     } catch (IOException e) {
       scope.cancelCalls();
       throw e;
     }
   }
 
-  static <T> CompletableFuture<T> submit(EventLoop loop, Supplier<CompletableFuture<T>> operation) {
-    CompletableFuture<T> result = start(loop, operation).trackedResult();
+  static <T> CompletableFuture<T> submit(
+      EventLoop loop, Duration timeout, Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = start(loop, new CallTimeout(timeout), operation).trackedResult();
     LoopMonitor.watchOperation(loop, result, () -> {}, result::completeExceptionally);
     return result;
   }
 
   private static <T> StartedCall<T> start(
-      EventLoop loop, Supplier<CompletableFuture<T>> operation) {
+      EventLoop loop, CallTimeout timeout, Supplier<CompletableFuture<T>> operation) {
     CompletableFuture<CompletableFuture<T>> started = new CompletableFuture<>();
     CompletableFuture<T> result = started.thenCompose(future -> future);
     // An Error on the loop fails only the calls that are already tracked.
-    StartedCall<T> call = new StartedCall<>(result, trackCall(result));
+    StartedCall<T> call = new StartedCall<>(result, trackCall(result, timeout));
     try {
       started.completeAsync(() -> countWaiter(loop, operation.get()), loop);
     } catch (RejectedExecutionException e) {
@@ -102,9 +126,10 @@ final class LoopCalls {
 
   /** Returns a copy of {@code operation} that {@link #failPendingCalls} fails. */
   @SuppressWarnings("CollectionUndefinedEquality")
-  private static <T> CompletableFuture<T> trackCall(CompletableFuture<T> operation) {
+  private static <T> CompletableFuture<T> trackCall(
+      CompletableFuture<T> operation, CallTimeout timeout) {
     CompletableFuture<T> call = operation.copy();
-    pendingCalls.add(call);
+    pendingCalls.put(call, timeout);
     call.whenComplete((result, error) -> pendingCalls.remove(call));
     return call;
   }
@@ -113,8 +138,24 @@ final class LoopCalls {
   @SuppressWarnings("StaticAssignmentOfThrowable")
   static void failPendingCalls(Error error) {
     unreportedError = error;
-    pendingCalls.forEach(call -> call.completeExceptionally(error));
+    pendingCalls.keySet().forEach(call -> call.completeExceptionally(error));
     unreportedError = null;
+  }
+
+  /**
+   * Runs once per second. A future swallows the {@link OutOfMemoryError} of its callback, so if
+   * {@code heapWasFull}, a call may have lost both its completion and its timer.
+   */
+  static void checkTimeouts(boolean heapWasFull) {
+    pendingCalls.forEach(
+        (call, timeout) -> {
+          if (timeout.countSecond() && heapWasFull) {
+            call.completeExceptionally(
+                new ChainFsException(
+                    ErrorCode.TIMEOUT,
+                    "the call has outlasted its timeout, probably because the heap was full; it may still take effect"));
+          }
+        });
   }
 
   /** Waits for {@code future}, but not beyond the end of the {@code loop} that completes it. */

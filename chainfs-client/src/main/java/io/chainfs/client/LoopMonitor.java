@@ -3,6 +3,7 @@ package io.chainfs.client;
 import io.chainfs.client.error.Errors;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.transport.EventLoop;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,10 +12,16 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
-/** Fails the operations of a terminated event loop, whose timeouts can no longer expire. */
+/**
+ * Fails the operations whose timeouts can no longer expire, because of a terminated event loop or a
+ * full heap.
+ */
 final class LoopMonitor {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Map<Object, Operation> operations = new ConcurrentHashMap<>();
+
+  /** The JVM clears it before it throws an {@link OutOfMemoryError} for the heap. */
+  private static final SoftReference<Object> heapMarker = new SoftReference<>(new Object());
 
   private record Operation(
       EventLoop loop, Runnable progressCheck, Consumer<ChainFsException> failureHandler) {}
@@ -26,6 +33,9 @@ final class LoopMonitor {
   }
 
   private LoopMonitor() {}
+
+  /** Initializes this class, which cannot be done once the heap is full. */
+  static void startThread() {}
 
   /**
    * Runs {@code progressCheck} once per second. Calls {@code failureHandler}, which must complete
@@ -45,6 +55,7 @@ final class LoopMonitor {
     while (true) {
       LockSupport.parkNanos(INTERVAL_NANOS);
       try {
+        LoopCalls.checkTimeouts(/* heapWasFull= */ heapMarker.get() == null);
         operations.values().forEach(LoopMonitor::checkOperation);
       } catch (OutOfMemoryError e) {
         // The next check repeats the work. An executor would cancel it instead.

@@ -3,12 +3,14 @@ package io.chainfs.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainfs.client.error.UnavailableException;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.netty.NettyTransport;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
@@ -16,9 +18,12 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class LoopCallsTest {
+  private static final Duration CALL_TIMEOUT = Duration.ofHours(1);
+
   @Test
   void errorOnTheLoopFailsTheWaitingCaller() {
     EventLoop loop = ClientRuntime.getInstance().createNetwork(Settings.empty()).getEventLoop();
@@ -27,6 +32,7 @@ class LoopCallsTest {
             () ->
                 LoopCalls.call(
                     loop,
+                    CALL_TIMEOUT,
                     () -> {
                       loop.execute(
                           () -> {
@@ -50,31 +56,48 @@ class LoopCallsTest {
                   return null;
                 });
 
-    assertThat(LoopCalls.submit(loop, CompletableFuture::new)).isCompletedExceptionally();
+    assertThat(LoopCalls.submit(loop, CALL_TIMEOUT, CompletableFuture::new))
+        .isCompletedExceptionally();
   }
 
   @Test
-  @ExpectedFailure("the call ends")
-  void errorInTheCallbackOfAFutureFailsTheCall() throws Exception {
+  void errorInTheCallbackOfAFutureFailsTheCall(@TempDir Path directory) throws Exception {
+    Path outputFile = directory.resolve("output");
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx64m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                LoopCallsTest.class.getName())
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    try {
+      int exitStatus = process.waitFor();
+      assertThat(exitStatus).as(Files.readString(outputFile)).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  /** The body of the test above, for a JVM with a small heap. */
+  public static void main(String[] arguments) {
     EventLoop loop = ClientRuntime.getInstance().createNetwork(Settings.empty()).getEventLoop();
     CompletableFuture<Void> response = new CompletableFuture<>();
-    CompletableFuture<Void> call =
-        LoopCalls.submit(
-            loop,
-            () -> {
-              // This callback would complete the operation.
-              response.whenComplete(
-                  (value, error) -> {
-                    throw new OutOfMemoryError("injected");
-                  });
-              return new CompletableFuture<>();
-            });
+    // This callback would complete the operation.
+    CompletableFuture<?> callback = response.thenApply(unused -> new byte[128 << 20]);
+    CompletableFuture<Void> call = LoopCalls.submit(loop, Duration.ZERO, CompletableFuture::new);
+    CompletableFuture<Void> longCall = LoopCalls.submit(loop, CALL_TIMEOUT, CompletableFuture::new);
 
     loop.execute(() -> response.complete(null));
-    CompletableFuture.runAsync(() -> {}, loop).get();
 
-    boolean pending = call.cancel(false);
-    assertThat(pending).as("the call ends").isFalse();
+    assertThatThrownBy(callback::get).hasCauseInstanceOf(OutOfMemoryError.class);
+    assertThatThrownBy(() -> LoopCalls.call(loop, Duration.ZERO, CompletableFuture::new))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("outlasted its timeout");
+    assertThatThrownBy(call::get).hasMessageContaining("outlasted its timeout");
+    assertThat(longCall.cancel(false)).as("a call within its timeout is pending").isTrue();
   }
 
   @Test
@@ -86,6 +109,7 @@ class LoopCallsTest {
             () ->
                 LoopCalls.call(
                     loop,
+                    CALL_TIMEOUT,
                     () -> {
                       transport.close();
                       return new CompletableFuture<>();
@@ -113,7 +137,7 @@ class LoopCallsTest {
                       },
                       pool);
                 }
-                LoopCalls.call(loop, () -> loop.sleep(Duration.ofMillis(200)));
+                LoopCalls.call(loop, CALL_TIMEOUT, () -> loop.sleep(Duration.ofMillis(200)));
                 return enteredCount.get();
               }
             });

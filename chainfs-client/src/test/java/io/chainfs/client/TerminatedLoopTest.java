@@ -17,6 +17,7 @@ import io.chainfs.transport.rpc.ClusterLocator;
 import io.chainfs.transport.rpc.PinnedNetwork;
 import io.chainfs.transport.rpc.RpcServer;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 /** The client's loop ends while a stream waits for a block that the server never allocates. */
 @Timeout(60)
 class TerminatedLoopTest {
+  private static final Duration CALL_TIMEOUT = Duration.ofHours(1);
   private static final int BUFFER_BYTES = 1 << 20;
 
   private final NettyTransport serverTransport = NettyTransport.create("server", 1, error -> {});
@@ -64,7 +66,7 @@ class TerminatedLoopTest {
             flush,
             output.flushAsync(),
             output.closeAsync(),
-            LoopCalls.submit(network.getEventLoop(), CompletableFuture::new));
+            LoopCalls.submit(network.getEventLoop(), CALL_TIMEOUT, CompletableFuture::new));
 
     clientTransport.close();
 
@@ -80,7 +82,8 @@ class TerminatedLoopTest {
 
     assertTerminated(output::flush).isInstanceOf(IOException.class);
     assertTerminated(output::close).isInstanceOf(IOException.class);
-    assertTerminated(() -> LoopCalls.call(network.getEventLoop(), CompletableFuture::new))
+    assertTerminated(
+            () -> LoopCalls.call(network.getEventLoop(), CALL_TIMEOUT, CompletableFuture::new))
         .isInstanceOf(IOException.class);
   }
 
@@ -110,7 +113,10 @@ class TerminatedLoopTest {
             WriteResources.createForOneLoop(network, BUFFER_BYTES),
             new ReadResources(new Semaphore(BUFFER_BYTES), unused -> List.of(network)));
     return new ChainFsOutputStream(
-        LoopCalls.call(network.getEventLoop(), () -> client.create("/log", CreateOptions.DEFAULT)));
+        LoopCalls.call(
+            network.getEventLoop(),
+            CALL_TIMEOUT,
+            () -> client.create("/log", CreateOptions.DEFAULT)));
   }
 
   private String startServer() throws Exception {

@@ -17,6 +17,7 @@ import io.chainfs.client.RetentionPolicy;
 import io.chainfs.client.internal.read.FileReader;
 import io.chainfs.client.internal.read.ReadResources;
 import io.chainfs.client.internal.read.ReadSession;
+import io.chainfs.client.internal.read.ReadSettings;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.client.internal.write.WriteSession;
@@ -75,6 +76,8 @@ public final class AsyncClient {
   private final RpcClient rpc;
   private final MetadataChannel metadata;
   private final Duration metadataTimeout;
+  private final Duration readTimeout;
+  private final CallTimeout callTimeout;
   private final WriteSession writeSession;
   private final ReadSession readSession;
   private final StatusReader statusReader;
@@ -90,6 +93,8 @@ public final class AsyncClient {
     rpc = new RpcClient(network);
     metadata = new MetadataChannel(network, rpc);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
+    readTimeout = settings.get(ReadSettings.READ_TIMEOUT);
+    callTimeout = new CallTimeout(metadataTimeout);
     writeSession = new WriteSession(network, metadata, settings, writeResources);
     readSession = new ReadSession(network, rpc, metadata, settings, readResources);
     statusReader = new StatusReader(loop, metadata, metadataTimeout, readSession);
@@ -102,6 +107,8 @@ public final class AsyncClient {
     rpc = parent.rpc;
     metadata = parent.metadata;
     metadataTimeout = parent.metadataTimeout;
+    readTimeout = parent.readTimeout;
+    callTimeout = new CallTimeout(metadataTimeout);
     writeSession = parent.writeSession;
     readSession = parent.readSession;
     statusReader = parent.statusReader;
@@ -128,6 +135,16 @@ public final class AsyncClient {
   /** Thread-safe. */
   public EventLoop getEventLoop() {
     return loop;
+  }
+
+  /** Thread-safe. */
+  public Duration getMetadataTimeout() {
+    return metadataTimeout;
+  }
+
+  /** Each step of this scope's operations extends it by the timeout of that step. Thread-safe. */
+  public CallTimeout getCallTimeout() {
+    return callTimeout;
   }
 
   public CompletableFuture<FileWriter> create(String path, CreateOptions options) {
@@ -175,41 +192,48 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<FileReader> open(String path) {
+    callTimeout.extendTo(readTimeout);
     return readSession.openReader(path);
   }
 
   public CompletableFuture<FileReader> open(long fileId) {
+    callTimeout.extendTo(readTimeout);
     return readSession.openReader(fileId);
   }
 
   public CompletableFuture<FileStatus> getStatus(String path, LengthMode lengthMode) {
+    callTimeout.extendTo(readTimeout);
     return statusReader.getStatus(path, lengthMode);
   }
 
   public CompletableFuture<DirectoryPage> listDirectory(
       String path, String startAfter, int limit, LengthMode lengthMode) {
+    callTimeout.extendTo(readTimeout);
     return statusReader.listDirectory(path, startAfter, limit, lengthMode);
   }
 
   public CompletableFuture<List<BlockLocation>> getBlockLocations(
       String path, long offset, long length) {
     long endOffset = offset + Math.min(length, Long.MAX_VALUE - offset);
+    callTimeout.extendTo(readTimeout);
     return readSession.queryFile(
         path, reader -> reader.listBlocks(offset, endOffset, AsyncClient::createBlockLocation));
   }
 
   public CompletableFuture<FileChecksum> getChecksum(String path, long maxLength) {
+    callTimeout.extendTo(readTimeout);
     return readSession.queryFile(
         path,
         reader -> {
           cancellation.thenRun(reader::close);
           return reader
-              .computeChecksum(maxLength)
+              .computeChecksum(maxLength, () -> callTimeout.extendTo(readTimeout))
               .whenComplete((checksum, error) -> reader.close());
         });
   }
 
   public CompletableFuture<List<List<BlockLocation>>> getBlockLocations(List<FileStatus> files) {
+    callTimeout.extendTo(readTimeout);
     return readSession.locateFiles(files, AsyncClient::createBlockLocation);
   }
 
@@ -290,6 +314,7 @@ public final class AsyncClient {
   /** With {@code awaitLengths}, an unavailable length fails the call after the read timeout. */
   public CompletableFuture<Optional<DirectoryUsage>> findFlushedUsage(
       String path, boolean awaitLengths) {
+    callTimeout.extendTo(readTimeout);
     return statusReader.findFlushedUsage(path, awaitLengths);
   }
 
@@ -323,6 +348,7 @@ public final class AsyncClient {
     long deadlineNanos = loop.nanoTime() + timeout.toNanos();
     int waitMillis = getWaitMillis(deadlineNanos);
     request.setWaitMillis(waitMillis);
+    callTimeout.extendTo(metadataTimeout.plusMillis(waitMillis));
     return metadata
         .mutate(
             NamespaceMethods.RECOVER_LEASE,
@@ -341,12 +367,14 @@ public final class AsyncClient {
   /** Like {@link #call(RpcMethod, MessageLite)}, for a request that may run for longer. */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       RpcMethod<Q, R> method, Q request, Duration timeout) {
+    callTimeout.extendTo(timeout);
     return metadata.call(method, request, timeout, cancellation::isDone);
   }
 
   /** Sends a request that the metadata leader applies once. */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> mutate(
       RpcMethod<Q, R> method, Function<CallId, Q> requestFactory) {
+    callTimeout.extendTo(metadataTimeout);
     return metadata.mutate(method, requestFactory, metadataTimeout, cancellation::isDone);
   }
 

@@ -45,8 +45,10 @@ final class ChecksumReader {
   private final ReadContext context;
   private final BlockMap blocks;
   private final long endOffset;
+  private final Runnable progressListener;
 
-  ChecksumReader(ReadContext context, BlockMap blocks, long maxLength) {
+  ChecksumReader(ReadContext context, BlockMap blocks, long maxLength, Runnable progressListener) {
+    this.progressListener = progressListener;
     this.context = context;
     this.blocks = blocks;
     endOffset = Math.min(maxLength, blocks.getLength());
@@ -65,6 +67,7 @@ final class ChecksumReader {
     if (prefix.length() == endOffset) {
       return completedFuture(prefix);
     }
+    progressListener.run();
     List<Range> ranges = requestRanges(prefix.length());
     CompletableFuture<Void> batch =
         ranges.isEmpty()

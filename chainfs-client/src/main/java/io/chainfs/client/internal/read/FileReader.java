@@ -48,6 +48,11 @@ public final class FileReader {
     return blocks.getFile();
   }
 
+  /** Thread-safe. */
+  public Duration getReadTimeout() {
+    return context.readTimeout();
+  }
+
   /** Returns a cursor that requests nothing at or above {@code endOffset}. Thread-safe. */
   public ReadCursor createCursor(long endOffset) {
     if (endOffset != Long.MAX_VALUE) {
@@ -88,7 +93,13 @@ public final class FileReader {
 
   /** Returns the checksum of the first {@code maxLength} bytes, or of all if there are fewer. */
   public CompletableFuture<FileChecksum> computeChecksum(long maxLength) {
-    return new ChecksumReader(context, blocks, maxLength).start();
+    return computeChecksum(maxLength, () -> {});
+  }
+
+  /** Runs {@code progressListener} before each batch of requests. */
+  public CompletableFuture<FileChecksum> computeChecksum(
+      long maxLength, Runnable progressListener) {
+    return new ChecksumReader(context, blocks, maxLength, progressListener).start();
   }
 
   /** Ends retries and following. The owner of each cursor resets it. */
