@@ -23,5 +23,14 @@ if it has visited fewer entries that predate it than `GetUsage` counted at its s
 `wholeWalkReportsADirectoryThatMovesDuringEveryPass` and `wholeWalkReportsAnEntryWhoseNewDirectoryIsRenamed` failed without that.
 
 A quiet tree is listed twice and a busy one eight times; not timed. In a tree that changes during every pass, a deletion before the first listing looks like a move, and is an error too.
-An entry that evades all eight passes stays unreported if an older entry from outside the tree takes its place in the count:
-`wholeWalkReportsAMovingDirectoryDespiteArrivals` is an expected failure. An exact answer needs a snapshot, or a failure of every copy of a tree that keeps gaining files.
+
+**Entries from outside the tree falsified that count.** So did a staged file that was published meanwhile, and a file created between the count and the query of the last file ID.
+A client cannot tell an arrival from an initial entry. From feature level 4, each directory's usage record therefore counts the renames within its tree, and the arrivals by rename or restore.
+`GetUsage` returns them with the last file ID and the IDs of staged files. Without an arrival the count is exact, and a pass without a rename within the tree misses nothing. If neither holds, the walk fails.
+`wholeWalkReportsAMovingDirectoryDespiteArrivals` and `wholeWalkReportsAMovingDirectoryDespiteUploads` failed without that. `wholeWalkAcceptsUploadsThatAreRenamedDuringEveryPass` keeps an ingest directory copyable.
+
+**A `concat` into a visited file** lost the bytes of an unlisted source with status 0, as an independent model tester showed. The record also counts those, and after one the walk checks its count of entries even if the tree
+is quiet again. `wholeWalkReportsAnUnlistedFileThatIsConcatenated` failed without that, and `MoveCountTest` covers the three counters.
+
+They cost up to three varints per directory record, and one `GetUsage` per pass; not timed. A walk that has missed nothing can now fail: if its tree has a `concat`, or renames during every pass, and also an arrival or over 16,384 open files.
+It also fails after a `concat` of two unlisted files. Below feature level 4 the counters stay 0, so arrivals and `concat` can still hide an entry.

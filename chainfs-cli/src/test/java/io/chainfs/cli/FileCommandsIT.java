@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.CommandRunner.Execution;
@@ -17,7 +18,6 @@ import io.chainfs.client.LengthMode;
 import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.LeaseLostException;
 import io.chainfs.client.error.PathNotFoundException;
-import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -403,7 +403,6 @@ class FileCommandsIT {
   }
 
   @Test
-  @ExpectedFailure("changed during every listing")
   void wholeWalkReportsAMovingDirectoryDespiteArrivals() throws IOException {
     assertThat(walkMovingTree(40, 40)).last().asString().contains("changed during every listing");
   }
@@ -429,6 +428,78 @@ class FileCommandsIT {
   }
 
   @Test
+  void wholeWalkAcceptsUploadsThatAreRenamedDuringEveryPass() throws IOException {
+    writeFile("/ingest/0", "");
+    List<StagedFile> uploads = stageFiles("/ingest/temporary-", 40);
+    List<IOException> errors = new ArrayList<>();
+    List<String> names = new ArrayList<>();
+
+    new RemotePath(client, "/ingest")
+        .visitWholeTree(
+            errors::add,
+            status -> {
+              if (!status.directory()) {
+                uploads.get(names.size()).publish(false);
+                client.rename("/ingest/temporary-" + names.size(), "/ingest/" + (names.size() + 1));
+                names.add(status.getName());
+              }
+            });
+
+    assertThat(errors).isEmpty();
+    assertThat(names).hasSize(8);
+  }
+
+  @Test
+  void wholeWalkReportsAMovingDirectoryDespiteUploads() throws IOException {
+    List<StagedFile> uploads = stageFiles("/moving-uploads/upload-", 40);
+
+    List<String> events =
+        walkMovingTree(
+            "/moving-uploads",
+            40,
+            root -> {
+              for (StagedFile upload : uploads) {
+                upload.publish(false);
+              }
+            });
+
+    assertThat(events).last().asString().contains("of its entries were moved or deleted");
+  }
+
+  /** A source that the walk has already visited is no error. */
+  @ParameterizedTest
+  @CsvSource({"m, 1", "z-last, 0"})
+  void wholeWalkReportsAnUnlistedFileThatIsConcatenated(String triggerName, int expectedErrorCount)
+      throws IOException {
+    String root = "/compacted-" + triggerName;
+    for (String name : List.of("a/all", "m", "z/part", "z-last")) {
+      writeFile(root + "/" + name, "record");
+    }
+    List<IOException> errors = new ArrayList<>();
+
+    new RemotePath(client, root)
+        .visitWholeTree(
+            errors::add,
+            status -> {
+              if (status.getName().equals(triggerName)) {
+                client.concat(root + "/a/all", List.of(root + "/z/part"));
+              }
+            });
+
+    assertThat(errors)
+        .hasSize(expectedErrorCount)
+        .allMatch(error -> error.getMessage().contains("concatenated"));
+  }
+
+  private List<StagedFile> stageFiles(String pathPrefix, int fileCount) throws IOException {
+    List<StagedFile> files = new ArrayList<>();
+    for (int index = 0; index < fileCount; index++) {
+      files.add(client.createStaged(pathPrefix + index, CreateOptions.DEFAULT));
+    }
+    return files;
+  }
+
+  @Test
   void wholeWalkReportsAnEntryWhoseNewDirectoryIsRenamed() throws IOException {
     client.createDirectories("/new-parent/archive");
     writeFile("/new-parent/current/log", "content");
@@ -447,15 +518,27 @@ class FileCommandsIT {
     assertThat(errors).singleElement().asString().contains("/new-parent/archive.1/log");
   }
 
-  /**
-   * Returns the visited file names and the errors. The visit of each file moves the directory with
-   * the remaining files between b and d, just before its listing, and the next file to a or c.
-   */
   private List<String> walkMovingTree(int moveCount, int arrivalCount) throws IOException {
     String root = "/moving-" + moveCount + "-" + arrivalCount;
     for (int index = 0; index < arrivalCount; index++) {
       client.createDirectories(root + "-outside/" + index);
     }
+    return walkMovingTree(
+        root,
+        moveCount,
+        unused -> {
+          if (arrivalCount > 0) {
+            client.rename(root + "-outside", root + "/arrivals");
+          }
+        });
+  }
+
+  /**
+   * Returns the visited file names and the errors. The visit of each file moves the directory with
+   * the remaining files between b and d, just before its listing, and the next file to a or c.
+   */
+  private List<String> walkMovingTree(
+      String root, int moveCount, IoConsumer<String> firstVisitAction) throws IOException {
     client.createDirectories(root + "/a");
     client.createDirectories(root + "/b");
     for (int index = 0; index <= moveCount; index++) {
@@ -466,13 +549,13 @@ class FileCommandsIT {
         .visitWholeTree(
             error -> events.add(error.getMessage()),
             status -> {
-              if (status.directory()) {
+              if (status.directory() || status.getName().startsWith("upload-")) {
                 return;
               }
               events.add(status.getName());
               int nextIndex = Integer.parseInt(status.getName()) + 1;
-              if (nextIndex == 1 && arrivalCount > 0) {
-                client.rename(root + "-outside", root + "/arrivals");
+              if (nextIndex == 1) {
+                firstVisitAction.accept(root);
               }
               if (nextIndex <= moveCount) {
                 boolean backward = nextIndex % 2 == 1;

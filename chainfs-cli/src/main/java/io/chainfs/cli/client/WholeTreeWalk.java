@@ -4,17 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.client.ChainFsClient;
-import io.chainfs.client.DirectoryUsage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.GetUsageRequest;
+import io.chainfs.protocol.message.UsageInfo;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -22,7 +25,8 @@ import java.util.stream.LongStream;
 /**
  * One walk of a tree, parents first. An entry that moves from the unlisted to the listed part is in
  * no listing, so the tree is listed again until no directory has changed. If it keeps changing, the
- * walk must have visited as many entries as the tree had at the start.
+ * walk must have visited as many entries as the tree had at the start. Entries from outside the
+ * tree falsify that count, so after an arrival one pass must be free of renames within the tree.
  */
 final class WholeTreeWalk {
   private static final int MAX_PASS_COUNT = 8;
@@ -31,7 +35,7 @@ final class WholeTreeWalk {
   private final Consumer<IOException> errorReporter;
   private final IoConsumer<FileStatus> visitor;
   private boolean failed;
-  private long initialEntryCount;
+  private UsageInfo initialUsage = UsageInfo.getDefaultInstance();
   private long initialLastFileId;
 
   // The entries that earlier passes have visited, and those of the current pass.
@@ -67,35 +71,71 @@ final class WholeTreeWalk {
   }
 
   private void countInitialEntries(String rootPath) throws IOException {
-    DirectoryUsage usage = client.getUsage(rootPath);
-    initialEntryCount = usage.fileCount() + usage.directoryCount();
-    initialLastFileId = client.listDirectory(rootPath, "", 1, LengthMode.SEALED).lastFileId();
+    initialUsage = getUsage(rootPath, /* listOpenFiles= */ true);
+    initialLastFileId =
+        initialUsage.hasLastFileId() ? initialUsage.getLastFileId() : Long.MAX_VALUE;
+  }
+
+  private UsageInfo getUsage(String path, boolean listOpenFiles) throws IOException {
+    return client
+        .getAdmin()
+        .callLeader(
+            NamespaceMethods.GET_USAGE,
+            GetUsageRequest.newBuilder().setPath(path).setListOpenFiles(listOpenFiles).build());
   }
 
   private void repeatListings(FileStatus root) throws IOException {
     mergeVisitedEntries();
-    for (int pass = 2; pass <= MAX_PASS_COUNT && !failed; pass++) {
+    UsageInfo usage = initialUsage;
+    boolean movedDuringEveryPass = true;
+    boolean unchanged = false;
+    for (int pass = 2; pass <= MAX_PASS_COUNT && !failed && !unchanged; pass++) {
       Map<Long, Instant> previousTimes = directoryTimes;
       directoryTimes = new HashMap<>();
       recordDirectory(client.getStatus(root.path(), LengthMode.SEALED));
       // Later passes skip new entries, which may appear faster than the visitor processes them.
       visitMissedEntries(
           root, /* pathVisited= */ true, pass == 2 ? Long.MAX_VALUE : initialLastFileId);
-      if (directoryTimes.equals(previousTimes)) {
-        return;
-      }
+      unchanged = directoryTimes.equals(previousTimes);
       mergeVisitedEntries();
+      long previousMoveCount = usage.getInternalMoveCount();
+      usage = getUsage(root.path(), /* listOpenFiles= */ false);
+      movedDuringEveryPass &= usage.getInternalMoveCount() != previousMoveCount;
     }
-    long missingCount =
-        initialEntryCount
-            - Arrays.stream(sortedFileIds).filter(id -> id <= initialLastFileId).distinct().count();
-    if (missingCount > 0 && !failed) {
-      reportError(
-          new ChainFsException(
-              ErrorCode.FILE_NOT_FOUND,
-              "%s changed during every listing, and %d of its entries were moved or deleted"
-                  .formatted(root.path(), missingCount)));
+    if (failed) {
+      return;
     }
+    // Without the list of open files, a published file is indistinguishable from an initial one.
+    boolean countExact =
+        usage.getArrivalCount() == initialUsage.getArrivalCount() && initialUsage.hasOpenFiles();
+    if (usage.getInternalConcatCount() != initialUsage.getInternalConcatCount()) {
+      // The bytes of an unlisted source may have moved into a visited file.
+      checkEntryCount(root.path() + " had files concatenated during its listing", countExact);
+    } else if (!unchanged) {
+      checkEntryCount(
+          root.path() + " changed during every listing", countExact || !movedDuringEveryPass);
+    }
+  }
+
+  private void checkEntryCount(String cause, boolean countSufficient) {
+    long missingCount = countMissingEntries();
+    if (missingCount > 0 || !countSufficient) {
+      String effect =
+          missingCount > 0
+              ? missingCount + " of its entries were moved or deleted"
+              : "an entry may have been missed";
+      reportError(new ChainFsException(ErrorCode.FILE_NOT_FOUND, cause + ", and " + effect));
+    }
+  }
+
+  private long countMissingEntries() {
+    Set<Long> stagedFileIds = Set.copyOf(initialUsage.getOpenFiles().getStagedFileIdsList());
+    return initialUsage.getFileCount()
+        + initialUsage.getDirectoryCount()
+        - Arrays.stream(sortedFileIds)
+            .filter(id -> id <= initialLastFileId && !stagedFileIds.contains(id))
+            .distinct()
+            .count();
   }
 
   /** If {@code pathVisited} is false, {@code directory} was renamed or skipped. */

@@ -49,7 +49,7 @@ public final class Tables {
   Tables(KeyValueStore store, int cacheCapacity) {
     records = new RecordStore(store, cacheCapacity);
     counters = new Counters(records);
-    usage = new UsageTable(records);
+    usage = new UsageTable(records, counters);
     namespace = new Namespace(records, usage);
 
     retention = new RetentionTable(records);

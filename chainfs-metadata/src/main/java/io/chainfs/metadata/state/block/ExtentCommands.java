@@ -63,6 +63,7 @@ public final class ExtentCommands {
     for (ResolvedPath source : sources) {
       DirectoryEntry entry = source.getLastEntry();
       namespace.unlinkChild(source.requireParent(), entry, timeMillis);
+      tables.usage.countConcat(source, target);
       tables.counters.addInodeCount(entry.inode(), -1);
       file = tables.fileBlocks.moveExtents(entry.inode(), file);
     }

@@ -259,6 +259,7 @@ public final class NamespaceCommands {
       tables.unfencedDeletions.recordMovedInode(source);
     }
     tables.leases.attachStagedFiles(moved);
+    tables.usage.countMove(source, destination);
     tables.unfencedDeletions.recordMove(source.path(), destination.path());
   }
 
@@ -307,6 +308,7 @@ public final class NamespaceCommands {
         namespace.linkChild(parent, destination.path().getLastName(), inode, timeMillis);
     tables.leases.getTree().updateParent(inode.getFileId());
     tables.leases.attachStagedFiles(restored);
+    tables.usage.countMove(source, destination);
     tables.unfencedDeletions.recordMove(originalPath, destination.path());
   }
 

@@ -169,6 +169,10 @@ public final class NamespaceReader {
             .setDirectoryCount(usage.getDirectoryCount())
             .setReservedBytes(tables.leases.getTree().getUsage(inode.getFileId()).reservedBytes())
             .setTrashBytes(usage.getTrashBytes())
+            .setInternalMoveCount(usage.getInternalMoveCount())
+            .setInternalConcatCount(usage.getInternalConcatCount())
+            .setArrivalCount(usage.getArrivalCount())
+            .setLastFileId(tables.counters.getSummary().getLastFileId())
             .setQuota(usage.getQuota());
     Optional.ofNullable(tables.retention.findRule(inode.getFileId())).ifPresent(info::setRetention);
     if (request.getListOpenFiles()) {
@@ -186,6 +190,8 @@ public final class NamespaceReader {
       DirectoryEntry entry = tables.namespace.findEntry(fileId);
       if (entry != null && entry.parentId() != Namespace.NO_PARENT_ID) {
         list.addFiles(describeOpenFile(entry.inode()));
+      } else {
+        list.addStagedFileIds(fileId);
       }
     }
     return list;

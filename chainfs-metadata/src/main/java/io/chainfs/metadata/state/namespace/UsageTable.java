@@ -8,11 +8,13 @@ import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.InodeLink;
 import io.chainfs.metadata.message.UsageRecord;
 import io.chainfs.metadata.message.UsageScan;
+import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.Key;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * The totals below each directory. Every change of an entry is added to all of its ancestors, so
@@ -24,11 +26,15 @@ import java.util.List;
 public final class UsageTable {
   public static final int SCAN_STEP_SIZE = 1024;
 
+  private static final int MOVE_COUNT_LEVEL = 4;
+
   private final RecordStore records;
+  private final Counters counters;
   private UsageScan scan;
 
-  public UsageTable(RecordStore records) {
+  public UsageTable(RecordStore records, Counters counters) {
     this.records = records;
+    this.counters = counters;
     scan =
         requireNonNullElse(
             records.get(Table.USAGE_SCAN, Table.USAGE_SCAN.prefix()),
@@ -104,6 +110,46 @@ public final class UsageTable {
   void addLength(DirectoryEntry file, long byteCount) {
     if (byteCount != 0) {
       updateAncestors(file, UsageRecord.newBuilder().setSealedLength(byteCount).build(), 1);
+    }
+  }
+
+  /** Counts a rename or restore in each existing ancestor of {@code destination}. */
+  void countMove(ResolvedPath source, ResolvedPath destination) {
+    updateCounters(
+        source,
+        destination,
+        usage -> usage.setInternalMoveCount(usage.getInternalMoveCount() + 1),
+        usage -> usage.setArrivalCount(usage.getArrivalCount() + 1));
+  }
+
+  public void countConcat(ResolvedPath source, ResolvedPath target) {
+    updateCounters(
+        source,
+        target,
+        usage -> usage.setInternalConcatCount(usage.getInternalConcatCount() + 1),
+        usage -> usage);
+  }
+
+  /**
+   * Updates the ancestors of {@code destination}, depending on whether they contain {@code source}.
+   */
+  private void updateCounters(
+      ResolvedPath source,
+      ResolvedPath destination,
+      UnaryOperator<UsageRecord.Builder> commonAncestorUpdate,
+      UnaryOperator<UsageRecord.Builder> otherAncestorUpdate) {
+    if (counters.getFeatureLevel() < MOVE_COUNT_LEVEL) {
+      return;
+    }
+    List<DirectoryEntry> sourceEntries = source.isInTrash() ? List.of() : source.entries();
+    int ancestorCount = Math.min(destination.entries().size(), destination.path().getDepth());
+    for (int depth = 0; depth < ancestorCount; depth++) {
+      long directoryId = destination.entries().get(depth).getFileId();
+      boolean common =
+          depth < sourceEntries.size() && sourceEntries.get(depth).getFileId() == directoryId;
+      UnaryOperator<UsageRecord.Builder> update =
+          common ? commonAncestorUpdate : otherAncestorUpdate;
+      storeUsage(directoryId, update.apply(getUsageBelow(directoryId).toBuilder()).build());
     }
   }
 
