@@ -57,6 +57,7 @@ With 40 MiB in a proxy, the gateway stored a prefix after the client's later cha
 spool than the whole body is safe. An `APPEND` now spools all of it once the file is open. `appendThatAProxyHasBufferedDoesNotFollowALaterChange` failed without that.
 
 The body must fit into `java.io.tmpdir`, or the request fails without storing anything. Its bytes reach the cluster only after its end, so the client's response timeout, 60 s by default in Hadoop, must cover that copy; not timed.
+`WebHdfsIT.appendThatLosesItsGatewayGetsNoSuccessAndCanBeRepeated` waited for a prefix of an incomplete body, and now requires that there is none.
 A complete request whose close is still in the network is executed, like any other request.
 
 ## Streams

@@ -192,9 +192,8 @@ class WebHdfsIT extends GatewayTestBase {
         sendRawRequest(
             "POST /webhdfs/v1/cut?op=APPEND&data=true",
             "Host: localhost\r\nContent-Length: " + (48 << 20))) {
-      // The gateway spools up to 32 MiB before it writes.
       socket.getOutputStream().write("x".repeat(40 << 20).getBytes(UTF_8));
-      await().atMost(TIMEOUT).until(() -> client.getStatus("/cut").length() > 4);
+      await().atMost(TIMEOUT).until(() -> client.getStatus("/cut").open());
       gateway.kill();
       assertThat(catchIOException(() -> new DataInputStream(socket.getInputStream()).readByte()))
           .isNotNull();
@@ -203,7 +202,7 @@ class WebHdfsIT extends GatewayTestBase {
     }
     assertThat(sendRequest("POST", "/cut?op=APPEND", "new").body()).contains("LEASE_HELD");
     client.recoverLease("/cut");
-    assertThat(readText("/cut").matches("old,x+")).isTrue();
+    assertThat(client.getStatus("/cut").length()).as("no byte of an incomplete body").isEqualTo(4);
     assertThat(sendRequest("POST", "/cut?op=TRUNCATE&newlength=4", "").statusCode()).isEqualTo(200);
     sendRequest("POST", "/cut?op=APPEND", "new");
     assertThat(readText("/cut")).isEqualTo("old,new");
