@@ -88,6 +88,22 @@ class NodeRetirementTest {
   }
 
   @Test
+  void concurrentMaintenancesLeaveThreeHostsForWriters() {
+    var results =
+        cluster.nodes.stream()
+            .map(
+                node ->
+                    cluster.channel.call(
+                        AdminMethods.SET_MAINTENANCE,
+                        LeaderFixture.createMaintenance(node),
+                        LeaderFixture.CALL_TIMEOUT))
+            .toList();
+    cluster.simulation.runUntil(() -> results.stream().allMatch(result -> result.isDone()));
+
+    assertThat(cluster.listNodes(NodeState.NODE_HEALTHY)).hasSize(3);
+  }
+
+  @Test
   void nodeWithQuarantinedReplicasIsNotDecommissioned() {
     FakeStorageNode node = cluster.nodes.get(0);
     node.storeReplica(1000, 2000, 3000, 1, true);

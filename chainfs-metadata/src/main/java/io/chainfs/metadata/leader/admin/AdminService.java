@@ -216,14 +216,6 @@ public final class AdminService {
     SetMaintenanceCommand.Builder command =
         SetMaintenanceCommand.newBuilder().setStorageId(node.getStorageId());
     if (durationMillis > 0) {
-      if (node.isReachable()
-          && !registry.canFormChain(
-              other -> !other.equals(node) && other.isReachable() && !other.isLeaving())) {
-        throw new ChainFsException(
-            ErrorCode.INSUFFICIENT_NODES,
-            "cannot start the maintenance of %s: fewer than %d hosts would remain for writers"
-                .formatted(node, Limits.REPLICA_COUNT));
-      }
       command.setEndMillis(
           runtime.getContext().getEventLoop().currentTimeMillis() + durationMillis);
     }
@@ -234,7 +226,7 @@ public final class AdminService {
             .thenCompose(
                 previous ->
                     durationMillis > 0
-                        ? new MaintenanceCheck(runtime, registry, nodeClient, node).run()
+                        ? checkMaintenance(node)
                         : CompletableFuture.completedFuture(null))
             .thenCompose(
                 checked ->
@@ -248,6 +240,19 @@ public final class AdminService {
                         : CompletableFuture.completedFuture(null));
     lastMaintenanceChange = change.handle((result, error) -> null);
     return change.thenApply(result -> registry.describeNode(node));
+  }
+
+  private CompletableFuture<Void> checkMaintenance(Node node) {
+    if (node.isReachable()
+        && !registry.canFormChain(
+            other -> !other.equals(node) && other.isReachable() && !other.isLeaving())) {
+      return CompletableFuture.failedFuture(
+          new ChainFsException(
+              ErrorCode.INSUFFICIENT_NODES,
+              "cannot start the maintenance of %s: fewer than %d hosts would remain for writers"
+                  .formatted(node, Limits.REPLICA_COUNT)));
+    }
+    return new MaintenanceCheck(runtime, registry, nodeClient, node).run();
   }
 
   private CompletableFuture<DeclareLostResponse> declareLost(
