@@ -41,3 +41,11 @@ It costs one handshake per connection and renewal.
 
 Another tester found that `access` then used a certificate that the client had refused, because its key did not match. It now asks the client for the
 subject in use. `IdentityIT.accessIgnoresACertificateWithoutItsKey` failed without that.
+
+## A new Hadoop instance failed during an invalid renewal
+
+- **Found by** an independent model tester. While `certificate.pem` was truncated, a running process got no new `FileSystem` or `FileContext`.
+- **Cause.** The connector still parsed that file itself to select an identity.
+- **Fix.** It asks the client's runtime for the subject in use, also for the `doAs` check.
+- **Test.** `IdentityIT.newInstanceIgnoresAnInvalidCertificateOfARunningProcess` failed before.
+- **Cost.** Each `access` under TLS validates the settings again.

@@ -45,11 +45,9 @@ public final class ChainFsClient implements Closeable {
   private final EventLoop loop;
 
   private final AsyncClient client;
-  private final Settings settings;
   private final Duration metadataTimeout;
 
   private ChainFsClient(PinnedNetwork network, Settings settings) {
-    this.settings = settings;
     loop = network.getEventLoop();
     client = ClientRuntime.getInstance().createClient(network, settings);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
@@ -105,10 +103,17 @@ public final class ChainFsClient implements Closeable {
   }
 
   /**
-   * Returns the subject of the newest valid certificate in {@code tls.directory}, if that is set.
+   * Returns the subject that this process presents with {@code settings}: that of the newest valid
+   * certificate in {@code tls.directory}, if that is set.
    */
-  public Optional<String> findCertificateSubject() {
-    return ClientRuntime.getInstance().findCertificateSubject(settings);
+  public static Optional<String> findCertificateSubject(Map<String, String> settings)
+      throws IOException {
+    try {
+      return ClientRuntime.getInstance()
+          .findCertificateSubject(ClientSettings.parseSettings(settings));
+    } catch (ConfigurationException e) {
+      throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, requireNonNull(e.getMessage()), e);
+    }
   }
 
   /** Creates a file and its missing ancestors. Refuses an existing path. */

@@ -320,7 +320,7 @@ public class BaseChainFileSystem extends FileSystem {
   @Override
   public void access(Path path, FsAction action) throws IOException {
     identity.checkAccess(
-        runQuery(() -> client.getStatus(toClientPath(path), LengthMode.SEALED)), action, client);
+        runQuery(() -> client.getStatus(toClientPath(path), LengthMode.SEALED)), action);
   }
 
   /** Equals the checksum of HDFS with {@code dfs.checksum.combine.mode=COMPOSITE_CRC}. */

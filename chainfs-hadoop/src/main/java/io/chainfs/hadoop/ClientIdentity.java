@@ -8,12 +8,6 @@ import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.netty.TlsContext;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.fs.permission.FsAction;
@@ -64,10 +58,8 @@ final class ClientIdentity {
   }
 
   /** Like the cluster, restricts only certificates of the role {@code user}. */
-  void checkAccess(FileStatus status, FsAction action, ChainFsClient client) throws IOException {
-    if (identity.authenticated() && settings.get(TransportSettings.DELEGATED_SUBJECT).isEmpty()) {
-      identity = TlsContext.parseSubject(client.findCertificateSubject().orElseThrow());
-    }
+  void checkAccess(FileStatus status, FsAction action) throws IOException {
+    identity = readIdentity(settings);
     if (!identity.authenticated() || identity.role().includes(Role.ADMIN)) {
       return;
     }
@@ -86,26 +78,13 @@ final class ClientIdentity {
   }
 
   private static PeerIdentity readIdentity(Settings settings) throws IOException {
-    String tlsDirectory = settings.get(TransportSettings.TLS_DIRECTORY);
-    if (tlsDirectory.isEmpty()) {
+    if (settings.get(TransportSettings.TLS_DIRECTORY).isEmpty()) {
       return PeerIdentity.createUnauthenticated(TransportSettings.getUserName(settings));
     }
     String delegatedSubject = settings.get(TransportSettings.DELEGATED_SUBJECT);
     return TlsContext.parseSubject(
-        delegatedSubject.isEmpty() ? readSubject(tlsDirectory) : delegatedSubject);
-  }
-
-  private static String readSubject(String tlsDirectory) throws IOException {
-    try (InputStream input =
-        Files.newInputStream(Path.of(tlsDirectory, TlsContext.CERTIFICATE_FILE))) {
-      var certificate =
-          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-      return certificate.getSubjectX500Principal().getName();
-    } catch (IOException | CertificateException e) {
-      throw new IOException(
-          "chainfs.tls.directory=%s has no readable and valid %s"
-              .formatted(tlsDirectory, TlsContext.CERTIFICATE_FILE),
-          e);
-    }
+        delegatedSubject.isEmpty()
+            ? ChainFsClient.findCertificateSubject(settings.asMap()).orElseThrow()
+            : delegatedSubject);
   }
 }

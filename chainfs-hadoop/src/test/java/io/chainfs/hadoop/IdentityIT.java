@@ -117,6 +117,17 @@ class IdentityIT {
   }
 
   @Test
+  void newInstanceIgnoresAnInvalidCertificateOfARunningProcess() throws IOException {
+    Configuration configuration = createConfiguration(Role.USER, "truncated");
+    FileSystem.newInstance(configuration).close();
+    Files.writeString(Paths.get(configuration.get("chainfs.tls.directory"), "certificate.pem"), "");
+
+    try (FileSystem fileSystem = FileSystem.newInstance(configuration)) {
+      assertThat(ContractTestUtils.readUTF8(fileSystem, GROUP_FILE, 1)).isEqualTo("x");
+    }
+  }
+
+  @Test
   void locatedListingOmitsOnlyTheHostsOfAnUnreadableFile() throws IOException {
     assertThat(ContractTestUtils.toList(alice.listLocatedStatus(new Path("/files"))))
         .extracting(
