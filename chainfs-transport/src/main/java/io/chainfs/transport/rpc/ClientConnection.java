@@ -39,6 +39,11 @@ final class ClientConnection implements ConnectionHandler {
   private long lastResponseNanos;
   private long lastReceiveNanos;
   private long maxAnsweredCallId;
+
+  /** The latest call whose attachment has arrived. The server starts such calls in order. */
+  private long maxAttachmentCallId;
+
+  private long maxAttachmentSendNanos;
   private long idleExtensionNanos;
   private boolean awaitingResponse;
   private long awaitingSinceNanos;
@@ -75,6 +80,7 @@ final class ClientConnection implements ConnectionHandler {
       awaitingSinceNanos = nowNanos;
     }
     long callId = nextCallId++;
+    call.sendNanos = nowNanos;
     call.deadlineNanos = nowNanos + call.timeout.toNanos();
     pendingCalls.put(callId, call);
     RpcFrame.encode(
@@ -105,6 +111,10 @@ final class ClientConnection implements ConnectionHandler {
     awaitingResponse = !pendingCalls.isEmpty();
     awaitingSinceNanos = lastActivityNanos;
     if (call != null) {
+      if (response.callId() > maxAttachmentCallId && response.attachment().isReadable()) {
+        maxAttachmentCallId = response.callId();
+        maxAttachmentSendNanos = call.sendNanos;
+      }
       call.complete(response, address);
     }
   }
@@ -126,6 +136,22 @@ final class ClientConnection implements ConnectionHandler {
     failedCalls.forEach(
         call ->
             call.fail(cause.getCode(), address, cause.toResponse().getMessage(), cause.getCause()));
+  }
+
+  /**
+   * Responses arrive in the order of completion. If the call is overtaken by one that was sent a
+   * whole timeout after it began to run, the server has exceeded the timeout, on any link.
+   */
+  private void checkProgress(long callId, PendingCall<?, ?> call, long nowNanos) {
+    if (!call.running && callId < maxAttachmentCallId) {
+      call.running = true;
+      call.runningSinceNanos = nowNanos;
+    }
+    if (!call.running || maxAttachmentSendNanos - call.runningSinceNanos < call.timeout.toNanos()) {
+      restartTimeout(callId, call, lastReceiveNanos);
+    } else if (!call.overdue) {
+      call.deadlineNanos = nowNanos;
+    }
   }
 
   /** The responses to the calls that a server runs concurrently are queued in any order. */
@@ -170,7 +196,7 @@ final class ClientConnection implements ConnectionHandler {
       if (call.restartsTimeout) {
         restartTimeout(entry.getKey(), call, lastResponseNanos);
       } else if (call.restartsOnProgress.getAsBoolean()) {
-        restartTimeout(entry.getKey(), call, lastReceiveNanos);
+        checkProgress(entry.getKey(), call, nowNanos);
       }
       if (call.deadlineNanos - nowNanos <= 0) {
         if (call.overdue) {

@@ -20,7 +20,13 @@ final class PendingCall<R extends MessageLite, T> {
 
   final CompletableFuture<T> future = new CompletableFuture<>();
   final Duration timeout;
+  long sendNanos;
   long deadlineNanos;
+
+  /** The server has started the call, at the latest at {@link #runningSinceNanos}. */
+  boolean running;
+
+  long runningSinceNanos;
 
   /** The timeout has passed, and {@link #deadlineNanos} is the end of the grace period. */
   boolean overdue;

@@ -74,7 +74,8 @@ public final class RpcClient {
 
   /**
    * Like {@link #callWithInactivityTimeout}, but a part of a response also restarts {@code
-   * timeout}, so no link is too slow. The restarts end once {@code responseNeeded} returns false.
+   * timeout}, so no link is too slow. The restarts end once {@code responseNeeded} returns false,
+   * or later responses show that the server has run the call for longer than {@code timeout}.
    */
   public <Q extends MessageLite, R extends MessageLite>
       CompletableFuture<RpcReply<R>> callWithProgressTimeout(

@@ -38,6 +38,9 @@ final class FakeNode {
   /** The offset of a flipped byte in every replica, or -1. */
   long corruptOffset = -1;
 
+  /** Reads at this offset never complete. -1 selects none. */
+  long hungOffset = -1;
+
   private final Simulation simulation;
   private final int storageId;
   private CompletableFuture<Void> nextChange = new CompletableFuture<>();
@@ -51,7 +54,10 @@ final class FakeNode {
     server.registerWithAttachment(
         StorageMethods.READ_REPLICA,
         ReadReplicaRequest::getLength,
-        (peer, request) -> completedFuture(readReplica(request)));
+        (peer, request) ->
+            request.getOffset() == hungOffset
+                ? new CompletableFuture<>()
+                : completedFuture(readReplica(request)));
     server.register(
         StorageMethods.CHECKSUM_REPLICA,
         (peer, request) -> completedFuture(computeChecksum(request)));

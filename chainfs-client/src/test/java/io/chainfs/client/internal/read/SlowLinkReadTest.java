@@ -117,6 +117,22 @@ class SlowLinkReadTest {
     assertThat(simulation.awaitFailure(read).getCode()).isEqualTo(ErrorCode.BLOCK_UNAVAILABLE);
   }
 
+  @Test
+  void hungReadFailsWhileItsNodeAnswersOtherReads() {
+    cluster.nodes.subList(1, 3).forEach(node -> node.replicasByBlockId.clear());
+    cluster.nodes.get(0).hungOffset = 0;
+    FileReader reader = cluster.openReader();
+    CompletableFuture<ByteBuf> read = reader.createCursor(1000).read(0, 1);
+
+    for (int second = 0; second < 120; second += 5) {
+      cluster.verifyNextRead(reader.createCursor(RANGE_BYTES + 1000), RANGE_BYTES);
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    assertThat(read).isDone();
+    assertThat(simulation.awaitFailure(read).getCode()).isEqualTo(ErrorCode.BLOCK_UNAVAILABLE);
+  }
+
   /** Allows the time that the link needs for the file's three replicas. */
   private void readToEnd(long startOffset) {
     long deadlineNanos =
