@@ -52,6 +52,23 @@ class AdminTest {
   }
 
   @Test
+  void nodeAtItsOpenReplicaLimitIsNotReportedAsWritable() {
+    cluster.nodes.get(0).openReplicaLimitReached = true;
+    cluster.runForSeconds(5);
+    assertThat(cluster.listNodes(NodeState.NODE_FULL)).containsExactly(cluster.nodes.get(0));
+    assertThat(cluster.getSummary().getWritableNodeCount()).isEqualTo(3);
+    assertThat(cluster.renderStatusPage("")).contains("Degraded", "storage.cache.size");
+
+    cluster.nodes.get(1).openReplicaLimitReached = true;
+    cluster.runForSeconds(5);
+    assertThat(cluster.renderStatusPage("")).contains("Critical", "writes are impossible");
+
+    cluster.nodes.forEach(node -> node.openReplicaLimitReached = false);
+    cluster.runForSeconds(5);
+    assertThat(cluster.renderStatusPage("")).contains("the cluster accepts writes");
+  }
+
+  @Test
   void checkFileCountsUnreachableAndCorruptReplicas() {
     Pipeline pipeline = cluster.writeClosedFile("/file");
     CheckFileRequest request = CheckFileRequest.newBuilder().setPath("/file").build();

@@ -54,6 +54,7 @@ final class FakeStorageNode {
   long durableSequence;
   long bootId;
   boolean draining;
+  boolean openReplicaLimitReached;
   boolean heartbeatsEnabled = true;
   boolean failCopies;
   Duration copyDuration = Duration.ZERO;
@@ -188,6 +189,7 @@ final class FakeStorageNode {
             .setUsedBytes(usedBytes)
             .setAvailableBytes(capacityBytes - usedBytes)
             .setReplicaCount(replicas.size())
+            .setOpenReplicaLimitReached(openReplicaLimitReached)
             .setStreamCount(downstreamPeers.size() + tailStreamCount)
             .setWrittenBytes(writtenBytesPerHeartbeat)
             .setIntervalMicros(instructions.getIntervalMillis() * 1000L);

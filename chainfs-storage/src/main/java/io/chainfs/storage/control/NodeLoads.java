@@ -28,6 +28,8 @@ final class NodeLoads {
           .setQueueMicros(Math.max(total.getQueueMicros(), load.getQueueMicros()))
           .setFlushP50Micros(Math.max(total.getFlushP50Micros(), load.getFlushP50Micros()))
           .setFlushP99Micros(Math.max(total.getFlushP99Micros(), load.getFlushP99Micros()))
+          .setOpenReplicaLimitReached(
+              total.getOpenReplicaLimitReached() || load.getOpenReplicaLimitReached())
           .addAllLinks(load.getLinksList());
     }
     Map<Long, LinkLatency> linksByPeer = new TreeMap<>();

@@ -61,7 +61,7 @@ public final class ReplicaLifecycle {
   }
 
   public Replica createReplica(long replicaId, long blockId, long stamp) throws ChainFsException {
-    if (unfinalized.countOpenReplicas() >= unfinalized.getOpenReplicaLimit()) {
+    if (unfinalized.isOpenReplicaLimitReached()) {
       throw new ChainFsException(
           ErrorCode.NO_SPACE,
           "a shard of storageId=%d has %d open replicas, the limit for its storage.cache.size"

@@ -481,6 +481,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   public void collectLoad(NodeLoad.Builder load) {
     log.collectLoad(load);
     partitions.collectLoad(load);
+    load.setOpenReplicaLimitReached(unfinalized.isOpenReplicaLimitReached());
     if (log.isOutOfSpace()) {
       load.setAvailableBytes(0);
     }

@@ -31,8 +31,10 @@ class CacheMemoryTest {
         .isInstanceOfSatisfying(
             ChainFsException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.NO_SPACE))
         .hasMessageContaining("storage.cache.size");
+    assertThat(fixture.collectLoad().getOpenReplicaLimitReached()).isTrue();
 
     fixture.simulation.await(fixture.store.deleteReplica(1));
+    assertThat(fixture.collectLoad().getOpenReplicaLimitReached()).isFalse();
     fixture.createReplica(pageCount + 1, 300, false);
     fixture.assertIntact(pageCount + 1, 300);
   }

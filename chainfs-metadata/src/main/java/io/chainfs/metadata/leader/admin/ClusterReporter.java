@@ -73,6 +73,7 @@ public final class ClusterReporter {
             (int)
                 nodes.stream()
                     .filter(node -> node.hasSentHeartbeat() && node.isWritable(defaultBlockSize))
+                    .filter(node -> !node.getLoad().getOpenReplicaLimitReached())
                     .count())
         .setFileCount(view.getSummary().getFileCount())
         .setBlockCount(view.getSummary().getBlockCount())

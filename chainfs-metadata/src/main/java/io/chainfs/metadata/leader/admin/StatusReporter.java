@@ -69,6 +69,7 @@ public final class StatusReporter {
                 node ->
                     node.isServing()
                         && !graph.isCutOff(node)
+                        && !node.getLoad().getOpenReplicaLimitReached()
                         && node.hasSpace(summary.getDefaultBlockSize())))
         .addAllNodes(
             registry.getNodes().stream()

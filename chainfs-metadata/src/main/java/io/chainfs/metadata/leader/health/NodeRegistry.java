@@ -203,6 +203,9 @@ public final class NodeRegistry {
       info.setState(NodeState.NODE_FULL).setStateReason("no space or no inodes for a block");
     } else if (node.hasHungDisk()) {
       info.setState(NodeState.NODE_SLOW).setStateReason("a disk completes no I/O");
+    } else if (node.load.getOpenReplicaLimitReached()) {
+      info.setState(NodeState.NODE_FULL)
+          .setStateReason("at the limit of open replicas for its storage.cache.size");
     }
     return info.build();
   }
