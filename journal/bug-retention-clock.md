@@ -34,11 +34,22 @@ The file's only stored time is the wrong one, so its inode equals that of an old
 | At level 4 | The summary records the monotonic clock at finalization, and such a file's age counts from then, also for the trash. A time that a client sets afterward counts as for any other file. |
 | Below level 4 | The command's effect cannot change, so the leader proposes fewer files. It must have led for the policy's age, which covers earlier leaders' clocks. For its own, `RetentionClock` uses the lowest offset between wall and monotonic time among its entries. |
 
-Stopping retention until finalization was rejected, because a cluster can stay unfinalized for weeks. Below level 4 the leader's scan is the only check of that age,
-so a file that changes or gets a longer policy between the scan and its command is checked as in 0.3.0.
+Stopping retention until finalization was rejected, because a cluster can stay unfinalized for weeks.
 
 **Tests.** `RetentionClockTest.fileClosedBeforeFinalizationWhileTheClockWasBehindKeepsItsFullAge`, `fileFromBeforeFinalizationAgesFromTheFinalization` and
 `RollingUpgradeTest.fileClosedWhileTheClockWasBehindKeepsItsFullAgeBeforeFinalization` failed before.
 
 **Cost.** Nothing expires for one period after finalization, nor after each election before it, so logs need twice their space or more and can reach their quotas.
 Below level 4, a clock that was behind delays expiry by that offset for the rest of the leadership.
+
+## A change between the scan and its command
+
+A review of the code found that below level 4 only the leader's scan checked that age. A file that changed or got a longer policy before the command
+was applied was checked as in 0.3.0, by its wrong time.
+
+**Fix.** `ProposalBatcher.proposeAfterDrain` holds back all commands until no entry is in flight. The leader then checks the files again under their
+current rules, and the command is applied to exactly that state. Its format and effect are unchanged.
+
+**Test.** Both cases of `RollingUpgradeTest.changeBetweenTheRetentionScanAndItsCommandKeepsTheFullAge` failed before.
+
+**Cost.** Below level 4, each scan page with expired files delays other commands until the entries in flight are applied; not measured.

@@ -10,8 +10,10 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.FeatureSet;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.service.runtime.ServiceMetrics;
+import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.NamespaceMethods;
@@ -180,26 +182,7 @@ class RollingUpgradeTest {
     restartMembers(ADDRESSES, FeatureSet.CURRENT);
     setRetention("/", maxAge);
     simulation.runFor(maxAge.multipliedBy(2));
-    processes.values().forEach(process -> process.jumpClock(maxAge.negated()));
-    WriterHandle handle =
-        simulation
-            .await(
-                channel.mutate(
-                    NamespaceMethods.CREATE,
-                    call -> CreateRequest.newBuilder().setCall(call).setPath("/log").build(),
-                    TIMEOUT))
-            .getHandle();
-    simulation.await(
-        channel.mutate(
-            NamespaceMethods.COMMIT,
-            call ->
-                CommitRequest.newBuilder()
-                    .setCall(call)
-                    .setHandle(handle)
-                    .setCloseFile(true)
-                    .build(),
-            TIMEOUT));
-    processes.values().forEach(process -> process.jumpClock(maxAge));
+    WriterHandle handle = closeFileWithClockLag("/log", maxAge);
     if (newLeader) {
       restartMembers(ADDRESSES, FeatureSet.CURRENT);
     }
@@ -208,6 +191,48 @@ class RollingUpgradeTest {
     assertThat(((MetadataState) leaderContext.getView()).isDeleted(handle.getFileId())).isFalse();
     simulation.runFor(Duration.ofMinutes(2));
     assertThat(((MetadataState) leaderContext.getView()).isDeleted(handle.getFileId())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeBetweenTheRetentionScanAndItsCommandKeepsTheFullAge(boolean changesPolicy)
+      throws IOException {
+    Duration maxAge = Duration.ofMinutes(5);
+    Duration clockOffset = Duration.ofHours(2);
+    Duration scanInterval = Settings.empty().get(ServiceSettings.EXPIRY_INTERVAL);
+    restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    setRetention("/", maxAge);
+    long fileId = closeFileWithClockLag("/log", clockOffset).getFileId();
+    MetadataState state = (MetadataState) leaderContext.getView();
+    simulation.runFor(maxAge.minus(scanInterval));
+    closeFileWithClockLag("/source", Duration.ZERO);
+    // The next entry ends the last scan that finds the file too young.
+    long previousIndex = state.getAppliedIndex();
+    simulation.runUntil(() -> state.getAppliedIndex() > previousIndex);
+    // A commit takes at least 400 microseconds, so the change is in flight during the next scan.
+    simulation.runFor(scanInterval.minusNanos(100_000));
+
+    Command.Builder change = Command.newBuilder();
+    Duration remainingAge = changesPolicy ? maxAge.multipliedBy(2) : maxAge;
+    if (changesPolicy) {
+      change
+          .getSetRetentionBuilder()
+          .setPath("/")
+          .getRetentionBuilder()
+          .setMaxAgeMillis(maxAge.plus(remainingAge).toMillis());
+    } else {
+      change.getConcatBuilder().setTarget("/log").addSources("/source");
+    }
+    jumpClocks(clockOffset.negated());
+    CompletableFuture<?> result = leaderContext.propose(change.build(), RequestClass.NAMESPACE);
+    simulation.runFor(Duration.ofNanos(50_000));
+    jumpClocks(clockOffset);
+    simulation.await(result);
+
+    simulation.runFor(remainingAge.minusMinutes(1));
+    assertThat(state.isDeleted(fileId)).as("early expiry").isFalse();
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(state.isDeleted(fileId)).isTrue();
   }
 
   @Test
@@ -253,6 +278,34 @@ class RollingUpgradeTest {
     // Finds the leader, so that later calls arrive together.
     simulation.await(renamePath(userChannel, "/shared/own", "/shared/own"));
     return userChannel;
+  }
+
+  private WriterHandle closeFileWithClockLag(String path, Duration offset) {
+    jumpClocks(offset.negated());
+    WriterHandle handle =
+        simulation
+            .await(
+                channel.mutate(
+                    NamespaceMethods.CREATE,
+                    call -> CreateRequest.newBuilder().setCall(call).setPath(path).build(),
+                    TIMEOUT))
+            .getHandle();
+    simulation.await(
+        channel.mutate(
+            NamespaceMethods.COMMIT,
+            call ->
+                CommitRequest.newBuilder()
+                    .setCall(call)
+                    .setHandle(handle)
+                    .setCloseFile(true)
+                    .build(),
+            TIMEOUT));
+    jumpClocks(offset);
+    return handle;
+  }
+
+  private void jumpClocks(Duration offset) {
+    processes.values().forEach(process -> process.jumpClock(offset));
   }
 
   private void setRetention(String path, Duration maxAge) {

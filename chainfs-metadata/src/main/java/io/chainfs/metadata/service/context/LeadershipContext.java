@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The handlers, queues and connections of one leadership. */
 public final class LeadershipContext implements LeaderContext {
@@ -59,6 +60,13 @@ public final class LeadershipContext implements LeaderContext {
 
   public CompletableFuture<Void> commitFeatureLevel(int level) {
     return closed ? dependencies.createNotLeaderFuture() : batcher.commitFeatureLevel(level);
+  }
+
+  /** See {@link ProposalBatcher#proposeAfterDrain}. */
+  public CompletableFuture<CommandResult> proposeAfterDrain(Supplier<Command> commandFactory) {
+    return closed
+        ? dependencies.createNotLeaderFuture()
+        : batcher.proposeAfterDrain(commandFactory);
   }
 
   public int getProposedFeatureLevel() {

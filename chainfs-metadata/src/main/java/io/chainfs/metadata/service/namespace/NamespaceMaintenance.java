@@ -7,7 +7,7 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.ExpireFilesCommand;
 import io.chainfs.metadata.message.ExpireTrashCommand;
 import io.chainfs.metadata.message.StateSummary;
-import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.context.LeadershipContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.StateView;
@@ -34,7 +34,7 @@ public final class NamespaceMaintenance {
   /** Two intervals stay below the most that one log entry adds to the state's clock. */
   private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofSeconds(25);
 
-  private final LeaderContext context;
+  private final LeadershipContext context;
   private final NamespaceReader reader;
   private final Duration interval;
   private final Duration trashRetention;
@@ -44,7 +44,7 @@ public final class NamespaceMaintenance {
   private long clockCheckIndex = -1;
   private boolean closed;
 
-  public NamespaceMaintenance(LeaderContext context, NamespaceReader reader) {
+  public NamespaceMaintenance(LeadershipContext context, NamespaceReader reader) {
     this.context = context;
     this.reader = reader;
     interval = context.getSettings().get(ServiceSettings.EXPIRY_INTERVAL);
@@ -92,8 +92,9 @@ public final class NamespaceMaintenance {
     }
     boolean hasRules = !retentionScan.isFinished();
     StateSummary summary = context.getView().getSummary();
+    boolean onlyLeaderChecksAge = summary.getFormatVersion() < Counters.FILE_AGE_LEVEL;
     List<Long> fileIds =
-        summary.getFormatVersion() < Counters.FILE_AGE_LEVEL
+        onlyLeaderChecksAge
             ? retentionScan.findExpiredFileIds(clock.getTimeMillis(), clock.getLeadershipMillis())
             : retentionScan.findExpiredFileIds(
                 context.getEventLoop().currentTimeMillis(),
@@ -103,13 +104,30 @@ public final class NamespaceMaintenance {
     if (fileIds.isEmpty() && !(hasRules && retentionScan.isFinished())) {
       return completedFuture(delay);
     }
-    return proposeCommand(
-            Command.newBuilder()
-                .setExpireFiles(
-                    ExpireFilesCommand.newBuilder()
-                        .addAllFileIds(fileIds)
-                        .setUseTrash(!trashRetention.isZero())))
-        .thenApply(result -> delay);
+    CompletableFuture<CommandResult> proposal =
+        onlyLeaderChecksAge && !fileIds.isEmpty()
+            ? proposeRecheckedExpiry(retentionScan, fileIds)
+            : proposeCommand(createExpiryCommand(fileIds));
+    return proposal.thenApply(result -> delay);
+  }
+
+  /** The entries in flight may change a file or its rule after the scan. */
+  private CompletableFuture<CommandResult> proposeRecheckedExpiry(
+      RetentionScan scan, List<Long> fileIds) {
+    return context.proposeAfterDrain(
+        () ->
+            createExpiryCommand(
+                    scan.filterExpiredFileIds(
+                        fileIds, clock.getTimeMillis(), clock.getLeadershipMillis()))
+                .build());
+  }
+
+  private Command.Builder createExpiryCommand(List<Long> fileIds) {
+    return Command.newBuilder()
+        .setExpireFiles(
+            ExpireFilesCommand.newBuilder()
+                .addAllFileIds(fileIds)
+                .setUseTrash(!trashRetention.isZero()));
   }
 
   /** Files must also age in an idle cluster that has no retention rule yet. */

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Groups the commands of one leadership into log entries. Few entries are in flight, so batches
@@ -41,6 +42,9 @@ public final class ProposalBatcher {
   private record Proposal(
       Command command, ClassQueue queue, CompletableFuture<CommandResult> future) {}
 
+  private record DeferredProposal(
+      Supplier<Command> commandFactory, CompletableFuture<CommandResult> future) {}
+
   private record Batch(
       long proposalId,
       long startNanos,
@@ -57,6 +61,7 @@ public final class ProposalBatcher {
   private final EventLoop eventLoop;
   private final Map<RequestClass, ClassQueue> queues = new EnumMap<>(RequestClass.class);
   private final Queue<Batch> batchesInFlight = new ArrayDeque<>();
+  private final Queue<DeferredProposal> deferredProposals = new ArrayDeque<>();
   private boolean tokenKeyRequired;
   private int featureLevel;
   private int historyId;
@@ -103,6 +108,17 @@ public final class ProposalBatcher {
     return proposal.future();
   }
 
+  /**
+   * Calls {@code commandFactory} once no entry is in flight, so its command is applied to the state
+   * that it has read. All queued commands wait until then.
+   */
+  public CompletableFuture<CommandResult> proposeAfterDrain(Supplier<Command> commandFactory) {
+    DeferredProposal proposal = new DeferredProposal(commandFactory, new CompletableFuture<>());
+    deferredProposals.add(proposal);
+    scheduleFlush();
+    return proposal.future();
+  }
+
   /** Appends an empty entry with the new level, which all later entries have too. */
   public CompletableFuture<Void> commitFeatureLevel(int level) {
     featureLevel = Math.max(featureLevel, level);
@@ -139,9 +155,12 @@ public final class ProposalBatcher {
     List<Proposal> proposals = new ArrayList<>();
     batchesInFlight.forEach(batch -> proposals.addAll(batch.proposals()));
     queues.values().forEach(queue -> proposals.addAll(queue.proposals));
+    List<DeferredProposal> deferred = List.copyOf(deferredProposals);
     batchesInFlight.clear();
     queues.clear();
+    deferredProposals.clear();
     proposals.forEach(proposal -> proposal.future().completeExceptionally(error));
+    deferred.forEach(proposal -> proposal.future().completeExceptionally(error));
   }
 
   private void scheduleFlush() {
@@ -153,13 +172,27 @@ public final class ProposalBatcher {
 
   private void flushQueues() {
     flushScheduled = false;
-    while (canAppendEntry()) {
+    while (batchesInFlight.isEmpty() && !deferredProposals.isEmpty()) {
+      appendDeferredProposal(deferredProposals.remove());
+    }
+    while (deferredProposals.isEmpty() && canAppendEntry()) {
       List<Proposal> proposals = dequeueProposals();
       if (proposals.isEmpty()) {
         return;
       }
       appendEntry(proposals);
     }
+  }
+
+  private void appendDeferredProposal(DeferredProposal proposal) {
+    Command command;
+    try {
+      command = proposal.commandFactory().get();
+    } catch (RuntimeException e) {
+      proposal.future().completeExceptionally(e);
+      return;
+    }
+    appendEntry(List.of(new Proposal(command, new ClassQueue(), proposal.future())));
   }
 
   private boolean canAppendEntry() {

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state.deletion;
 
+import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.state.Tables;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.namespace.SubtreeWalk;
@@ -38,8 +39,7 @@ public final class RetentionScan {
           if (rule == null) {
             return false;
           }
-          if (RetentionTable.isExpired(child.inode(), rule, timeMillis)
-              && !RetentionTable.mayBeTooYoung(child.inode(), rule, minUnrecordedAgeMillis)
+          if (isOldEnough(child.inode(), rule, timeMillis, minUnrecordedAgeMillis)
               && !tables.leases.isOpen(child.getFileId())) {
             fileIds.add(child.getFileId());
           }
@@ -49,6 +49,31 @@ public final class RetentionScan {
       startNextDirectory();
     }
     return fileIds;
+  }
+
+  /** Returns those of {@code fileIds} that are still old enough under their current rule. */
+  public List<Long> filterExpiredFileIds(
+      List<Long> fileIds, long timeMillis, long minUnrecordedAgeMillis) {
+    List<Long> expiredFileIds = new ArrayList<>();
+    for (long fileId : fileIds) {
+      ResolvedPath resolved = tables.namespace.findPath(fileId);
+      if (resolved == null || resolved.isInTrash()) {
+        continue;
+      }
+      RetentionRule rule = tables.retention.findEffectiveRule(resolved);
+      if (rule != null
+          && isOldEnough(
+              resolved.getLastEntry().inode(), rule, timeMillis, minUnrecordedAgeMillis)) {
+        expiredFileIds.add(fileId);
+      }
+    }
+    return expiredFileIds;
+  }
+
+  private static boolean isOldEnough(
+      Inode inode, RetentionRule rule, long timeMillis, long minUnrecordedAgeMillis) {
+    return RetentionTable.isExpired(inode, rule, timeMillis)
+        && !RetentionTable.mayBeTooYoung(inode, rule, minUnrecordedAgeMillis);
   }
 
   private void startNextDirectory() {
