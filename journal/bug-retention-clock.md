@@ -40,7 +40,10 @@ Stopping retention until finalization was rejected, because a cluster can stay u
 `RollingUpgradeTest.fileClosedWhileTheClockWasBehindKeepsItsFullAgeBeforeFinalization` failed before.
 
 **Cost.** Nothing expires for one period after finalization, nor after each election before it, so logs need twice their space or more and can reach their quotas.
-Below level 4, a clock that was behind delays expiry by that offset for the rest of the leadership.
+Below level 4, a clock that was behind delays expiry for up to one more period.
+
+**Regression.** An independent model tester showed that the lowest offset held for the whole leadership, so one corrected clock error delayed every later expiry by that offset.
+An entry's offset now counts only for the policy's age. `RollingUpgradeTest.correctedClockDelaysNoLaterExpiryBeforeFinalization` failed before.
 
 ## A change between the scan and its command
 

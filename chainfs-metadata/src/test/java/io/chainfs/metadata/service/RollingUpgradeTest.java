@@ -236,6 +236,21 @@ class RollingUpgradeTest {
   }
 
   @Test
+  void correctedClockDelaysNoLaterExpiryBeforeFinalization() throws IOException {
+    Duration maxAge = Duration.ofMinutes(5);
+    restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    setRetention("/", maxAge);
+    closeFileWithClockLag("/early", Duration.ofDays(1));
+    long fileId = closeFileWithClockLag("/log", Duration.ZERO).getFileId();
+    MetadataState state = (MetadataState) leaderContext.getView();
+
+    simulation.runFor(maxAge.minusMinutes(1));
+    assertThat(state.isDeleted(fileId)).as("early expiry").isFalse();
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(state.isDeleted(fileId)).isTrue();
+  }
+
+  @Test
   void oldOrSilentStorageNodePreventsFinalization() throws IOException {
     SimulatedProcess node = simulation.startProcess("storage-1");
     RpcServer server = new RpcServer(node.getEventLoop());

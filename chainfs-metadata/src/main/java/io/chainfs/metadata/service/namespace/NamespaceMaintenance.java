@@ -95,9 +95,9 @@ public final class NamespaceMaintenance {
     boolean onlyLeaderChecksAge = summary.getFormatVersion() < Counters.FILE_AGE_LEVEL;
     List<Long> fileIds =
         onlyLeaderChecksAge
-            ? retentionScan.findExpiredFileIds(clock.getTimeMillis(), clock.getLeadershipMillis())
+            ? retentionScan.findExpiredFileIds(clock::getTimeMillis, clock.getLeadershipMillis())
             : retentionScan.findExpiredFileIds(
-                context.getEventLoop().currentTimeMillis(),
+                maxAgeMillis -> context.getEventLoop().currentTimeMillis(),
                 Counters.getMinUnrecordedAgeMillis(summary));
     Duration delay = retentionScan.isFinished() ? interval : SCAN_PAGE_DELAY;
     // Each pass ends with a command, because only log entries advance the state's clock.
@@ -118,7 +118,7 @@ public final class NamespaceMaintenance {
         () ->
             createExpiryCommand(
                     scan.filterExpiredFileIds(
-                        fileIds, clock.getTimeMillis(), clock.getLeadershipMillis()))
+                        fileIds, clock::getTimeMillis, clock.getLeadershipMillis()))
                 .build());
   }
 
