@@ -4,9 +4,12 @@ import io.chainfs.cli.admin.QuarantineExport.ExportedBlock;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.OutputOptions;
+import io.chainfs.config.TerminalText;
 import io.chainfs.config.Units;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.message.ListQuarantineRequest;
+import io.chainfs.protocol.message.NodeInfo;
+import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.PurgeQuarantineRequest;
 import io.chainfs.protocol.message.PurgeQuarantineResponse;
 import io.chainfs.protocol.message.QuarantinedReplica;
@@ -16,7 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -102,9 +107,18 @@ final class QuarantineCommand extends ClientCommand {
                 replicasByBlockId
                     .computeIfAbsent(replica.getBlockId(), unused -> new ArrayList<>())
                     .add(replica));
+    Set<Long> retiredStorageIds =
+        getClient().getAdmin().listNodes().stream()
+            .filter(node -> node.getState() == NodeState.NODE_DECOMMISSIONING)
+            .map(NodeInfo::getStorageId)
+            .collect(Collectors.toSet());
     QuarantineExport export =
         new QuarantineExport(
-            getClient().getAdmin()::readQuarantinedReplica, directory, this::reportError);
+            getClient().getAdmin()::readQuarantinedReplica,
+            directory,
+            retiredStorageIds,
+            this::reportError,
+            warning -> getErrorWriter().println("chainfs: " + TerminalText.escape(warning)));
     for (List<QuarantinedReplica> replicas : replicasByBlockId.values()) {
       ExportedBlock block = export.exportBlock(replicas);
       if (block != null) {

@@ -1,5 +1,6 @@
 package io.chainfs.cli.admin;
 
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.QuarantinedReplica;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,6 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +33,23 @@ final class QuarantineExport {
 
   private final ReplicaReader reader;
   private final Path directory;
+  private final Set<Long> retiredStorageIds;
   private final Consumer<IOException> errorReporter;
+  private final Consumer<String> warningReporter;
 
-  QuarantineExport(ReplicaReader reader, Path directory, Consumer<IOException> errorReporter)
+  /** {@code retiredStorageIds} are the nodes that the operator has decommissioned. */
+  QuarantineExport(
+      ReplicaReader reader,
+      Path directory,
+      Set<Long> retiredStorageIds,
+      Consumer<IOException> errorReporter,
+      Consumer<String> warningReporter)
       throws IOException {
     this.reader = reader;
     this.directory = Files.createDirectories(directory);
+    this.retiredStorageIds = retiredStorageIds;
     this.errorReporter = errorReporter;
+    this.warningReporter = warningReporter;
   }
 
   /**
@@ -89,7 +101,11 @@ final class QuarantineExport {
         firstError = firstError == null ? e : firstError;
       }
     }
-    if (firstError != null && length < longest.getLength()) {
+    if (firstError != null && length < 0 && isPresumedUnwritten(candidates)) {
+      warningReporter.accept(
+          "skipped blockId=%d, which has no known bytes and only decommissioned holders: %s"
+              .formatted(longest.getBlockId(), firstError.getMessage()));
+    } else if (firstError != null && length < longest.getLength()) {
       errorReporter.accept(
           new IOException(
               "cannot export all of blockId=%d: %s"
@@ -97,6 +113,18 @@ final class QuarantineExport {
               firstError));
     }
     return length;
+  }
+
+  /**
+   * A restore quarantines the members of a pending pipeline unseen, and only a node's inventory
+   * removes such a record. Flushed bytes would also be on the members that have no record left.
+   */
+  private boolean isPresumedUnwritten(List<QuarantinedReplica> replicas) {
+    return replicas.size() < Limits.REPLICA_COUNT
+        && replicas.stream()
+            .allMatch(
+                replica ->
+                    replica.getLength() == 0 && retiredStorageIds.contains(replica.getStorageId()));
   }
 
   /** The file is private and durable, because the operator may purge the quarantine next. */

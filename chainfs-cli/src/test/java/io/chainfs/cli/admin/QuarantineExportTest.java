@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QuarantineExportTest {
@@ -29,7 +32,9 @@ class QuarantineExportTest {
               output.write(new byte[(int) replica.getLength()]);
             },
             directory,
-            errors::add);
+            Set.of(),
+            errors::add,
+            warning -> {});
 
     assertThat(Path.of(export.exportBlock(List.of(stale, sealed)).file())).hasSize(1000);
     assertThat(errors).isEmpty();
@@ -47,7 +52,9 @@ class QuarantineExportTest {
         new QuarantineExport(
             (replica, output) -> output.write(new byte[(int) replica.getLength()]),
             directory,
-            errors::add);
+            Set.of(),
+            errors::add,
+            warning -> {});
     if (exportedEarlier) {
       assertThat(Path.of(export.exportBlock(List.of(open)).file())).hasSize(2000);
     }
@@ -60,5 +67,40 @@ class QuarantineExportTest {
         .hasFileName("unsealed-0000000000000000000")
         .hasSize(2000);
     assertThat(errors).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0,2,0", "2,0,2,0", "3,0,3,1", "1,1000,2,1", "2,0,1,1"})
+  void unreadableBlockIsAnErrorUnlessItIsPresumedUnwritten(
+      int holderCount,
+      long length,
+      int retiredCount,
+      int expectedErrorCount,
+      @TempDir Path directory)
+      throws IOException {
+    List<QuarantinedReplica> replicas =
+        LongStream.range(0, holderCount)
+            .mapToObj(
+                storageId ->
+                    QuarantinedReplica.newBuilder()
+                        .setStorageId(storageId)
+                        .setLength(length)
+                        .build())
+            .toList();
+    List<IOException> errors = new ArrayList<>();
+    List<String> warnings = new ArrayList<>();
+    QuarantineExport export =
+        new QuarantineExport(
+            (replica, output) -> {
+              throw new IOException("the node is down");
+            },
+            directory,
+            Set.copyOf(LongStream.range(0, retiredCount).boxed().toList()),
+            errors::add,
+            warnings::add);
+
+    assertThat(export.exportBlock(replicas)).isNull();
+    assertThat(errors).hasSize(expectedErrorCount);
+    assertThat(warnings).hasSize(1 - expectedErrorCount);
   }
 }
