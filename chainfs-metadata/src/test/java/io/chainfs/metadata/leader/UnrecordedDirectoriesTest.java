@@ -173,6 +173,42 @@ class UnrecordedDirectoriesTest {
     assertRefused(cluster, createMountPointRequest(true));
   }
 
+  @Test
+  void nodeThatWasFormattedBeforeTheMountIsRefused() {
+    assertNodeFormattedBeforeTheMountIsRefused(fixture);
+  }
+
+  @Test
+  @ExpectedFailure("refusal of the bare mount point")
+  void nodeThatWasFormattedBeforeTheMountIsRefusedBeforeFinalization() {
+    assertNodeFormattedBeforeTheMountIsRefused(createUnfinalizedCluster());
+  }
+
+  /** Storage ID 21 is in the mount point, and its declared successor 22 is on the disk. */
+  private static void assertNodeFormattedBeforeTheMountIsRefused(LeaderFixture cluster) {
+    RegisterNodeRequest.Builder request =
+        createRequest(21, "mounted:1", "second").addDirectories("/data");
+    var authority = cluster.call(MembershipMethods.REGISTER_NODE, request.build()).getAuthority();
+    cluster.runForSeconds(60);
+    cluster.call(
+        MembershipMethods.REGISTER_NODE,
+        request
+            .clone()
+            .setStorageId(22)
+            .addMountedDirectories("/data")
+            .setUsesSeparateMount(true)
+            .setDeclaredReplacement(true)
+            .build());
+    cluster.runForSeconds(60);
+
+    assertRefused(
+        cluster,
+        request
+            .setBootId(2)
+            .setClusterId(authority.getClusterId())
+            .setClusterUuid(authority.getClusterUuid()));
+  }
+
   private static LeaderFixture createUnfinalizedCluster() {
     LeaderFixture cluster =
         new LeaderFixture(

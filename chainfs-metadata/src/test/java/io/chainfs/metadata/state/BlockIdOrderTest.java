@@ -7,14 +7,15 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.WriterHandle;
+import io.chainfs.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** An export of the quarantine has only the block IDs to order a file's blocks. */
 class BlockIdOrderTest {
-  private final StateFixture fixture = new StateFixture();
-  private final WriterHandle handle = fixture.createCommittedFile("/log", 0).getHandle();
+  private StateFixture fixture = new StateFixture();
+  private WriterHandle handle = fixture.createCommittedFile("/log", 0).getHandle();
 
   @Test
   void continuationsPrecedeTheBlocksThatWerePreparedBeforeThem() throws ChainFsException {
@@ -30,6 +31,14 @@ class BlockIdOrderTest {
         .map(LocatedBlock::getBlockId)
         .hasSize(6)
         .isSorted();
+  }
+
+  @Test
+  @ExpectedFailure("not sorted")
+  void continuationsPrecedeThePreparedBlocksBeforeFinalization() throws ChainFsException {
+    fixture = new StateFixture(3);
+    handle = fixture.createCommittedFile("/log", 0).getHandle();
+    continuationsPrecedeTheBlocksThatWerePreparedBeforeThem();
   }
 
   @Test

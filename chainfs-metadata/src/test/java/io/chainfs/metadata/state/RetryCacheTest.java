@@ -8,12 +8,13 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RetryCacheTest {
-  private final StateFixture fixture = new StateFixture();
+  private StateFixture fixture = new StateFixture();
 
   @Test
   void retryReturnsTheOriginalErrorAfterItsCauseIsGone() {
@@ -61,6 +62,20 @@ class RetryCacheTest {
     fixture.createFile("/file");
 
     fixture.assertRefused(delete, INVALID_ARGUMENT);
+  }
+
+  @Test
+  @ExpectedFailure("expected: INVALID_ARGUMENT")
+  void abandonedCallIsRefusedBeforeFinalization() {
+    fixture = new StateFixture(3);
+    abandonedCallIsRefusedWhileAnOlderOneIsPending();
+  }
+
+  @Test
+  @ExpectedFailure("expected: INVALID_ARGUMENT")
+  void expiredDuplicateWithoutAStartTimeIsRefusedBeforeFinalization() {
+    fixture = new StateFixture(3);
+    duplicateWithoutAStartTimeIsRefusedAfterItsResultHasExpired();
   }
 
   @Test
