@@ -1,0 +1,18 @@
+# Defects that remain until an upgrade is finalized
+
+**Found by** a review of the code: several rows of [Before finalization](../docs/upgrade.md#before-finalization) had no test. Their fixes change how a command is applied.
+Members of 0.3.0 must apply level 3 identically, so those fixes start at level 4.
+
+| Row | Expected failure |
+|---|---|
+| An interrupted mutation | `RetryCacheTest.abandonedCallIsRefusedBeforeFinalization` |
+| A duplicate that is over an hour late | `RetryCacheTest.expiredDuplicateWithoutAStartTimeIsRefusedBeforeFinalization` |
+| `mkdir` without `-p`, and a refused resume | `UnfinalizedCommandsTest` |
+| `quarantine --export` | `BlockIdOrderTest.continuationsPrecedeThePreparedBlocksBeforeFinalization` |
+
+**Not reproduced.** Two scenarios were run on a backup that was set to level 3, and were not kept:
+
+- `UndoneRestoreScenarioTest` passed in all four cases, so repair deleted no replica that was sealed at another length. `ReplicaUpdateSender.omitRestoredReplicas` probably prevents that.
+- `DeletionScenarioTest.newLeaderFencesAWriterThatWasRenamedOutOfTheRestoredDirectory` failed before its assertion, because its restore did not find the directory in the trash. The cause was not investigated.
+
+"Metadata on old disks" and the other rows were not tried.
