@@ -38,6 +38,7 @@ public final class PeerRequestHandler {
 
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     node.getGate().checkCandidate(request);
+    node.getElectionExtender().checkPreVote(request);
     RequestVoteReplyProto reply =
         node.getElectionControl()
             .requestVote(request, getSilenceNanos() < node.getElectionTimeoutNanos());

@@ -78,6 +78,7 @@ public final class RaftNode implements AutoCloseable {
   private final LogDirectorySyncer directorySyncer;
   private final VoteGate gate = new VoteGate();
   private final RaftTransport transport;
+  private final ElectionExtender electionExtender;
 
   private final ClientId clientId = ClientId.randomId();
   private volatile Instance instance;
@@ -99,6 +100,7 @@ public final class RaftNode implements AutoCloseable {
             gate,
             term -> recordAcknowledgment(term, 0),
             context.directory().getStore()::reportFailure);
+    electionExtender = new ElectionExtender(transport, getElectionTimeoutNanos());
     instance = startInstance();
     requestHandler = new PeerRequestHandler(this, directorySyncer, context.fatalErrorHandler());
   }
@@ -196,6 +198,10 @@ public final class RaftNode implements AutoCloseable {
 
   ElectionControl getElectionControl() {
     return new ElectionControl(instance.division());
+  }
+
+  ElectionExtender getElectionExtender() {
+    return electionExtender;
   }
 
   RaftServer getServer() {
@@ -321,12 +327,17 @@ public final class RaftNode implements AutoCloseable {
     // Ratis would stop instead of running the election of an outsider.
     control.setPaused(!isInNewestConfiguration());
     control.startElectionTimer();
+    if (electionExtender.advanceElection(instance.division())) {
+      return;
+    }
     control.recoverElection();
     if (getInfo().isCandidate()
         && requestHandler.getSilenceNanos()
             >= OUTSIDER_DELAY_ELECTION_TIMEOUTS * getElectionTimeoutNanos()) {
       try {
-        new OutsiderElection(instance.division(), transport::sendVoteRequest).run();
+        new OutsiderElection(instance.division(), transport::sendVoteRequest)
+            .run()
+            .ifPresent(term -> electionExtender.extendElection(instance.division(), term));
       } catch (ChainFsException e) {
         LOG.debug("The gate refused the candidacy: {}", e.getMessage());
       }

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -52,6 +53,12 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A vote takes several syncs. */
+  private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A request, other than a pre-vote, for which the current round of Ratis waits. */
+  record PendingVote(RaftPeerId voterId, long term, long startNanos) {}
+
   /** Makes the member's vote for itself durable. */
   interface TermRecorder {
     void recordTerm(long term) throws IOException;
@@ -63,6 +70,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private final Consumer<IOException> corruptionHandler;
   private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
+  private final Set<PendingVote> pendingVotes = ConcurrentHashMap.newKeySet();
   private @Nullable OldMajorityBarrier barrier;
 
   RaftTransport(
@@ -104,7 +112,23 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    return Tasks.await(sendVoteRequest(request));
+    PendingVote vote =
+        new PendingVote(
+            RaftPeerId.valueOf(request.getServerRequest().getReplyId()),
+            request.getCandidateTerm(),
+            System.nanoTime());
+    if (!request.getPreVote()) {
+      pendingVotes.add(vote);
+    }
+    try {
+      return Tasks.await(sendVoteRequest(request));
+    } finally {
+      pendingVotes.remove(vote);
+    }
+  }
+
+  List<PendingVote> getPendingVotes(long term) {
+    return pendingVotes.stream().filter(vote -> vote.term() == term).toList();
   }
 
   CompletableFuture<RequestVoteReplyProto> sendVoteRequest(RequestVoteRequestProto request)
@@ -114,7 +138,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       termRecorder.recordTerm(request.getCandidateTerm());
     }
     // Ratis would close a removed member, which is indistinguishable from an internal failure.
-    return send(RaftMethods.REQUEST_VOTE, request.getServerRequest(), request.toByteArray())
+    return send(
+            RaftMethods.REQUEST_VOTE,
+            request.getServerRequest(),
+            request.toByteArray(),
+            request.getPreVote() ? REQUEST_TIMEOUT : VOTE_TIMEOUT)
         .thenCompose(
             reply ->
                 Tasks.submit(
@@ -134,7 +162,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   /** Returns the serialized reply. */
   CompletableFuture<byte[]> sendEntries(AppendEntriesRequestProto request) {
-    return send(RaftMethods.APPEND_ENTRIES, request.getServerRequest(), request.toByteArray());
+    return send(
+        RaftMethods.APPEND_ENTRIES,
+        request.getServerRequest(),
+        request.toByteArray(),
+        REQUEST_TIMEOUT);
   }
 
   @Override
@@ -156,7 +188,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       throws IOException {
     return StartLeaderElectionReplyProto.parseFrom(
         Tasks.await(
-            send(RaftMethods.START_ELECTION, request.getServerRequest(), request.toByteArray())));
+            send(
+                RaftMethods.START_ELECTION,
+                request.getServerRequest(),
+                request.toByteArray(),
+                REQUEST_TIMEOUT)));
   }
 
   CompletableFuture<RaftTerm> queryTerm(RaftPeerId peerId) {
@@ -165,7 +201,10 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   private CompletableFuture<byte[]> send(
-      RpcMethod<RaftMessage, RaftMessage> method, RaftRpcRequestProto header, byte[] payload) {
+      RpcMethod<RaftMessage, RaftMessage> method,
+      RaftRpcRequestProto header,
+      byte[] payload,
+      Duration timeout) {
     RaftPeerId recipientId = RaftPeerId.valueOf(header.getReplyId());
     RaftMessage message =
         RaftMessage.newBuilder()
@@ -173,7 +212,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
             .setPayload(UnsafeByteOperations.unsafeWrap(payload))
             .build();
 
-    return callUnlessStalled(recipientId, method, message, REQUEST_TIMEOUT)
+    return callUnlessStalled(recipientId, method, message, timeout)
         .thenApply(reply -> reply.getPayload().toByteArray());
   }
 

@@ -224,7 +224,7 @@ public final class ElectionControl {
     return true;
   }
 
-  private boolean hasElectionThread() {
+  boolean hasElectionThread() {
     Thread[] threads = new Thread[2 * server.getThreadGroup().activeCount()];
     return Arrays.stream(threads, 0, server.getThreadGroup().enumerate(threads))
         .anyMatch(thread -> thread.getName().matches(ELECTION_THREAD_PATTERN));

@@ -3,6 +3,7 @@ package org.apache.ratis.server.impl;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ public final class OutsiderElection {
   private final ServerState state;
   private final Sender sender;
   private long term;
+  private boolean votesPending;
 
   public OutsiderElection(RaftServer.Division division, Sender sender) {
     server = (RaftServerImpl) division;
@@ -39,18 +41,26 @@ public final class OutsiderElection {
     term = state.getCurrentTerm();
   }
 
-  /** Blocks for up to two election timeouts. Does nothing unless the server is such a candidate. */
-  public void run() throws IOException, InterruptedException {
+  /**
+   * Blocks for up to two election timeouts. Does nothing unless the server is such a candidate.
+   *
+   * @return the term, if its votes are still pending; the server then remains a candidate
+   */
+  public OptionalLong run() throws IOException, InterruptedException {
     boolean elected = collectVotes(Phase.PRE_VOTE) && collectVotes(Phase.ELECTION);
     synchronized (server) {
       if (!isCandidate()) {
-        return;
+        return OptionalLong.empty();
+      }
+      if (votesPending) {
+        return OptionalLong.of(term);
       }
       if (elected) {
         server.changeToLeader();
       } else {
         server.changeToFollowerAndPersistMetadata(term, false, "lost election");
       }
+      return OptionalLong.empty();
     }
   }
 
@@ -93,6 +103,7 @@ public final class OutsiderElection {
       RequestVoteReplyProto reply =
           replies.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
       if (reply == null) {
+        votesPending = phase == Phase.ELECTION;
         return false;
       }
       if (reply.getTerm() > term) {

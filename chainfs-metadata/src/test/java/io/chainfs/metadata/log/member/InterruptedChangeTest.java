@@ -59,6 +59,20 @@ class InterruptedChangeTest extends GroupTestBase {
     group.assertLeaderHasAcknowledgedValues();
   }
 
+  /** Only C has the joint configuration, so it must win, with the vote of B. */
+  @Test
+  void leavingMemberIsElectedByASlowVoter() throws IOException {
+    List<TestMember> members = crashDuringChange("ABC", "ABD", "1010");
+
+    members.get(1).start();
+    members.get(1).setSyncDelay(Duration.ofMillis(1500));
+    members.get(2).start();
+    members.get(3).start();
+
+    group.commitValues(1);
+    group.assertLeaderHasAcknowledgedValues();
+  }
+
   @Test
   void memberThatMissedAMoveVotesForTheNewMember() throws IOException {
     List<TestMember> members = group.start(3);

@@ -1,0 +1,86 @@
+package io.chainfs.metadata.log.member;
+
+import static io.chainfs.metadata.log.member.TestGroup.awaitCondition;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A majority elects a leader although each sync of a member exceeds the election timeout. */
+class SlowVoterTest extends GroupTestBase {
+  private static final Duration SYNC_DELAY = Duration.ofMillis(1500);
+
+  @BeforeEach
+  void setElectionTimeout() {
+    group.setSetting("metadata.election.timeout", "500ms");
+  }
+
+  @ParameterizedTest(name = "memberCount={0}, slowCount={1}")
+  @CsvSource({"3, 1", "3, 2", "5, 1"})
+  void smallestMajorityElectsALeader(int memberCount, int slowCount) throws IOException {
+    group.start(memberCount);
+    TestMember leader = group.awaitLeader();
+    List<TestMember> followers = group.getOthers(leader);
+    followers.subList(0, slowCount).forEach(member -> member.setSyncDelay(SYNC_DELAY));
+
+    for (TestMember follower : followers.subList(memberCount / 2 + 1, followers.size())) {
+      follower.crash();
+    }
+    leader.crash();
+
+    group.commitValues(1);
+    group.assertLeaderHasAcknowledgedValues();
+  }
+
+  @Test
+  void slowMemberWithTheLongestLogIsElected() throws IOException {
+    List<TestMember> members = group.start(3);
+    TestMember lagging = members.get(0);
+    TestMember slow = members.get(1);
+    lagging.crash();
+    group.commitValues(1);
+    group.crashAll();
+
+    slow.start();
+    slow.setSyncDelay(SYNC_DELAY);
+    lagging.start();
+
+    group.commitValues(1);
+    group.assertLeaderHasAcknowledgedValues();
+  }
+
+  /** The hung member answers probes but calls no peer, and the restarted one has a short log. */
+  @Test
+  void candidateThatWaitsForAHungVoterIsElectedByARestartedMember() throws IOException {
+    group.start(3);
+    TestMember restarted = group.getOthers(group.awaitLeader()).get(0);
+    restarted.crash();
+    group.commitValues(1);
+    group.awaitConvergence();
+    TestMember candidate = group.awaitLeader();
+    TestMember hung =
+        group.getOthers(candidate).stream().filter(TestMember::isRunning).findAny().orElseThrow();
+    long term = candidate.getStatus().getTerm();
+    CompletableFuture<Void> recovery = new CompletableFuture<>();
+    try {
+      hung.setBlockedPeers(group.getOthers(hung));
+      hung.blockDisk(recovery);
+      candidate.crash();
+      candidate.start();
+      awaitCondition().until(() -> hung.getStatus().getTerm() > term);
+
+      restarted.start();
+
+      awaitCondition().until(candidate::isLeader);
+      group.commitValues(1);
+      group.assertLeaderHasAcknowledgedValues();
+    } finally {
+      recovery.complete(null);
+    }
+  }
+}
