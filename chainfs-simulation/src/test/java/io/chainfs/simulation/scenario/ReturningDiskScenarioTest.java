@@ -7,6 +7,7 @@ import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.volume.VolumeMarker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,31 @@ class ReturningDiskScenarioTest extends Scenario {
     }
 
     assertThat(file.verifyContent()).isEqualTo(FLUSHED_LENGTH + 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rolledBackMemberDecidesNoLengthWhileTheOthersAwaitVerification(boolean recover) {
+    List<StorageHost> otherHosts = rollBackLastFlushAndOtherDataDisks();
+    otherHosts.forEach(StorageHost::start);
+    if (recover) {
+      simulation.await(file.startLeaseRecovery());
+    }
+
+    assertThat(file.verifyContent()).isEqualTo(FLUSHED_LENGTH + 100);
+  }
+
+  @Test
+  void missingFilesInRolledBackDataDirectoriesEndTheWait() {
+    for (StorageHost host : rollBackLastFlushAndOtherDataDisks()) {
+      SimulatedDisk disk = host.getDataDisks().get(0);
+      disk.listFiles().stream().filter(name -> name.endsWith(".open")).forEach(disk::removeFile);
+      host.start();
+    }
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(simulation.await(cluster.getDefaultClient().readFile(file.getPath())))
+        .isEqualTo(file.getContent(FLUSHED_LENGTH));
   }
 
   @Test
@@ -241,6 +267,28 @@ class ReturningDiskScenarioTest extends Scenario {
     mountDisks(listDisks(0), newJournals);
     simulation.await(recovery);
     assertThat(file.verifyReplicas()).isEqualTo(FLUSHED_LENGTH + 1000);
+  }
+
+  /**
+   * The first host loses a flush of 100 bytes. Returns the other hosts, which are stopped and have
+   * all their bytes, but an older marker on a declared data disk.
+   */
+  private List<StorageHost> rollBackLastFlushAndOtherDataDisks() {
+    List<SimulatedDisk.Snapshot> snapshots = hosts.get(0).takeSnapshot();
+    file.writeAndFlush(100);
+    file.getClient().crash();
+    hosts.forEach(StorageHost::crash);
+    hosts.get(0).rollBack(snapshots);
+    List<byte[]> oldMarkers =
+        listDisks(1).stream().map(disk -> disk.readFile(VolumeMarker.NAME)).toList();
+    restartHosts();
+    for (int index = 1; index < hosts.size(); index++) {
+      hosts.get(index).crash();
+      SimulatedDisk disk = listDisks(1).get(index);
+      disk.replaceFile(VolumeMarker.NAME, oldMarkers.get(index));
+      disk.declareReplaced();
+    }
+    return hosts.subList(1, hosts.size());
   }
 
   private List<SimulatedDisk> listDisks(int diskIndex) {

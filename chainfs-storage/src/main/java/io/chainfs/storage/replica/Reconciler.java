@@ -130,7 +130,7 @@ public final class Reconciler {
       if (getHealth(replica.name) == Health.DAMAGED) {
         replica.content.discardDamagedSuffix(); // It was given up, and its segments were recycled.
       } else {
-        markUnavailable(replica, "a log segment is missing");
+        markMissing(replica, "a log segment is missing");
       }
     }
     if (replica.content.buffer.getEnd() != replica.name.storedLength()) {
@@ -152,7 +152,7 @@ public final class Reconciler {
       return;
     }
     if (replica.volume == null) {
-      markUnavailable(replica, "its file is missing");
+      markMissing(replica, "its file is missing");
     } else if (size < ReplicaFile.getPosition(fileLength)) {
       markDamaged(replica, "its file is shorter than fileLength=" + fileLength);
     } else if (rolledBackScans.contains(replica.volume)) {
@@ -165,6 +165,11 @@ public final class Reconciler {
       return Health.DAMAGED;
     }
     return unavailableInstanceIds.contains(name.instanceId()) ? Health.UNAVAILABLE : Health.INTACT;
+  }
+
+  private void markMissing(ReplayedReplica replica, String reason) {
+    replica.missing = true;
+    markUnavailable(replica, reason);
   }
 
   private void markUnavailable(ReplayedReplica replica, String reason) {

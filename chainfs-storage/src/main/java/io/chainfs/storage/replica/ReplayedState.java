@@ -31,6 +31,9 @@ public final class ReplayedState implements ReplayHandler {
      */
     boolean writeInterrupted;
 
+    /** Its file or one of its log segments was not found. */
+    boolean missing;
+
     private ReplayedReplica(ReplicaFileName name, ReplicaContent content) {
       this.name = name;
       this.content = content;

@@ -125,6 +125,9 @@ public final class ReplicaLifecycle {
             content,
             volume != null || content.fileLength > 0);
     if (addRestoredReplica(writer.getReplica(), false)) {
+      if (replayed.missing) {
+        unavailableReplicas.markMissingAtStart(writer.getReplica());
+      }
       writer.sync();
       writer.updateState();
       writer.requestRewrite(replayed.writeInterrupted ? content.recordedLength : 0);

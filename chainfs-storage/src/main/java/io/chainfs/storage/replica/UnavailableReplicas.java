@@ -15,7 +15,7 @@ public final class UnavailableReplicas {
   private final Consumer<StoredReplica> restoreListener;
   private final ReplicaVerifier verifier;
   private final Set<StoredReplica> replicas = new LinkedHashSet<>();
-  private final Set<StoredReplica> unavailableSinceStart = new HashSet<>();
+  private final Set<StoredReplica> missingSinceStart = new HashSet<>();
   private long restorationCount;
 
   public UnavailableReplicas(
@@ -34,11 +34,15 @@ public final class UnavailableReplicas {
    * only once, and release 0.2.0 recorded every I/O error as damage.
    */
   void addAtStart(StoredReplica replica) {
-    unavailableSinceStart.add(replica);
     replicas.add(replica);
     if (!replica.isDamaged() || replica.hasProvableLength()) {
       verifier.add(replica);
     }
+  }
+
+  /** Records that the start did not find the file or a log segment of an added replica. */
+  void markMissingAtStart(StoredReplica replica) {
+    missingSinceStart.add(replica);
   }
 
   private static void recordDamage(RecordHandler records, StoredReplica replica) {
@@ -62,12 +66,12 @@ public final class UnavailableReplicas {
     verifier.remove(replica);
   }
 
-  public boolean isUnavailableSinceStart(StoredReplica replica) {
-    return unavailableSinceStart.contains(replica);
+  public boolean isMissingSinceStart(StoredReplica replica) {
+    return missingSinceStart.contains(replica);
   }
 
   void remove(StoredReplica replica) {
-    unavailableSinceStart.remove(replica);
+    missingSinceStart.remove(replica);
     replicas.remove(replica);
     verifier.remove(replica);
   }
@@ -82,7 +86,7 @@ public final class UnavailableReplicas {
       checkpointRequester.run();
     }
     replicas.remove(replica);
-    unavailableSinceStart.remove(replica);
+    missingSinceStart.remove(replica);
     replica.markIntact();
     restoreListener.accept(replica);
   }

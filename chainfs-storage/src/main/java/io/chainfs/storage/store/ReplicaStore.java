@@ -137,7 +137,7 @@ public interface ReplicaStore {
 
   /**
    * Returns whether every data directory works, and yet the replica is absent, or has lacked its
-   * current file or a log segment since the start.
+   * file or a log segment since the start. A replica that only awaits verification is not missing.
    */
   boolean isReplicaMissing(long replicaId);
 

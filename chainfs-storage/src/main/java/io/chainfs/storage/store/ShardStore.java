@@ -451,7 +451,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   public boolean isReplicaMissing(long replicaId) {
     StoredReplica replica = index.get(replicaId);
     return volumes.listVolumes().stream().noneMatch(Volume::isFailed)
-        && (replica == null || unavailableReplicas.isUnavailableSinceStart(replica));
+        && (replica == null || unavailableReplicas.isMissingSinceStart(replica));
   }
 
   @Override

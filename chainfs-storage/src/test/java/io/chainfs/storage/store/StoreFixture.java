@@ -196,17 +196,22 @@ public final class StoreFixture implements ReplicaStore.Listener {
 
   /** Damages the log record that starts at {@code offset} of a block. */
   void flipBitOfLoggedBytes(long blockId, int offset) {
-    for (String name : journalDisk.listFiles()) {
-      int position =
-          ByteBufUtil.indexOf(
-              createContent(blockId, offset, 100),
-              Unpooled.wrappedBuffer(journalDisk.readFile(name)));
-      if (position >= 0) {
-        journalDisk.flipBit(name, position);
-        return;
-      }
-    }
-    throw new AssertionError("the log has no record with offset=" + offset);
+    String name = findLogSegment(blockId, offset);
+    journalDisk.flipBit(name, findLoggedBytes(name, blockId, offset));
+  }
+
+  /** Returns the name of the segment whose record starts at {@code offset} of a block. */
+  String findLogSegment(long blockId, int offset) {
+    return journalDisk.listFiles().stream()
+        .filter(name -> findLoggedBytes(name, blockId, offset) >= 0)
+        .findFirst()
+        .orElseThrow(() -> new AssertionError("the log has no record with offset=" + offset));
+  }
+
+  private int findLoggedBytes(String fileName, long blockId, int offset) {
+    return ByteBufUtil.indexOf(
+        createContent(blockId, offset, 100),
+        Unpooled.wrappedBuffer(journalDisk.readFile(fileName)));
   }
 
   void runBackgroundWork() {

@@ -3,12 +3,15 @@ package io.chainfs.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.storage.active.ReplicaTable;
+import io.chainfs.storage.active.WitnessMemory;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.volume.ReplicaFileName;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A start that the leader has not accepted loses nothing if a directory is a bare mount point. */
@@ -37,6 +40,61 @@ class UnregisteredStoreTest {
     runWithoutLeader();
     fixture.restartAfterPowerLoss();
     fixture.assertIntact(1, REPLICA_BYTES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "none, false, false",
+    "read error, false, false",
+    "flipped bit, false, true",
+    "file removed after start, false, true",
+    "short file, true, true",
+    "missing file, true, true"
+  })
+  void replicaInARolledBackDataDirectoryIsLostOnlyWithProof(
+      String fault, boolean expectedLostAtStart, boolean expectedLostAfterVerification)
+      throws ChainFsException {
+    fixture.createReplica(1, REPLICA_BYTES, true);
+    SimulatedDisk.Snapshot original = dataDisk.takeSnapshot();
+    fixture.registerStore();
+    fixture.losePower();
+    dataDisk.rollBack(original);
+    dataDisk.declareReplaced();
+    String fileName = fixture.getFileName(1);
+    switch (fault) {
+      case "flipped bit" -> dataDisk.flipBit(fileName, REPLICA_BYTES / 2);
+      case "short file" -> dataDisk.truncateFile(fileName, REPLICA_BYTES / 2);
+      case "missing file" -> dataDisk.removeFile(fileName);
+      default -> {}
+    }
+
+    runWithoutLeader();
+    ReplicaTable table = new ReplicaTable(fixture.store, WitnessMemory.NONE);
+    assertThat(fixture.getReplica(1).isAvailable()).isFalse();
+    assertThat(table.isLost(1, 1, 0)).isEqualTo(expectedLostAtStart);
+
+    fixture.registerStore();
+    dataDisk.setReadsFailed(fault.equals("read error"));
+    if (fault.equals("file removed after start")) {
+      dataDisk.removeFile(fileName);
+    }
+    fixture.runBackgroundWork();
+    assertThat(fixture.getReplica(1).isAvailable()).isEqualTo(fault.equals("none"));
+    assertThat(table.isLost(1, 1, 0)).isEqualTo(expectedLostAfterVerification);
+  }
+
+  @Test
+  void missingLogSegmentProvesALossWithoutALeader() throws ChainFsException {
+    fixture.createReplica(1, 300, false);
+    fixture.createReplica(2, 50_000, false);
+    fixture.restartAfterPowerLoss();
+    fixture.losePower();
+    fixture.journalDisk.removeFile(fixture.findLogSegment(1, 0));
+
+    runWithoutLeader();
+
+    assertThat(fixture.getReplica(1).isDamaged()).isFalse();
+    assertThat(fixture.store.isReplicaMissing(1)).isTrue();
   }
 
   @Test
