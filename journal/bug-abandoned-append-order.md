@@ -63,3 +63,5 @@ A complete request whose close is still in the network is executed, like any oth
 ## Streams
 
 Streams still do not wait for `PendingAppends`. An abandoned append stores nothing in either order, and waiting would only let it take the lease first.
+
+**Open.** A stream with `recover=true` still spools only 16 MiB, so more data can hide its close. `AbandonedRequestIT.takeoverEndsWithACloseFrameBehindAFullSpool` is expected to fail.

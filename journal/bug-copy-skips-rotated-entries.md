@@ -34,3 +34,4 @@ is quiet again. `wholeWalkReportsAnUnlistedFileThatIsConcatenated` failed withou
 
 They cost up to three varints per directory record, and one `GetUsage` per pass; not timed. A walk that has missed nothing can now fail: if its tree has a `concat`, or renames during every pass, and also an arrival or over 16,384 open files.
 It also fails after a `concat` of two unlisted files. Below feature level 4 the counters stay 0, so arrivals and `concat` can still hide an entry.
+The two `wholeWalk…BeforeFinalization` tests in `UpgradeIT` are expected to fail.

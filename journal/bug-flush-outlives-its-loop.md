@@ -11,4 +11,5 @@
   Each call now has a `CallTimeout`, which each of its steps extends. Once the JVM has cleared a soft reference, as it must before it reports a full heap, the monitor fails every call that is 10 s overdue.
   Other JVMs keep their slow reads, which may legitimately outlast `client.read.timeout`. A collector may also clear the reference without a full heap; such a read then fails too.
 - **Its test.** `LoopCallsTest.errorInTheCallbackOfAFutureFailsTheCall` threw a constructed error, which nothing outside the future can observe, and allowed no timeout. It now exhausts the heap of a child JVM, and failed without the check.
+- **Open.** Any other `Error` in a callback clears no soft reference, and still leaves its call pending. The earlier test shows that, as the expected failure `errorInACallbackFailsTheCallAlthoughTheHeapIsNotFull`.
 - **Cost.** One thread per JVM, and one empty task per open stream and second. A blocking flush takes its lock once more. The loop is not restarted.

@@ -51,5 +51,6 @@ So did the three `bytesOfAFencedWriterStayInvisible` tests before the second fix
 - **No seal is reachable** (`bytesOfAFencedWriterStayInvisibleIfNoSealIsReachable`). The sealed members were given up, and the other holders are down. The leader sees the same as after
   the loss of two members without any seal, where `sealOfAnEarlierWrongRestoreTruncatesNoReplica` requires the declarations to end the wait.
   A quarantined seal is also ignored if it is damaged, or if a cluster that was restored before has issued over 8 million replica IDs between the pipeline and that copy.
+  A restore between them has the same effect. The two tests `bytesOfAFencedWriterStayInvisibleIfTheQuarantinedSeals…` are expected to fail.
 - **The writer's pipeline is newer than the backup** (`bytesOfAFencedWriterStayInvisibleIfItsPipelineIsNewerThanTheBackup`). Its members have a newer stamp, so no seal outranks them.
   The seal might come from an earlier wrong restore, and the longer replica would then hold flushed bytes. A sealed replica does not record which history sealed it, so the recovery keeps the bytes.

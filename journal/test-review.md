@@ -128,3 +128,19 @@ The verdicts are model-labelled, by a model that had written none of these chang
 95755e09 was read by a model that did not write it: `StoreFixture` and `LocalStoreTest` add the leader's acceptance, and `StoreFaultTest` the new declaration. No assertion changed.
 A further model, which wrote none of them, read the test changes from there to 7157f803 and found them as strict as before. They include
 `StatusScenarioTest`, `StoreFaultTest` and `SimulatedLogGroup.replaceDisks`.
+
+## Fifth review: changes from 7157f803 to 924b4fcb
+
+The verdicts are model-labelled, by a model that had written none of these changes. Its own edits, in the last column, have had no other reader.
+
+| Change | Verdict and reason | Action |
+|---|---|---|
+| `LoopCallsTest` exhausts a heap instead of throwing a constructed error | Weaker: the fix detects only a full heap, so the original case still hangs. | The original runs beside it as an expected failure, with a known issue. |
+| `WebHdfsIT` expects no byte of an incomplete `APPEND` | Stricter for that body, but no killed gateway left a prefix any more, so `TRUNCATE` removed nothing. | A second test kills the gateway once a complete body has begun to arrive in the file. |
+| `MountPointScenarioTest` gives the copy and the original different devices, and waits 2 s | As strict: one device is a rollback in place, which must be accepted. The case without the wait remains an expected failure. | |
+| `FakeStorageNode` sets `journal_lost` to false | As strict: that is the current node's answer. `RestoreScenarioTest` covers the absent field. | |
+| `GrowingSourceIT` and `UnrecordedDirectoriesTest` | As strict: former expected failures keep their assertions, and new ones show the remainders. | |
+| Other tests and fixtures | Stricter or unchanged: added cases, extracted helpers, new parameters and removed `@ExpectedFailure`. | |
+| `FinalizationDuringJoinTest` | Two races, from reading: a 2 s query of the joiner can refuse the addition, and the catch-up ends after 5.6 s. | It repeats that setup, and the catch-up lasts 22 s. |
+| The child JVM of `LoopCallsTest` | No race found. It passed five runs each on JDK 17 and 25, on one to four loaded cores. | |
+| Other new tests with real threads or processes | No race found, from reading alone. `SlowVoterTest` and the slow voter of `InterruptedChangeTest` depend on real election timers, and were not run. | |

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.client.RemotePath;
-import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.CommandRunner.Execution;
 import io.chainfs.cli.testing.CommandRunner.Result;
+import io.chainfs.cli.testing.MovingTrees;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileStatus;
@@ -392,19 +392,25 @@ class FileCommandsIT {
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 5})
   void wholeWalkFindsADirectoryThatMovesRepeatedly(int moveCount) throws IOException {
-    assertThat(walkMovingTree(moveCount, 0))
+    assertThat(MovingTrees.walkTree(client, moveCount, 0))
         .containsExactlyInAnyOrderElementsOf(
             IntStream.rangeClosed(0, moveCount).mapToObj(Integer::toString).toList());
   }
 
   @Test
   void wholeWalkReportsADirectoryThatMovesDuringEveryPass() throws IOException {
-    assertThat(walkMovingTree(40, 0)).last().asString().contains("changed during every listing");
+    assertThat(MovingTrees.walkTree(client, 40, 0))
+        .last()
+        .asString()
+        .contains("changed during every listing");
   }
 
   @Test
   void wholeWalkReportsAMovingDirectoryDespiteArrivals() throws IOException {
-    assertThat(walkMovingTree(40, 40)).last().asString().contains("changed during every listing");
+    assertThat(MovingTrees.walkTree(client, 40, 40))
+        .last()
+        .asString()
+        .contains("changed during every listing");
   }
 
   @Test
@@ -454,7 +460,8 @@ class FileCommandsIT {
     List<StagedFile> uploads = stageFiles("/moving-uploads/upload-", 40);
 
     List<String> events =
-        walkMovingTree(
+        MovingTrees.walkTree(
+            client,
             "/moving-uploads",
             40,
             root -> {
@@ -516,56 +523,6 @@ class FileCommandsIT {
             });
 
     assertThat(errors).singleElement().asString().contains("/new-parent/archive.1/log");
-  }
-
-  private List<String> walkMovingTree(int moveCount, int arrivalCount) throws IOException {
-    String root = "/moving-" + moveCount + "-" + arrivalCount;
-    for (int index = 0; index < arrivalCount; index++) {
-      client.createDirectories(root + "-outside/" + index);
-    }
-    return walkMovingTree(
-        root,
-        moveCount,
-        unused -> {
-          if (arrivalCount > 0) {
-            client.rename(root + "-outside", root + "/arrivals");
-          }
-        });
-  }
-
-  /**
-   * Returns the visited file names and the errors. The visit of each file moves the directory with
-   * the remaining files between b and d, just before its listing, and the next file to a or c.
-   */
-  private List<String> walkMovingTree(
-      String root, int moveCount, IoConsumer<String> firstVisitAction) throws IOException {
-    client.createDirectories(root + "/a");
-    client.createDirectories(root + "/b");
-    for (int index = 0; index <= moveCount; index++) {
-      writeFile(root + (index == 0 ? "/c/" : "/d/files/") + index, "");
-    }
-    List<String> events = new ArrayList<>();
-    new RemotePath(client, root)
-        .visitWholeTree(
-            error -> events.add(error.getMessage()),
-            status -> {
-              if (status.directory() || status.getName().startsWith("upload-")) {
-                return;
-              }
-              events.add(status.getName());
-              int nextIndex = Integer.parseInt(status.getName()) + 1;
-              if (nextIndex == 1) {
-                firstVisitAction.accept(root);
-              }
-              if (nextIndex <= moveCount) {
-                boolean backward = nextIndex % 2 == 1;
-                String source = root + (backward ? "/d/files" : "/b/files");
-                client.rename(
-                    source + "/" + nextIndex, root + (backward ? "/a/" : "/c/") + nextIndex);
-                client.rename(source, root + (backward ? "/b/files" : "/d/files"));
-              }
-            });
-    return events;
   }
 
   @Test

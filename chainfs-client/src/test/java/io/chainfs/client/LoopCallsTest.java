@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainfs.client.error.UnavailableException;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.netty.NettyTransport;
 import java.lang.reflect.Proxy;
@@ -98,6 +99,32 @@ class LoopCallsTest {
         .hasMessageContaining("outlasted its timeout");
     assertThatThrownBy(call::get).hasMessageContaining("outlasted its timeout");
     assertThat(longCall.cancel(false)).as("a call within its timeout is pending").isTrue();
+  }
+
+  /** The JVM clears no soft reference for an error such as exhausted direct memory. */
+  @Test
+  @ExpectedFailure("the call ends")
+  void errorInACallbackFailsTheCallAlthoughTheHeapIsNotFull() throws Exception {
+    EventLoop loop = ClientRuntime.getInstance().createNetwork(Settings.empty()).getEventLoop();
+    CompletableFuture<Void> response = new CompletableFuture<>();
+    CompletableFuture<Void> call =
+        LoopCalls.submit(
+            loop,
+            CALL_TIMEOUT,
+            () -> {
+              // This callback would complete the operation.
+              response.whenComplete(
+                  (value, error) -> {
+                    throw new OutOfMemoryError("injected");
+                  });
+              return new CompletableFuture<>();
+            });
+
+    loop.execute(() -> response.complete(null));
+    CompletableFuture.runAsync(() -> {}, loop).get();
+
+    boolean pending = call.cancel(false);
+    assertThat(pending).as("the call ends").isFalse();
   }
 
   @Test

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.chainfs.bench.support.Directories;
+import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.cluster.ClusterSpec;
 import io.chainfs.cli.cluster.LocalCluster;
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
+import io.chainfs.cli.testing.MovingTrees;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
@@ -22,6 +24,7 @@ import io.chainfs.client.error.PathExistsException;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.metadata.server.MetadataBackup;
 import io.chainfs.metadata.server.MetadataServer;
+import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -29,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +176,42 @@ class UpgradeIT {
           Arrays.copyOf(content, content.length - 1),
           StandardOpenOption.APPEND);
       verifyFile(client, "/sealed/small");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the last event of the walk")
+  void wholeWalkReportsAMovingDirectoryDespiteArrivalsBeforeFinalization() throws IOException {
+    cluster.start();
+    try (ChainFsClient client = connectClient()) {
+      assertThat(MovingTrees.walkTree(client, 40, 40))
+          .last()
+          .asString()
+          .as("the last event of the walk")
+          .contains("changed during every listing");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the errors of the walk")
+  void wholeWalkReportsAConcatenatedFileBeforeFinalization() throws IOException {
+    cluster.start();
+    try (ChainFsClient client = connectClient()) {
+      for (String name : List.of("a/all", "m", "z/part")) {
+        client.create("/compacted/" + name).close();
+      }
+      List<IOException> errors = new ArrayList<>();
+
+      new RemotePath(client, "/compacted")
+          .visitWholeTree(
+              errors::add,
+              status -> {
+                if (status.getName().equals("m")) {
+                  client.concat("/compacted/a/all", List.of("/compacted/z/part"));
+                }
+              });
+
+      assertThat(errors).as("the errors of the walk").isNotEmpty();
     }
   }
 

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.testing.StreamClient;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -212,6 +213,25 @@ class AbandonedRequestIT extends GatewayTestBase {
     }
 
     assertUnchanged(List.of(path));
+  }
+
+  /** The last frame exceeds the spool, so the gateway opens the file before it reads further. */
+  @Test
+  @ExpectedFailure("length of /full-spool")
+  void takeoverEndsWithACloseFrameBehindAFullSpool() throws Exception {
+    writeText("/full-spool", "kept");
+    CLUSTER.getCluster().getNode("metadata-0").kill();
+    try (Socket socket = sendTakeover("/full-spool")) {
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+      for (int sentBytes = 0; sentBytes <= 16 << 20; sentBytes += LARGE_BODY_BYTES) {
+        sendLargeFrame(socket);
+      }
+      socket.getOutputStream().write(CLOSE_FRAME);
+      CLUSTER.getCluster().start();
+      readResponse(socket);
+    }
+
+    assertUnchanged(List.of("/full-spool"));
   }
 
   @ParameterizedTest

@@ -22,6 +22,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -206,6 +207,38 @@ class WebHdfsIT extends GatewayTestBase {
     assertThat(sendRequest("POST", "/cut?op=TRUNCATE&newlength=4", "").statusCode()).isEqualTo(200);
     sendRequest("POST", "/cut?op=APPEND", "new");
     assertThat(readText("/cut")).isEqualTo("old,new");
+  }
+
+  /** The kill usually interrupts the copy from the spool, but may follow the response. */
+  @Test
+  void appendThatLosesItsGatewayAfterItsBodyLeavesAPrefix() throws Exception {
+    writeText("/prefix", "old,");
+    String body = "0123456".repeat(6 << 20);
+    boolean answered;
+    try (Socket socket =
+        sendRawRequest(
+            "POST /webhdfs/v1/prefix?op=APPEND&data=true",
+            "Host: localhost\r\nContent-Length: " + body.length())) {
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+      await()
+          .atMost(TIMEOUT)
+          .pollInterval(Duration.ofMillis(1))
+          .until(() -> client.getStatus("/prefix").length() > 4);
+      gateway.kill();
+      answered =
+          catchIOException(() -> new DataInputStream(socket.getInputStream()).readByte()) == null;
+    } finally {
+      gateway.start();
+    }
+    client.recoverLease("/prefix");
+
+    String content = readText("/prefix");
+    assertThat(content.length()).isGreaterThanOrEqualTo(answered ? 4 + body.length() : 5);
+    assertThat(("old," + body).startsWith(content)).as("a prefix of the body").isTrue();
+    assertThat(sendRequest("POST", "/prefix?op=TRUNCATE&newlength=4", "").statusCode())
+        .isEqualTo(200);
+    sendRequest("POST", "/prefix?op=APPEND", "new");
+    assertThat(readText("/prefix")).isEqualTo("old,new");
   }
 
   @Test

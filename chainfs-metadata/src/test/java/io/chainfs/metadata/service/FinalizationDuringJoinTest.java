@@ -53,6 +53,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class FinalizationDuringJoinTest {
   private static final int OLD_LEVEL = 3;
+  private static final int MAX_ADDITION_COUNT = 5;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
   private final String address = MemberAddresses.findFreeAddress();
@@ -75,12 +76,7 @@ class FinalizationDuringJoinTest {
     try (MetadataServer server = MetadataServer.start(settings)) {
       assertThat(getCommittedLevel()).isEqualTo(OLD_LEVEL);
       CompletableFuture<Void> catchUpStarted = new CompletableFuture<>();
-      var addition =
-          callLeader(
-              GroupMethods.REPLACE_MEMBER,
-              ReplaceMemberRequest.newBuilder().setNewAddress(startJoiner(catchUpStarted)).build());
-      Tasks.await(CompletableFuture.anyOf(catchUpStarted, addition));
-      assertThat(catchUpStarted).isCompleted();
+      startCatchUp(startJoiner(catchUpStarted), catchUpStarted);
 
       Tasks.await(
           callLeader(GroupMethods.UPGRADE, UpgradeRequest.newBuilder().setFinalize(true).build())
@@ -109,11 +105,7 @@ class FinalizationDuringJoinTest {
       var finalization =
           callLeader(GroupMethods.UPGRADE, UpgradeRequest.newBuilder().setFinalize(true).build());
       Tasks.await(CompletableFuture.anyOf(queryStarted, finalization));
-      var addition =
-          callLeader(
-              GroupMethods.REPLACE_MEMBER,
-              ReplaceMemberRequest.newBuilder().setNewAddress(joinerAddress).build());
-      Tasks.await(CompletableFuture.anyOf(catchUpStarted, addition));
+      startCatchUp(joinerAddress, catchUpStarted);
 
       network
           .getEventLoop()
@@ -127,6 +119,17 @@ class FinalizationDuringJoinTest {
       assertThatThrownBy(() -> Tasks.await(finalization)).hasMessageContaining("cannot finalize");
       assertThat(getCommittedLevel()).isEqualTo(OLD_LEVEL);
     }
+  }
+
+  /** Repeats an addition that was refused because a query of the joiner timed out under load. */
+  private void startCatchUp(String joinerAddress, CompletableFuture<Void> catchUpStarted)
+      throws IOException {
+    var request = ReplaceMemberRequest.newBuilder().setNewAddress(joinerAddress).build();
+    for (int attempt = 0; attempt < MAX_ADDITION_COUNT && !catchUpStarted.isDone(); attempt++) {
+      var addition = callLeader(GroupMethods.REPLACE_MEMBER, request);
+      Tasks.await(CompletableFuture.anyOf(catchUpStarted, addition.exceptionally(error -> null)));
+    }
+    assertThat(catchUpStarted).isCompleted();
   }
 
   private void registerStorageNode(RpcServer.Handler<Empty, Authority> historyHandler)
@@ -155,6 +158,9 @@ class FinalizationDuringJoinTest {
             address,
             "metadata.addresses",
             address,
+            // A catch-up without progress ends after about 11 election timeouts.
+            "metadata.election.timeout",
+            "2s",
             "metadata.directory",
             directory.resolve("metadata").toString()));
   }

@@ -633,6 +633,40 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
+  @ExpectedFailure("length with damaged seals.*but was: 2000")
+  void bytesOfAFencedWriterStayInvisibleIfTheQuarantinedSealsAreDamaged() {
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    StorageHost head = extendHeadAndMoveSeals().get(0);
+    file.locateChain()
+        .forEach(
+            host -> ((StoredReplica) host.listReplicas().get(0)).markDamaged("injected damage"));
+    cluster.restoreMetadata(backup);
+    head.start();
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(readFile().length).as("length with damaged seals").isEqualTo(1000);
+  }
+
+  @Test
+  @ExpectedFailure("length with seals of much higher IDs.*but was: 2000")
+  void bytesOfAFencedWriterStayInvisibleIfTheQuarantinedSealsHaveMuchHigherIds() {
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    List<StorageHost> chain = extendHeadAfterLeaseRecovery();
+    List<StorageHost> firstHolders = file.locateChain();
+    cluster.restoreMetadata(
+        backUpWithSummary(readState().getSummary().toBuilder().setLastReplicaId(1L << 32)));
+    moveSeals(chain);
+    firstHolders.forEach(StorageHost::crash);
+    cluster.restoreMetadata(backup);
+    chain.forEach(StorageHost::start);
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(readFile().length).as("length with seals of much higher IDs").isEqualTo(1000);
+  }
+
+  @Test
   @ExpectedFailure("length after a fence of a later pipeline.*but was: 2000")
   void bytesOfAFencedWriterStayInvisibleIfItsPipelineIsNewerThanTheBackup() {
     file.writeAndFlush(500);
@@ -653,12 +687,16 @@ class RestoreScenarioTest extends Scenario {
   /** Returns the original chain, whose sealed members have been decommissioned. */
   private List<StorageHost> extendHeadAndMoveSeals() {
     List<StorageHost> chain = extendHeadAfterLeaseRecovery();
+    moveSeals(chain);
+    return chain;
+  }
+
+  private void moveSeals(List<StorageHost> chain) {
     for (StorageHost member : chain.subList(1, 3)) {
       decommissionNode(member);
       simulation.runUntil(() -> member.listReplicas().isEmpty());
     }
     assertThat(file.verifyReplicas()).isEqualTo(1000);
-    return chain;
   }
 
   private void declareLost(List<StorageHost> hosts) {
