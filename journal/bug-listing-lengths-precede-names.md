@@ -15,3 +15,6 @@ A directory's usage and a file's status also reuse lengths, but report no names 
 **Open.** A length can be newer than the names, or older for a file that was closed, deleted or given a block during the call. Each length is still from a moment of the call.
 Flushes do not reach the metadata, so one instant for all entries would need either to stop the writers, or two equal passes, which a log that flushes every 5 ms never gives.
 Neither was built. `listingHasNoLengthFromAfterItsNames` is an expected failure.
+
+**Regression.** Another independent model tester got only a lower bound for a file that gained a block during every attempt, because a length from newer metadata
+was no longer kept for the next attempt. `listingHasAnExactLengthOfAFileThatGainsABlockDuringEachAttempt` failed before that was restored.

@@ -11,6 +11,7 @@ import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.SimulatedFrame;
@@ -92,6 +93,34 @@ class StatusScenarioTest extends Scenario {
     assertThat(entries.stream().map(FileStatus::length).toList())
         .as("lengths beside the names of the listing")
         .isIn(List.of(100L), List.of(100L, 0L), List.of(101L, 0L));
+  }
+
+  @Test
+  void listingHasAnExactLengthOfAFileThatGainsABlockDuringEachAttempt() {
+    ScenarioFile growing = new ScenarioFile(cluster, "growing", 4096, 400 << 10);
+    growing.writeAndFlush(100);
+    ClientHost lister = cluster.startClient("lister");
+    Queue<SimulatedFrame> requests = new ArrayDeque<>();
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(NamespaceMethods.LOCATE_BLOCKS)
+              && frame.getSource().equals(lister.getName())) {
+            frame.hold();
+            requests.add(frame);
+          }
+        });
+    CompletableFuture<DirectoryPage> page =
+        lister.getClient().listDirectory("/", "", 0, LengthMode.FLUSHED);
+
+    while (!page.isDone()) {
+      simulation.runUntil(() -> page.isDone() || !requests.isEmpty());
+      growing.writeAndFlush(8192);
+      while (!requests.isEmpty()) {
+        requests.remove().release();
+      }
+    }
+
+    assertThat(page.join().entries()).map(FileStatus::lengthIsLowerBound).containsOnly(false);
   }
 
   @Test

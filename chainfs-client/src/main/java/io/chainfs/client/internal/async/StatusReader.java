@@ -187,9 +187,12 @@ final class StatusReader {
     return resolveLengths(files, lengthMode, this::queryListedLength, newLengths)
         .thenApply(
             complete -> {
+              // A length from newer metadata serves the next attempt, unless it displaces a usable
+              // one.
               files.stream()
-                  .filter(file -> findLength(file, newLengths).isPresent())
+                  .filter(file -> !lacksLength(file, newLengths) || lacksLength(file, lengths))
                   .map(FileVersion::new)
+                  .filter(newLengths::containsKey)
                   .forEach(version -> lengths.put(version, newLengths.get(version)));
               return complete || files.stream().noneMatch(file -> lacksLength(file, lengths));
             });
