@@ -29,3 +29,6 @@ With three spares no call was relayed, and the flush still stalled. Accepting ev
 That query is now relayed to any such holder. A close still counts it as a member only if no other node can replace it.
 A lease recovery had the same gap, and now relays its fence if the leader can call no member. `writerRebuildsItsChainWithThreeSpares` and `leaseRecoveryEndsWithThreeSpares` failed without these changes.
 Neither case was run on real processes.
+
+**A rebooted holder.** An independent model tester showed that the fence was not relayed while another holder served, even if its answer was uncertain.
+It is now relayed unless a serving member may still give a certain answer. `leaseRecoveryEndsBesideARebootedHolder` failed before. The cost is that relayed call.

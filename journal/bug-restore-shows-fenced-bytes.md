@@ -54,3 +54,6 @@ So did the three `bytesOfAFencedWriterStayInvisible` tests before the second fix
   A restore between them has the same effect. The two tests `bytesOfAFencedWriterStayInvisibleIfTheQuarantinedSeals…` are expected to fail.
 - **The writer's pipeline is newer than the backup** (`bytesOfAFencedWriterStayInvisibleIfItsPipelineIsNewerThanTheBackup`). Its members have a newer stamp, so no seal outranks them.
   The seal might come from an earlier wrong restore, and the longer replica would then hold flushed bytes. A sealed replica does not record which history sealed it, so the recovery keeps the bytes.
+
+**Regression.** An independent model tester found that readers waited for a lease recovery that did not exist: a restore by 0.3.0 keeps the leases.
+They now wait only for a file under recovery. `RestoredBlockScenarioTest.logThatKeptItsLeaseInARestoreOfThePreviousReleaseIsReadable` failed before.

@@ -28,6 +28,19 @@ class UnreachableHolderScenarioTest extends Scenario {
   @Test
   void leaseRecoveryEndsWithThreeSpares() {
     isolateOnlySurvivor(3);
+    assertLeaseRecoveryEnds();
+  }
+
+  @Test
+  void leaseRecoveryEndsBesideARebootedHolder() {
+    StorageHost rebooted = isolateOnlySurvivor(3).get(1);
+    rebooted.losePower();
+    rebooted.start();
+    simulation.runUntil(rebooted::isReady);
+    assertLeaseRecoveryEnds();
+  }
+
+  private void assertLeaseRecoveryEnds() {
     file.getClient().crash();
 
     var recovery = file.startLeaseRecovery();
@@ -37,8 +50,8 @@ class UnreachableHolderScenarioTest extends Scenario {
     assertThat(file.verifyReplicas()).isEqualTo(1000);
   }
 
-  /** Leaves the writer paused. */
-  private void isolateOnlySurvivor(int spareCount) {
+  /** Leaves the writer paused, and returns its chain. */
+  private List<StorageHost> isolateOnlySurvivor(int spareCount) {
     file.writeAndFlush(1000);
     List<StorageHost> chain = file.locateChain();
     List<StorageHost> spares = new ArrayList<>(cluster.getStorageHosts());
@@ -54,6 +67,7 @@ class UnreachableHolderScenarioTest extends Scenario {
     file.getClient().pause();
     chain.subList(1, 3).forEach(StorageHost::crash);
     simulation.runFor(Duration.ofSeconds(20));
+    return chain;
   }
 
   private void assertWriterRebuildsItsChain(int spareCount) {

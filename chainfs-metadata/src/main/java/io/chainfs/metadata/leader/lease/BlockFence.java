@@ -76,6 +76,11 @@ final class BlockFence {
       this.replica = replica;
     }
 
+    /** Returns whether the leader can call the member, and its answer may be certain. */
+    boolean mayProveLength() {
+      return node.isServing() && !hasRefused() && (answer == null || !answer.restarted());
+    }
+
     /** Returns whether the node has answered that it has no trusted replica. */
     boolean hasRefused() {
       return error != null
@@ -100,6 +105,9 @@ final class BlockFence {
   private final Map<ReplicaRecord, FencedReplica> damagedAnswers = new LinkedHashMap<>();
 
   private final Set<ReplicaRecord> queriedReplicas = new HashSet<>();
+
+  /** The replicas whose reachable node has ended a loss check, with or without an answer. */
+  private final Set<ReplicaRecord> checkedReplicas = new HashSet<>();
 
   /** The longest answer of an open member that had the stamp of its restored block. */
   private long provisionalLength;
@@ -132,11 +140,11 @@ final class BlockFence {
         members.add(new Member(context.registry().getNode(replica), replica));
       }
     }
-    boolean noneServing = members.stream().noneMatch(member -> member.node.isServing());
+    boolean lacksCertainMember = members.stream().noneMatch(Member::mayProveLength);
     for (Member member : members) {
       member.serving = member.node.isServing();
       boolean relayed =
-          noneServing
+          lacksCertainMember
               ? member.node.isRunningButUnreachable()
               : context.registry().needsRelay(member.node);
       if (member.answer != null && !member.node.isReachable() && !relayed) {
@@ -306,11 +314,15 @@ final class BlockFence {
 
   private void checkLoss(ReplicaRecord replica) {
     if (queriedReplicas.add(replica)) {
+      boolean reachable = context.registry().getNode(replica).isReachable();
       queries
           .queryMember(block, replica)
           .thenAccept(
               answer -> {
                 queriedReplicas.remove(replica);
+                if (reachable) {
+                  checkedReplicas.add(replica);
+                }
                 answer.ifPresent(this::recordProvisionalLength);
                 answer
                     .filter(
@@ -325,6 +337,11 @@ final class BlockFence {
                 }
               });
     }
+  }
+
+  /** A failed check is repeated before each decision, so only the first one delays it. */
+  private boolean awaitsLossCheck() {
+    return !checkedReplicas.containsAll(queriedReplicas);
   }
 
   /** Also accepts the sealed answer of a member that is intact, but does not count yet. */
@@ -385,8 +402,7 @@ final class BlockFence {
       return false;
     }
     if (isUncertain()) {
-      return (listAwaitedMembers().isEmpty() || usesDamagedSuccessor())
-          && queriedReplicas.isEmpty();
+      return (listAwaitedMembers().isEmpty() || usesDamagedSuccessor()) && !awaitsLossCheck();
     }
     long nowMillis = runtime.getTimeMillis();
     Stream<Member> awaited = streamUnanswered().filter(member -> !member.hasRefused());
@@ -421,7 +437,7 @@ final class BlockFence {
   private boolean awaitsRestoredMembers() {
     List<ReplicaRecord> silentMembers = listSilentRestoredMembers();
     if (listAnswers().stream().noneMatch(FencedReplica::sealed)) {
-      return !silentMembers.isEmpty() || (isRestored() && !queriedReplicas.isEmpty());
+      return !silentMembers.isEmpty() || (isRestored() && awaitsLossCheck());
     }
     long nowMillis = runtime.getTimeMillis();
     return silentMembers.stream().anyMatch(member -> !context.registry().getNode(member).isDead())
@@ -456,7 +472,7 @@ final class BlockFence {
   /** Returns whether damaged members give the length. They ack nothing, so they need no fence. */
   boolean usesDamagedMembers() {
     return !damagedAnswers.isEmpty()
-        && queriedReplicas.isEmpty()
+        && !awaitsLossCheck()
         && ((isRestored() && listCommittedAnswers().isEmpty())
             ? lacksIntactSuccessor()
             : listCommittedAnswers().stream().allMatch(this::isOutrankedByDamagedMember));

@@ -4,6 +4,7 @@ import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.block.Blocks;
@@ -73,10 +74,14 @@ public final class LengthService {
 
   /**
    * A replica with the stamp of its restored block may have bytes of a writer that the discarded
-   * history has fenced. The lease recovery raises that stamp once it has ruled this out.
+   * history has fenced. The lease recovery raises that stamp once it has ruled this out. A restore
+   * by release 0.3.0 has started no recovery.
    */
   private boolean isProvisional(BlockRecord block, ReplicaLength answer) {
+    OpenFile file = runtime.getView().getOpenFiles().get(block.getFileId());
     return !block.getSealed()
+        && file != null
+        && file.getRecoveryStamp() != 0
         && Blocks.isRestored(block, runtime.getView().getSummary())
         && answer.getStamp() == block.getStamp();
   }

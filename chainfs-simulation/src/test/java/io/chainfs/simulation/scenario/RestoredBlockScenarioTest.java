@@ -1,0 +1,58 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.metadata.kv.InMemoryKeyValueStore;
+import io.chainfs.metadata.state.PreviousReleaseRestore;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.simulation.cluster.ClientHost;
+import io.chainfs.simulation.cluster.ClusterOptions;
+import io.chainfs.simulation.cluster.StorageHost;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** An open block of restored metadata stays available if its working members prove its length. */
+class RestoredBlockScenarioTest extends Scenario {
+  RestoredBlockScenarioTest() {
+    // No member of a fan-out knows the replicated length, so the leader checks each reader's.
+    super(new ClusterOptions().disableContinuations().set("client.write.fan.out", "true"));
+    file.writeAndFlush(1000);
+  }
+
+  @Test
+  void recoveryEndsAlthoughAFormerMemberAnswersNoLossCheck() {
+    StorageHost formerMember = file.locateChain().get(2);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    formerMember.crash();
+    file.writeAndFlush(1000);
+    formerMember.start();
+    simulation.runUntil(() -> formerMember.isReady() && formerMember.listReplicas().isEmpty());
+    file.getClient().crash();
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(StorageMethods.GET_REPLICA_LENGTH)
+              && frame.getDestination().equals(formerMember.getName())) {
+            frame.drop();
+          }
+        });
+    cluster.restoreMetadata(backup);
+
+    var recovery = file.startLeaseRecovery();
+    simulation.tryRunUntil(recovery::isDone, Duration.ofMinutes(2));
+
+    assertThat(recovery).as("lease recovery after the restore").isCompleted();
+    assertThat(file.verifyReplicas()).isEqualTo(2000);
+  }
+
+  @Test
+  void logThatKeptItsLeaseInARestoreOfThePreviousReleaseIsReadable() {
+    InMemoryKeyValueStore restored = cluster.backUpMetadata();
+    PreviousReleaseRestore.prepareStore(restored, 100_000);
+    file.getClient().pause();
+    cluster.rollBackMetadata(restored);
+    ClientHost reader = cluster.startClient("reader");
+
+    assertThat(simulation.await(reader.readFile(file.getPath()))).isEqualTo(file.getContent(1000));
+    assertThat(simulation.await(reader.locateBlocks(file.getPath())).get(0).getSealed()).isFalse();
+  }
+}
