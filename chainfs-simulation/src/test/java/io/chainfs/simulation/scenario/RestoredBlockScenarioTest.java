@@ -9,13 +9,13 @@ import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** An open block of restored metadata stays available if its working members prove its length. */
 class RestoredBlockScenarioTest extends Scenario {
   RestoredBlockScenarioTest() {
-    // No member of a fan-out knows the replicated length, so the leader checks each reader's.
-    super(new ClusterOptions().disableContinuations().set("client.write.fan.out", "true"));
+    super(new ClusterOptions().disableContinuations());
     file.writeAndFlush(1000);
   }
 
@@ -46,13 +46,20 @@ class RestoredBlockScenarioTest extends Scenario {
 
   @Test
   void logThatKeptItsLeaseInARestoreOfThePreviousReleaseIsReadable() {
+    // The leader checks only a length that some member may lack.
+    List<StorageHost> chain = file.locateChain();
+    file.startFlush(100);
+    var packet = holdNextFrame(matchDataPacketTo(chain.get(2)));
+    file.getClient().pause();
+    chain.subList(0, 2).forEach(StorageHost::pause);
+    packet.release();
+    simulation.runFor(Duration.ofMillis(20));
     InMemoryKeyValueStore restored = cluster.backUpMetadata();
     PreviousReleaseRestore.prepareStore(restored, 100_000);
-    file.getClient().pause();
     cluster.rollBackMetadata(restored);
     ClientHost reader = cluster.startClient("reader");
 
-    assertThat(simulation.await(reader.readFile(file.getPath()))).isEqualTo(file.getContent(1000));
+    assertThat(simulation.await(reader.readFile(file.getPath()))).isEqualTo(file.getContent(1100));
     assertThat(simulation.await(reader.locateBlocks(file.getPath())).get(0).getSealed()).isFalse();
   }
 }
