@@ -10,9 +10,9 @@ Members of 0.3.0 must apply level 3 identically, so those fixes start at level 4
 | `mkdir` without `-p`, and a refused resume | `UnfinalizedCommandsTest` |
 | `quarantine --export` | `BlockIdOrderTest.continuationsPrecedeThePreparedBlocksBeforeFinalization` |
 
-**Not reproduced.** Two scenarios were run on a backup that was set to level 3, and were not kept:
+**Not reproduced.** Two scenarios were run on a backup that was set to level 3:
 
-- `UndoneRestoreScenarioTest` passed in all four cases, so repair deleted no replica that was sealed at another length. `ReplicaUpdateSender.omitRestoredReplicas` probably prevents that.
+- `UndoneRestoreScenarioTest` passes, because [the leader withholds the deletion](bug-undone-restore-deletes-longer-replicas.md).
 - `DeletionScenarioTest.newLeaderFencesAWriterThatWasRenamedOutOfTheRestoredDirectory` failed before its assertion, because its restore did not find the directory in the trash. The cause was not investigated.
 
 "Metadata on old disks" and the other rows were not tried.

@@ -8,8 +8,8 @@ But repair then deleted the longer replicas. If the operator returned to the oth
 
 **Cause.** An invalid replica of a sealed block was deleted outright, although it may be intact in the history that a restore has discarded.
 
-**Fix.** From feature level 4, such a replica enters the quarantine if it predates the restore, until the first purge. A backup of a lower level keeps the old behavior
-until it is finalized, because the change affects how log entries are applied.
+**Fix.** From feature level 4, such a replica enters the quarantine if it predates the restore, until the first purge. At a lower level the state still queues the deletion,
+but a leader of 0.4.0 does not send it (`ReplicaUpdateSender.omitRestoredReplicas`). Without that method, which 0.3.0 lacks, the test's four cases at level 3 fail.
 
 **Test.** `UndoneRestoreScenarioTest` failed at its last restore before.
 

@@ -6,7 +6,10 @@ import com.google.protobuf.ByteString;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.log.SimulatedLogGroup;
+import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.RestorePreparation;
+import io.chainfs.metadata.state.store.RecordStore;
+import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.transport.TransportSettings;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -151,6 +155,16 @@ public final class SimulatedCluster {
   public InMemoryKeyValueStore backUpMetadata() {
     InMemoryKeyValueStore backup = new InMemoryKeyValueStore();
     backup.installSnapshot(awaitLeader().getStore());
+    return backup;
+  }
+
+  /** Returns a backup whose summary has been modified by {@code modifier}. */
+  public InMemoryKeyValueStore backUpMetadata(UnaryOperator<StateSummary.Builder> modifier) {
+    InMemoryKeyValueStore backup = backUpMetadata();
+    StateSummary.Builder summary = awaitLeader().readState().getSummary().toBuilder();
+    RecordStore records = new RecordStore(backup, 0);
+    records.put(Table.SUMMARY, Table.SUMMARY.prefix(), modifier.apply(summary).build());
+    records.flush(backup, backup.getAppliedIndex());
     return backup;
   }
 

@@ -15,16 +15,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A wrong restore seals replicas at another length than the history that then returns. */
 class UndoneRestoreScenarioTest {
   @ParameterizedTest
-  @CsvSource({"3,false", "3,true", "6,false", "6,true"})
+  @CsvSource({
+    "3,false,4",
+    "3,true,4",
+    "6,false,4",
+    "6,true,4",
+    "3,false,3",
+    "3,true,3",
+    "6,false,3",
+    "6,true,3"
+  })
   void continuedBlockIsRepairedFromReplicasThatWereSealedLonger(
-      int runningNodeCount, boolean restarted) {
+      int runningNodeCount, boolean restarted, int featureLevel) {
     Scenario scenario = new Scenario() {};
     Simulation simulation = scenario.simulation;
     SimulatedCluster cluster = scenario.cluster;
     ScenarioFile file = scenario.file;
     file.writeAndFlush(1000);
     List<StorageHost> chain = file.locateChain();
-    InMemoryKeyValueStore wrongBackup = cluster.backUpMetadata();
+    InMemoryKeyValueStore wrongBackup =
+        cluster.backUpMetadata(summary -> summary.setFormatVersion(featureLevel));
     long blockId = chain.get(0).listReplicas().get(0).getBlockId();
     // All members store the next bytes, but the writer gets no ack for them from this chain.
     Runnable removeInterceptor =
@@ -40,7 +50,8 @@ class UndoneRestoreScenarioTest {
     file.writeAndFlush(500);
     simulation.await(file.startClose());
     assertThat(cluster.awaitLeader().readState().getBlock(blockId).getLength()).isEqualTo(1000);
-    InMemoryKeyValueStore rightBackup = cluster.backUpMetadata();
+    InMemoryKeyValueStore rightBackup =
+        cluster.backUpMetadata(summary -> summary.setFormatVersion(featureLevel));
     cluster.restoreMetadata(wrongBackup);
     removeInterceptor.run();
     simulation.await(file.startLeaseRecovery());
@@ -64,6 +75,8 @@ class UndoneRestoreScenarioTest {
       simulation.runFor(Duration.ofSeconds(1));
     }
     assertThat(file.verifyReplicas()).isEqualTo(1500);
+    assertThat(cluster.awaitLeader().readState().getSummary().getFormatVersion())
+        .isEqualTo(featureLevel);
 
     // The replaced replicas are the only ones of the other history's block.
     cluster.restoreMetadata(recoveredBackup);
