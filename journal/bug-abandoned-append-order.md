@@ -51,17 +51,27 @@ A review of the code found that it opened its file before it read the body. That
 so a slow client delays no other change. `largeAppendTakesNoLeaseAfterALaterWriter` failed without it. A spool can now reach 32 MiB.
 A close that is still in the network, or behind more than 16 MiB, comes too late: the request is then an interrupted append with an empty prefix.
 
-## A close behind more than the spool
+## A close behind more than the spool (open above 64 MiB)
 
-With 40 MiB in a proxy, the gateway stored a prefix after the client's later changes. Until the close arrives, it receives the same bytes as from a connected client, so no smaller
-spool than the whole body is safe. An `APPEND` now spools all of it once the file is open. `appendThatAProxyHasBufferedDoesNotFollowALaterChange` failed without that.
+With 40 MiB in a proxy, the gateway stored a prefix after the client's later changes. Until the close arrives, it receives the same bytes as from a connected client,
+so no spool smaller than the whole body is safe.
 
-The body must fit into `java.io.tmpdir`, or the request fails without storing anything. Its bytes reach the cluster only after its end, so the client's response timeout, 60 s by default in Hadoop, must cover that copy; not timed.
-`WebHdfsIT.appendThatLosesItsGatewayGetsNoSuccessAndCanBeRepeated` waited for a prefix of an incomplete body, and now requires that there is none.
-A complete request whose close is still in the network is executed, like any other request.
+**Failed attempt.** An `APPEND` spooled its whole body. An independent model tester found two regressions in plain use, so that was undone:
+
+- The whole copy to the cluster fell into the client's wait for the response, 60 s in Hadoop. `hadoop fs -appendToFile` of 256 MiB with a copy of 85 s failed and left a prefix. It succeeds in 0.3.0.
+- Nothing bounded the use of `java.io.tmpdir`. Under a quota of 1 MiB, the gateway spooled 400 MiB before it refused the request.
+
+**Partial fix.** The spool is bounded again, at 64 MiB instead of 16 MiB. That exceeds the socket buffers of a direct connection: those of a paused gateway held 4 to 7 MiB on loopback,
+and that kernel lets them grow to 36 MiB. The old bug remains if a proxy, or larger socket buffers, hold more than 64 MiB before the close.
+
+**Test.** In `AbandonedRequestIT`, `appendThatAProxyHasBufferedDoesNotFollowALaterChange` passes with 40 MiB, and `bufferedAppendThatExceedsTheSpoolDoesNotFollowALaterChange` is expected to fail with 136 MiB.
+`longAppendStoresBytesBeforeItsBodyEnds` fails with an unbounded spool.
+
+**Cost.** The capacity is renewed once the file is open, so an `APPEND` can use 128 MiB of `java.io.tmpdir`, whatever its quota. If the body ends with the spool, that copy falls into the wait for the response:
+by arithmetic, 60 s need 1.1 MiB/s for 64 MiB and 2.2 MiB/s for 128 MiB. A complete request whose close is still in the network is executed, like any other request.
 
 ## Streams
 
 Streams still do not wait for `PendingAppends`. An abandoned append stores nothing in either order, and waiting would only let it take the lease first.
 
-**Open.** A stream with `recover=true` still spools only 16 MiB, so more data can hide its close. `AbandonedRequestIT.takeoverEndsWithACloseFrameBehindAFullSpool` is expected to fail.
+**Open.** A stream with `recover=true` has the same bound of 64 MiB, so more data can hide its close. `AbandonedRequestIT.takeoverEndsWithACloseFrameBehindAFullSpool` is expected to fail.

@@ -121,29 +121,43 @@ class AbandonedRequestIT extends GatewayTestBase {
 
   @Test
   void appendThatAProxyHasBufferedDoesNotFollowALaterChange() throws Exception {
-    writeText("/buffered", "kept-partial");
+    replayBufferedAppendAfterTruncate("/buffered", 40 << 20);
+
+    assertUnchanged(List.of("/buffered"));
+  }
+
+  @Test
+  @ExpectedFailure("length of /overflowing")
+  void bufferedAppendThatExceedsTheSpoolDoesNotFollowALaterChange() throws Exception {
+    replayBufferedAppendAfterTruncate("/overflowing", OVERFLOWING_BODY_BYTES);
+
+    assertUnchanged(List.of("/overflowing"));
+  }
+
+  /** A proxy receives {@code byteCount} bytes of a longer body, and then its client's close. */
+  private static void replayBufferedAppendAfterTruncate(String path, int byteCount)
+      throws Exception {
+    writeText(path, "kept-partial");
     byte[] bufferedBytes;
     try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         Socket sender = new Socket(proxy.getInetAddress(), proxy.getLocalPort());
         Socket receiver = proxy.accept()) {
       FutureTask<byte[]> reception = new FutureTask<>(receiver.getInputStream()::readAllBytes);
       new Thread(reception).start();
-      sender.getOutputStream().write(new byte[40 << 20]);
+      sender.getOutputStream().write(new byte[byteCount]);
       sender.shutdownOutput();
       bufferedBytes = reception.get();
     }
-    client.truncate("/buffered", 4);
+    client.truncate(path, 4);
 
     try (Socket upstream =
         sendRawRequest(
-            CHANGES.get(3).formatted("/buffered"),
-            "Host: localhost\r\nContent-Length: " + (48 << 20))) {
+            CHANGES.get(3).formatted(path),
+            "Host: localhost\r\nContent-Length: " + (byteCount + (8 << 20)))) {
       upstream.getOutputStream().write(bufferedBytes);
       upstream.shutdownOutput();
       upstream.getInputStream().readAllBytes();
     }
-
-    assertUnchanged(List.of("/buffered"));
   }
 
   @Test
@@ -223,7 +237,7 @@ class AbandonedRequestIT extends GatewayTestBase {
     CLUSTER.getCluster().getNode("metadata-0").kill();
     try (Socket socket = sendTakeover("/full-spool")) {
       assertThat(socket.getInputStream().read()).isEqualTo('H');
-      for (int sentBytes = 0; sentBytes <= 16 << 20; sentBytes += LARGE_BODY_BYTES) {
+      for (int sentBytes = 0; sentBytes <= SPOOL_BYTES; sentBytes += LARGE_BODY_BYTES) {
         sendLargeFrame(socket);
       }
       socket.getOutputStream().write(CLOSE_FRAME);
@@ -284,13 +298,13 @@ class AbandonedRequestIT extends GatewayTestBase {
     assertThat(readResponse(socket)).contains(" 200 ");
   }
 
-  /** The larger size exceeds the gateway's spool. */
+  /** The largest size exceeds the gateway's spool. */
   @ParameterizedTest
-  @ValueSource(ints = {LARGE_BODY_BYTES, 20 << 20})
+  @ValueSource(ints = {LARGE_BODY_BYTES, 20 << 20, SPOOL_BYTES + (4 << 20)})
   void connectedTakeoverStoresItsEarlyMessages(int byteCount) throws Exception {
     String path = "/early-" + byteCount;
     byte[] content = createContent(byteCount);
-    int earlyBytes = Math.min(byteCount, (16 << 20) + LARGE_BODY_BYTES);
+    int earlyBytes = Math.min(byteCount, SPOOL_BYTES + LARGE_BODY_BYTES);
     CLUSTER.getCluster().getNode("metadata-0").pause();
     try (StreamClient writer =
         StreamClient.connect(
@@ -312,7 +326,7 @@ class AbandonedRequestIT extends GatewayTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {LARGE_BODY_BYTES, 20 << 20})
+  @ValueSource(ints = {LARGE_BODY_BYTES, 20 << 20, OVERFLOWING_BODY_BYTES})
   void connectedAppendStoresItsWholeBody(int byteCount) throws Exception {
     String path = "/spooled-" + byteCount;
     byte[] content = createContent(byteCount);
@@ -331,6 +345,25 @@ class AbandonedRequestIT extends GatewayTestBase {
     assertThat(HTTP.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
 
     assertContent(path, content);
+  }
+
+  /** Otherwise the client's response timeout would have to cover the copy of the whole body. */
+  @Test
+  void longAppendStoresBytesBeforeItsBodyEnds() throws Exception {
+    writeText("/long", "");
+    byte[] content = createContent(OVERFLOWING_BODY_BYTES + 1);
+    try (Socket socket =
+        sendRawRequest(
+            CHANGES.get(3).formatted("/long"),
+            "Host: localhost\r\nContent-Length: " + content.length)) {
+      socket.getOutputStream().write(content, 0, OVERFLOWING_BODY_BYTES);
+      await().atMost(TIMEOUT).until(() -> client.getStatus("/long").length() > 0);
+      socket.getOutputStream().write(content, OVERFLOWING_BODY_BYTES, 1);
+
+      assertThat(readResponse(socket)).contains(" 200 ");
+    }
+
+    assertContent("/long", content);
   }
 
   private static byte[] createContent(int byteCount) {

@@ -24,6 +24,12 @@ abstract class GatewayTestBase {
   @RegisterExtension
   static final ClusterFixture CLUSTER = new ClusterFixture(4, 1, Map.of("lease.timeout", "1h"));
 
+  /** The capacity of the gateway's {@code InputSpool}. */
+  static final int SPOOL_BYTES = 64 << 20;
+
+  /** Exceeds the spool of an APPEND, whose capacity is renewed once its file is open. */
+  static final int OVERFLOWING_BODY_BYTES = 2 * SPOOL_BYTES + (8 << 20);
+
   static final Duration TIMEOUT = Duration.ofMinutes(1);
   static final HttpClient HTTP =
       HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();

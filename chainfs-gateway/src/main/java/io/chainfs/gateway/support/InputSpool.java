@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class InputSpool implements Closeable {
-  /** The initial capacity, which exceeds the usual socket buffers of both ends. */
-  private static final int MAX_BYTES = 16 << 20;
+  /**
+   * Exceeds the socket buffers of both ends, so a direct client that sends more is still connected.
+   * Without a bound, the copy of a long body would outlast the client's response timeout.
+   */
+  private static final int MAX_BYTES = 64 << 20;
 
   // Guarded by this.
   private @Nullable FileChannel file;
@@ -47,9 +50,9 @@ public final class InputSpool implements Closeable {
     return !sealed;
   }
 
-  /** Accepts any number of further bytes, even if the spool was sealed. */
-  public synchronized void removeCapacityLimit() {
-    capacity = Long.MAX_VALUE;
+  /** Accepts as many more bytes as an empty spool, even if it was sealed. */
+  public synchronized void extendCapacity() {
+    capacity = length + MAX_BYTES;
     sealed = false;
   }
 

@@ -42,10 +42,10 @@ final class PrefetchingSource extends Request.Wrapper implements Closeable {
     }
   }
 
-  /** The reader spools the rest, because a proxy can hold any number of bytes before a close. */
+  /** Only bytes that are read from now on can prove that the client is still connected. */
   synchronized void stopPrefetching() {
     prefetching = false;
-    spool.removeCapacityLimit();
+    spool.extendCapacity();
   }
 
   @Override

@@ -12,8 +12,8 @@ import org.eclipse.jetty.io.Content;
 
 /**
  * Copies a request's body from the socket's buffers to a file. It holds no thread while it waits. A
- * body that can hide a disconnect is spooled to its end, and stored if its client is still
- * connected.
+ * body that can hide a disconnect is spooled until its client is known to have been connected after
+ * the file was opened.
  */
 final class RequestBody {
   private final Content.Source source;
