@@ -254,7 +254,8 @@ public final class VolumeSet {
                 if (error == null) {
                   marker = next;
                   target.recordMarker(next);
-                } else if (!(error instanceof ResourceExhaustedException)) {
+                } else if (marker == null || !(error instanceof ResourceExhaustedException)) {
+                  // A full volume can keep an earlier marker, but must not serve without one.
                   volume.fail(error);
                 }
                 return null;
@@ -354,7 +355,10 @@ public final class VolumeSet {
     private void replaceVolume(VolumeScan scan, Registry target) {
       Member successor = new Member(scan);
       successor.replacedVolumeIds.addAll(replacedVolumeIds);
-      successor.replacedVolumeIds.add(volumeId);
+      if (marker != null) {
+        // The log does not know a volume whose first marker has failed.
+        successor.replacedVolumeIds.add(volumeId);
+      }
       members.set(members.indexOf(this), successor);
       successor.watchFailure();
       successor.updateMarker().thenRun(() -> successor.commitReplacement(target));

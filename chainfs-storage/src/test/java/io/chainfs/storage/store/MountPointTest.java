@@ -100,6 +100,18 @@ class MountPointTest {
   }
 
   @Test
+  void directoryWithoutSpaceForItsFirstMarkerFailsTheStart() {
+    SimulatedDisk added = addDisk();
+    added.setFull(true);
+    assertThat(awaitRefusal()).contains(added.getName(), "No space left");
+
+    added.setFull(false);
+    runStore();
+    added.wipe();
+    assertNeedsDeclaration(added);
+  }
+
+  @Test
   void declarationOfAnAddedDirectoryCoversNoOther() {
     addDisk().declareReplaced();
     dataDisk.wipe();

@@ -176,6 +176,29 @@ class VolumeFaultTest {
   }
 
   @Test
+  void replacementEntersServiceOnlyWithAMarker() throws Exception {
+    Replica lost = createReplicaOn(faultyDisk);
+    faultyDisk.setFailed(true);
+    StoreFixture.appendContent(lost, 9000, true);
+    fixture.runBackgroundWork();
+    faultyDisk.listFiles().forEach(faultyDisk::removeFile);
+    faultyDisk.setFailed(false);
+    faultyDisk.setFull(true);
+    faultyDisk.declareReplaced();
+    fixture.runBackgroundWork();
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+    assertThat(faultyDisk.listFiles()).contains("replaced");
+
+    faultyDisk.setFull(false);
+    fixture.runBackgroundWork();
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isZero();
+    assertThat(faultyDisk.listFiles()).containsExactly("declared", VolumeMarker.NAME);
+    Replica added = createReplicaOn(faultyDisk);
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(added.getReplicaId(), 9000);
+  }
+
+  @Test
   void idleNodeNoticesAnUnmountedDataDiskAndUsesItAgain() throws Exception {
     faultyDisk.setUnmounted(true);
     fixture.collectLoad();
