@@ -63,7 +63,19 @@ The log was then unreadable and its lease recovery stayed pending, although ever
 - **Fix.** It returns the longest ones. If those are damaged, or refuse their fence, they are queried like damaged members. Every quarantined replica of the block is a source.
 - **Tests.** `leaseRecoveryCombinesTheIntactChunksOfQuarantinedReplicas`, `leaseRecoveryCombinesQuarantinedReplicasThatAreDamagedAfterTheirInventory`,
   `unfinishedCopyDoesNotOutrankDamagedReplicasInTheQuarantine` and `damagedReplicasInTheQuarantineDoNotWaitForDecommissionedMembers` failed before.
-- **Cost.** If the longest replica is unavailable, or damaged in bytes that only it holds, the recovery waits until all members are declared lost. That gives up the damaged replicas, which stay in the quarantine.
+- **Cost.** If the longest replica is unavailable, or damaged in bytes that only it holds, the recovery waits for an operator, as the next section describes.
+
+## Declarations gave up quarantined replicas that could be combined
+
+- **Found by** an independent model tester. All members died after the backup, and each successor had a flipped bit in another chunk. After the restore, `declare-lost` for the members left the recovery
+  pending with a reason that named no command. Their decommissions then closed the file at 0 bytes.
+- **Cause.** Once the members were declared lost, the search ignored every damaged replica, without an attempt to combine them.
+- **Fix.** The declarations give up a replica only after a copy has failed on a chunk of it that every source has reported as unreadable, or after its node has reported it as lost, with no length that covers its inventory.
+  A timeout or a reset is no such report. The next longest replicas are then tried. Each pending reason names its command.
+- **Tests.** `declarationsKeepQuarantinedReplicasWhoseChunksCanBeCombined`, `declarationsGiveUpOnlyTheQuarantinedReplicasThatContainTheLostChunk` and
+  `restoredBlockWithoutAnyReplicaNamesTheDecommissionOfItsDeclaredMembers` failed before.
+- **Cost.** Giving up takes one more failed copy for each length, which needs three nodes. A successor that gives no answer is given up only when its node is stopped and decommissioned.
+  `CopyReplica` from damaged sources has one more error code.
 
 ## A reader took an uncertain member's length although damaged ones were longer
 

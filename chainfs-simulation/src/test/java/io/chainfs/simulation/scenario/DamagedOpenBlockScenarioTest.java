@@ -246,12 +246,60 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(recovery).isNotDone();
 
-    chain.forEach(
-        host -> simulation.await(cluster.getDefaultClient().declareLost(host.getAddress())));
+    declareMembersLost();
 
     simulation.await(recovery);
     assertThat(simulation.await(cluster.getDefaultClient().readFile(file.getPath()))).isEmpty();
     assertThat(chain).allMatch(host -> host.listReplicas().get(0).getLength() == 200_100);
+  }
+
+  @Test
+  void declarationsKeepQuarantinedReplicasWhoseChunksCanBeCombined() {
+    InMemoryKeyValueStore backup = backUpAndRebuildBlock();
+    chain.forEach(this::damageReplica);
+    // Copies fail on the first chunk, because the sources with an intact copy do not answer.
+    Runnable removeInterceptor =
+        network.addInterceptor(
+            frame -> {
+              if (frame.isRequest(StorageMethods.READ_REPLICA)
+                  && !frame.getDestination().equals(chain.get(0).getName())) {
+                frame.resetConnection();
+              }
+            });
+    cluster.restoreMetadata(backup);
+    CompletableFuture<?> recovery = file.startLeaseRecovery();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    declareMembersLost();
+    simulation.runFor(Duration.ofSeconds(20));
+    removeInterceptor.run();
+
+    simulation.await(recovery);
+    assertThat(file.verifyReplicas()).isEqualTo(200_100);
+  }
+
+  @Test
+  void declarationsGiveUpOnlyTheQuarantinedReplicasThatContainTheLostChunk() throws IOException {
+    InMemoryKeyValueStore backup = backUpAndRebuildBlock();
+    StorageHost head = chain.get(0);
+    Replica longest = head.listReplicas().get(0);
+    int unflushedByteCount = 300_000;
+    longest.append(
+        Unpooled.wrappedBuffer(new byte[unflushedByteCount]), 0, unflushedByteCount, true);
+    simulation.await(longest.sync());
+    simulation.runFor(Duration.ofSeconds(1));
+    damageChunk(head, 300_000 / Checksums.CHUNK_BYTES);
+    chain.subList(1, 3).forEach(this::damageReplica);
+    cluster.restoreMetadata(backup);
+    CompletableFuture<?> recovery = file.startLeaseRecovery();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(recovery).isNotDone();
+    assertThat(getPendingReason()).contains("admin declare-lost");
+
+    declareMembersLost();
+
+    simulation.await(recovery);
+    assertThat(file.verifyReplicas()).isEqualTo(200_100);
   }
 
   @Test
@@ -280,6 +328,11 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     simulation.tryRunUntil(recovery::isDone, REPAIR_DURATION);
     assertThat(recovery).isCompleted();
     assertThat(file.verifyReplicas()).isEqualTo(200_000);
+  }
+
+  private void declareMembersLost() {
+    chain.forEach(
+        host -> simulation.await(cluster.getDefaultClient().declareLost(host.getAddress())));
   }
 
   private void rollBackHeadAndDamageOthers(boolean othersRebooted) {

@@ -8,10 +8,10 @@ import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
-import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.protocol.message.ReplicaLength;
@@ -55,6 +55,25 @@ class LengthDecisionScenarioTest extends Scenario {
     file.getClient().crash();
     chain.forEach(StorageHost::crash);
     resumeHeartbeats.run();
+  }
+
+  @Test
+  void restoredBlockWithoutAnyReplicaNamesTheDecommissionOfItsDeclaredMembers() {
+    cluster.restoreMetadata(cluster.backUpMetadata());
+    CompletableFuture<?> recovery = file.startLeaseRecovery();
+    chain.forEach(this::declareLost);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(getPendingReason())
+        .contains("admin decommission")
+        .contains(chain.stream().map(StorageHost::getAddress).toList());
+    for (StorageHost member : chain) {
+      callLeader(
+          AdminMethods.DECOMMISSION_NODE,
+          DecommissionNodeRequest.newBuilder().setNode(member.getAddress()).build());
+    }
+    simulation.await(recovery);
+    assertThat(simulation.await(cluster.getDefaultClient().readFile(file.getPath()))).isEmpty();
   }
 
   @ParameterizedTest
@@ -324,10 +343,7 @@ class LengthDecisionScenarioTest extends Scenario {
     CompletableFuture<?> recovery = file.startLeaseRecovery();
     simulation.runFor(Duration.ofMinutes(2));
     assertThat(recovery).isNotDone();
-    String pendingReason =
-        callLeader(AdminMethods.LIST_OPEN_FILES, ListOpenFilesRequest.getDefaultInstance())
-            .getFiles(0)
-            .getPendingReason();
+    String pendingReason = getPendingReason();
     for (String message : List.of(readError, pendingReason)) {
       assertThat(message).contains("admin declare-lost");
       assertThat(chain)

@@ -1,8 +1,10 @@
 package io.chainfs.simulation.scenario;
 
+import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.Frames;
 import io.chainfs.simulation.cluster.SimulatedCluster;
@@ -84,6 +86,18 @@ abstract class Scenario {
       simulation.runFor(Duration.ofMillis(5));
     }
     return Duration.ofNanos(longestNanos);
+  }
+
+  /** Returns what the recovery of the first open file waits for. */
+  String getPendingReason() {
+    return simulation
+        .await(
+            cluster
+                .getDefaultClient()
+                .getClient()
+                .call(AdminMethods.LIST_OPEN_FILES, ListOpenFilesRequest.getDefaultInstance()))
+        .getFiles(0)
+        .getPendingReason();
   }
 
   static Predicate<SimulatedFrame> matchDataPacketTo(SimulatedHost host) {

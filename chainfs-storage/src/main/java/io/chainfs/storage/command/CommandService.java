@@ -91,6 +91,14 @@ public final class CommandService {
         request.getRepair() ? copier.copyForRepair(task) : copier.copyForRecovery(task);
     replicas.activate(replica).setAppender(copy);
     return copy.getResult()
+        .exceptionallyCompose(
+            error ->
+                CompletableFuture.failedFuture(
+                    request.getSourceStamp() != 0 && copy.hasUnreadableRange()
+                        ? new ChainFsException(
+                            ErrorCode.CHECKSUM_MISMATCH,
+                            ChainFsException.from(error).toResponse().getMessage())
+                        : error))
         .thenCompose(
             copied -> {
               if (request.getRepair()) {

@@ -46,6 +46,16 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
    */
   record Policy(Duration readTimeout, IntToLongFunction reserveBandwidth, boolean urgent) {}
 
+  private record Range(long offset, int length) {}
+
+  /** The errors with which a source states that it cannot supply a range. */
+  private static final Set<ErrorCode> PERMANENT_ERRORS =
+      Set.of(
+          ErrorCode.CHECKSUM_MISMATCH,
+          ErrorCode.DISK_FAILED,
+          ErrorCode.REPLICA_UNKNOWN,
+          ErrorCode.STALE_REPLICA);
+
   private static final int RANGE_BYTES = 512 << 10;
   private static final int URGENT_RANGE_BYTES = 1 << 20;
   private static final int RANGES_PER_WINDOW = 8;
@@ -78,6 +88,11 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
   private final List<ReplicaLocation> sources;
   private final Set<Long> failedReplicaIds = new HashSet<>();
   private final Set<Long> damagedRangeOffsets = new HashSet<>();
+
+  /** The sources that have answered a read with one of {@link #PERMANENT_ERRORS}. */
+  private final Map<Range, Set<ReplicaLocation>> failedSourcesByRange = new HashMap<>();
+
+  private boolean rangeUnreadable;
 
   /** By offset; completes when all reads of that range have ended. */
   private final Map<Long, CompletableFuture<?>> pendingReads = new HashMap<>();
@@ -118,6 +133,11 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
   /** Completes when all bytes are appended, which does not imply that they are durable. */
   public CompletableFuture<Void> getResult() {
     return result;
+  }
+
+  /** Returns whether the copy has failed on bytes that every source has stated it cannot supply. */
+  public boolean hasUnreadableRange() {
+    return rangeUnreadable;
   }
 
   /** Completes once the copied bytes need no more memory outside the store's budget. */
@@ -256,6 +276,12 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
       if (retryRefusedRange(offset, length, lastError)) {
         return;
       }
+      // The sources of an unsplit range may be damaged in different chunks.
+      rangeUnreadable =
+          (isSingleChunk(offset, length) || !damagedRangeOffsets.contains(offset))
+              && failedSourcesByRange
+                  .getOrDefault(new Range(offset, length), Set.of())
+                  .containsAll(sources);
       cancel(
           new ChainFsException(
               ErrorCode.BLOCK_UNAVAILABLE,
@@ -300,6 +326,11 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
                 if (cause.getCode() == ErrorCode.CHECKSUM_MISMATCH
                     || cause.getCode() == ErrorCode.DISK_FAILED) {
                   damagedRangeOffsets.add(offset);
+                }
+                if (cause.isFromResponse() && PERMANENT_ERRORS.contains(cause.getCode())) {
+                  failedSourcesByRange
+                      .computeIfAbsent(new Range(offset, length), unused -> new HashSet<>())
+                      .add(source);
                 }
                 if (cause.getCode() == ErrorCode.OVERLOADED && attempt >= order.size()) {
                   refusingSources.computeIfAbsent(offset, unused -> new ArrayList<>()).add(source);
@@ -347,15 +378,19 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
 
   /** The sources may be damaged in different chunks. Returns false for a single chunk. */
   private boolean splitRange(long offset, int length) {
-    long firstChunk = offset / Checksums.CHUNK_BYTES;
-    long lastChunk = (offset + length - 1) / Checksums.CHUNK_BYTES;
-    if (firstChunk == lastChunk) {
+    if (isSingleChunk(offset, length)) {
       return false;
     }
+    long firstChunk = offset / Checksums.CHUNK_BYTES;
+    long lastChunk = (offset + length - 1) / Checksums.CHUNK_BYTES;
     int headLength = (int) ((firstChunk + lastChunk + 1) / 2 * Checksums.CHUNK_BYTES - offset);
     readRange(offset, headLength, orderSources(), 0, "");
     readRange(offset + headLength, length - headLength, orderSources(), 0, "");
     return true;
+  }
+
+  private static boolean isSingleChunk(long offset, int length) {
+    return offset % Checksums.CHUNK_BYTES + length <= Checksums.CHUNK_BYTES;
   }
 
   /** Tries the next source early. The read from the silent source keeps running. */

@@ -173,6 +173,9 @@ final class BlockFence {
       successors.stream()
           .filter(this::needsLossCheck)
           .forEach(successor -> checkLoss(successor.replica()));
+      successors.stream()
+          .filter(this::isLostWithoutLength)
+          .forEach(lost -> context.quarantine().recordUnreadableReplica(current, lost.replica()));
     }
   }
 
@@ -192,6 +195,33 @@ final class BlockFence {
                 .anyMatch(
                     member -> member.replica.equals(successor.replica()) && member.hasRefused())
             : !isCoveredByDamagedAnswer(successor));
+  }
+
+  private boolean isLostWithoutLength(Candidate successor) {
+    return !successor.isIntact()
+        && lostReplicas.contains(successor.replica())
+        && !isCoveredByDamagedAnswer(successor);
+  }
+
+  /**
+   * Records that no source has an intact copy of a chunk below {@code length}, and returns {@code
+   * cause} with the operator's options.
+   */
+  ChainFsException recordUnreadableLength(long length, ChainFsException cause) {
+    damagedAnswers.values().stream()
+        .filter(answer -> answer.length() >= length)
+        .forEach(
+            answer ->
+                context.quarantine().recordUnreadableReplica(getCurrentBlock(), answer.replica()));
+    return new ChainFsException(
+        cause.getCode(),
+        "%s; repair the disks, or %s".formatted(cause.getMessage(), describeDeclarations()),
+        cause);
+  }
+
+  private String describeDeclarations() {
+    return "give up the unreadable replicas with 'chainfs admin declare-lost NODE' for each of "
+        + listAddresses(Blocks.dropUncommittedReplicas(block).getReplicasList());
   }
 
   private boolean isCoveredByDamagedAnswer(Candidate candidate) {
@@ -478,8 +508,8 @@ final class BlockFence {
             : listCommittedAnswers().stream().allMatch(this::isOutrankedByDamagedMember));
   }
 
-  /** Members on retired nodes are then not awaited, because their declarations give it up. */
-  private boolean usesDamagedSuccessor() {
+  /** Members on retired nodes are then not awaited, because their declarations can give it up. */
+  boolean usesDamagedSuccessor() {
     return needsQuarantine()
         && usesDamagedMembers()
         && context.quarantine().findLongestReplicas(getCurrentBlock()).stream()
@@ -644,11 +674,22 @@ final class BlockFence {
     List<Candidate> successors =
         needsQuarantine() ? context.quarantine().findLongestReplicas(getCurrentBlock()) : List.of();
     if (!successors.isEmpty() && listIntactReplicas(successors).isEmpty()) {
-      return "the longest quarantined replicas of blockId=%d, on %s, are damaged or unavailable; repair their disks, or give them up with 'chainfs admin declare-lost NODE' for each of %s"
+      return "the longest quarantined replicas of blockId=%d, on %s, are damaged or unavailable; repair their disks, or %s"
           .formatted(
               block.getBlockId(),
               listAddresses(successors.stream().map(Candidate::replica).toList()),
-              listAddresses(block.getReplicasList()));
+              successors.stream().allMatch(this::isLostWithoutLength)
+                  ? describeDeclarations()
+                  : "stop those nodes and run 'chainfs admin decommission' to give them up");
+    }
+    List<ReplicaRecord> unreachableMembers =
+        getCurrentBlock().getReplicasList().stream()
+            .filter(replica -> !replica.getAbsent() && !isOnRetiredNode(replica))
+            .filter(replica -> !context.registry().getNode(replica).isReachable())
+            .toList();
+    if (needsQuarantine() && awaitedMembers.isEmpty() && !unreachableMembers.isEmpty()) {
+      return "no running node can supply blockId=%d of the restored state; start all storage nodes, or run 'chainfs admin decommission' for each of %s to end the file before that block"
+          .formatted(block.getBlockId(), listAddresses(unreachableMembers));
     }
     if (awaitedMembers.isEmpty()) {
       return "blockId=%d has no valid replica: all members lost or damaged it"

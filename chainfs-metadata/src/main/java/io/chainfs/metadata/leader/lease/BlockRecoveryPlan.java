@@ -36,6 +36,7 @@ final class BlockRecoveryPlan {
   private final long length;
   private final long minSafeLength;
   private final long sourceStamp;
+  private final boolean usesDamagedSuccessor;
   private final List<ReplicaLocation> sources;
   private final List<Node> members;
   private final List<Node> copyingNodes = new ArrayList<>();
@@ -57,6 +58,7 @@ final class BlockRecoveryPlan {
     block = fence.getBlock();
     answers = fence.listAnswers();
     sourceStamp = fence.usesDamagedMembers() ? block.getStamp() : 0;
+    usesDamagedSuccessor = fence.usesDamagedSuccessor();
     // A shorter member can supply the ranges that it holds if the longest one has a corrupt chunk.
     sources =
         fence.usesDamagedMembers()
@@ -239,6 +241,14 @@ final class BlockRecoveryPlan {
     return context
         .nodeClient()
         .copyReplica(node, request)
+        .exceptionallyCompose(
+            error ->
+                CompletableFuture.failedFuture(
+                    usesDamagedSuccessor
+                            && ChainFsException.from(error).getCode() == ErrorCode.CHECKSUM_MISMATCH
+                            && ChainFsException.from(error).isFromResponse()
+                        ? fence.recordUnreadableLength(length, ChainFsException.from(error))
+                        : error))
         .whenComplete(
             (copied, error) -> {
               copyingNodes.remove(node);

@@ -14,6 +14,7 @@ import io.chainfs.protocol.message.ReplicaReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -43,9 +44,15 @@ public final class QuarantineSearch {
     }
   }
 
-  /** A node's quarantined replicas of open blocks, as of one of its inventory comparisons. */
+  /**
+   * A node's quarantined replicas of open blocks, as of one of its inventory comparisons.
+   *
+   * @param unreadableReplicaIds those that no combination of replicas can supply in full
+   */
   private record NodeResult(
-      long inventoryVersion, Map<Long, List<ReplicaReport>> replicasByBlockId) {}
+      long inventoryVersion,
+      Map<Long, List<ReplicaReport>> replicasByBlockId,
+      Set<Long> unreadableReplicaIds) {}
 
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
@@ -64,13 +71,33 @@ public final class QuarantineSearch {
       return List.of();
     }
     // A damaged replica may be longer than any intact one, which is then an unfinished copy.
-    boolean intactOnly =
-        RecoveryCommands.areMembersDeclaredLost(block) || !findSeals(block).isEmpty();
+    boolean intactOnly = !findSeals(block).isEmpty();
     List<Candidate> longest =
-        selectLongest(candidates.stream().filter(found -> !intactOnly || found.isIntact()));
+        selectLongest(
+            candidates.stream()
+                .filter(found -> !intactOnly || found.isIntact())
+                .filter(found -> !isGivenUp(block, found.replica())));
     return longest.stream().anyMatch(Candidate::isIntact)
         ? longest.stream().filter(Candidate::isIntact).toList()
         : longest;
+  }
+
+  /**
+   * Gives up an unreadable replica if the block's members are declared lost. An earlier failure
+   * does not count, because the operator may have repaired a disk since.
+   */
+  void recordUnreadableReplica(BlockRecord block, ReplicaRecord replica) {
+    NodeResult result = resultsByStorageId.get(replica.getStorageId());
+    if (result != null && RecoveryCommands.areMembersDeclaredLost(block)) {
+      result.unreadableReplicaIds().add(replica.getReplicaId());
+    }
+  }
+
+  private boolean isGivenUp(BlockRecord block, ReplicaRecord replica) {
+    NodeResult result = resultsByStorageId.get(replica.getStorageId());
+    return result != null
+        && result.unreadableReplicaIds().contains(replica.getReplicaId())
+        && RecoveryCommands.areMembersDeclaredLost(block);
   }
 
   /**
@@ -160,7 +187,8 @@ public final class QuarantineSearch {
   private void scanNodes(List<Node> nodes, Set<Long> openBlockIds) {
     scanning = !nodes.isEmpty();
     if (scanning) {
-      NodeResult result = new NodeResult(nodes.get(0).getInventoryVersion(), new HashMap<>());
+      NodeResult result =
+          new NodeResult(nodes.get(0).getInventoryVersion(), new HashMap<>(), new HashSet<>());
       scanPage(nodes, openBlockIds, result, 0);
     }
   }
