@@ -31,4 +31,6 @@ A lease recovery had the same gap, and now relays its fence if the leader can ca
 Neither case was run on real processes.
 
 **A rebooted holder.** An independent model tester showed that the fence was not relayed while another holder served, even if its answer was uncertain.
-It is now relayed unless a serving member may still give a certain answer. `leaseRecoveryEndsBesideARebootedHolder` failed before. The cost is that relayed call.
+Relaying unless a serving member might still give a certain answer was not enough: the next tester used a holder with hung disks, and a restored block, which needs every member.
+Any fence that is undecided after 1 s is now relayed, which is also the cost. `leaseRecoveryEndsBesideARebootedHolder`, `leaseRecoveryEndsBesideAHolderThatAnswersNoFence` and
+`leaseRecoveryAfterARestoreEndsWithAllHoldersRunning` failed before. Loss checks are not relayed, so an invalid member that the leader cannot call stays awaited; that is from reading.

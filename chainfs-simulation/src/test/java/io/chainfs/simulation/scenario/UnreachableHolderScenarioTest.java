@@ -2,6 +2,7 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.protocol.StorageMethods;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import java.time.Duration;
@@ -40,6 +41,46 @@ class UnreachableHolderScenarioTest extends Scenario {
     assertLeaseRecoveryEnds();
   }
 
+  @Test
+  void leaseRecoveryEndsBesideAHolderThatAnswersNoFence() {
+    StorageHost hung = isolateOnlySurvivor(3).get(1);
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(StorageMethods.FENCE_REPLICA)
+              && frame.getDestination().equals(hung.getName())) {
+            frame.drop();
+          }
+        });
+    hung.start();
+    simulation.runUntil(hung::isReady);
+    assertLeaseRecoveryEnds();
+  }
+
+  @Test
+  void leaseRecoveryAfterARestoreEndsWithAllHoldersRunning() {
+    file.writeAndFlush(1000);
+    List<StorageHost> chain = file.locateChain();
+    List<StorageHost> spares = new ArrayList<>(cluster.getStorageHosts());
+    spares.removeAll(chain);
+    file.getClient().crash();
+    chain.get(0).crash();
+    cluster.restoreMetadata(cluster.backUpMetadata());
+    simulation.runFor(Duration.ofSeconds(2));
+    partitionMembers(chain.get(0), spares);
+    chain.get(0).start();
+    assertLeaseRecoveryEnds();
+  }
+
+  private void partitionMembers(StorageHost holder, List<StorageHost> spares) {
+    List<StorageHost> partitionedHosts = List.of(holder, spares.get(0), spares.get(1));
+    int leaderIndex = cluster.getMetadataHosts().indexOf(cluster.awaitLeader());
+    for (int index = 0; index < 3; index++) {
+      network.partition(
+          cluster.getMetadataHosts().get((leaderIndex + index) % 3).getName(),
+          partitionedHosts.get(index).getName());
+    }
+  }
+
   private void assertLeaseRecoveryEnds() {
     file.getClient().crash();
 
@@ -57,13 +98,7 @@ class UnreachableHolderScenarioTest extends Scenario {
     List<StorageHost> spares = new ArrayList<>(cluster.getStorageHosts());
     spares.removeAll(chain);
     spares.subList(spareCount, spares.size()).forEach(StorageHost::crash);
-    List<StorageHost> partitionedHosts = List.of(chain.get(0), spares.get(0), spares.get(1));
-    int leaderIndex = cluster.getMetadataHosts().indexOf(cluster.awaitLeader());
-    for (int index = 0; index < 3; index++) {
-      network.partition(
-          cluster.getMetadataHosts().get((leaderIndex + index) % 3).getName(),
-          partitionedHosts.get(index).getName());
-    }
+    partitionMembers(chain.get(0), spares);
     file.getClient().pause();
     chain.subList(1, 3).forEach(StorageHost::crash);
     simulation.runFor(Duration.ofSeconds(20));

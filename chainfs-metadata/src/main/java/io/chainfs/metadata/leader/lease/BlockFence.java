@@ -58,6 +58,9 @@ final class BlockFence {
   /** The same after a restore, when nodes are still starting or registering again. */
   private static final long RESTORE_GRACE_MILLIS = 30_000;
 
+  /** After this time, followers also relay the fence to members that the leader cannot call. */
+  private static final long RELAY_DELAY_MILLIS = 1000;
+
   private static final long RETRY_DELAY_MILLIS = 200;
 
   private static final class Member {
@@ -76,11 +79,6 @@ final class BlockFence {
       this.replica = replica;
     }
 
-    /** Returns whether the leader can call the member, and its answer may be certain. */
-    boolean mayProveLength() {
-      return node.isServing() && !hasRefused() && (answer == null || !answer.restarted());
-    }
-
     /** Returns whether the node has answered that it has no trusted replica. */
     boolean hasRefused() {
       return error != null
@@ -93,6 +91,7 @@ final class BlockFence {
   private final LeaderRuntime runtime;
   private final BlockRecord block;
   private final long recoveryStamp;
+  private final long startMillis;
   private final Runnable answerListener;
   private final List<Member> members = new ArrayList<>();
 
@@ -119,6 +118,7 @@ final class BlockFence {
     this.recoveryStamp = recoveryStamp;
     this.answerListener = answerListener;
     runtime = context.runtime();
+    startMillis = runtime.getTimeMillis();
     queries = new MemberQueries(context);
   }
 
@@ -140,11 +140,11 @@ final class BlockFence {
         members.add(new Member(context.registry().getNode(replica), replica));
       }
     }
-    boolean lacksCertainMember = members.stream().noneMatch(Member::mayProveLength);
+    boolean overdue = nowMillis - startMillis >= RELAY_DELAY_MILLIS;
     for (Member member : members) {
       member.serving = member.node.isServing();
       boolean relayed =
-          lacksCertainMember
+          overdue
               ? member.node.isRunningButUnreachable()
               : context.registry().needsRelay(member.node);
       if (member.answer != null && !member.node.isReachable() && !relayed) {
