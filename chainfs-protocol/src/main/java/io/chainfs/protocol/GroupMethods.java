@@ -1,6 +1,7 @@
 package io.chainfs.protocol;
 
 import io.chainfs.protocol.message.BackupManifest;
+import io.chainfs.protocol.message.CreateBackupRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.ReadBackupRequest;
@@ -17,8 +18,9 @@ public final class GroupMethods {
   public static final RpcMethod<ReplaceMemberRequest, Empty> REPLACE_MEMBER =
       new RpcMethod<>(
           401, "ReplaceMember", Role.ADMIN, ReplaceMemberRequest.parser(), Empty.parser());
-  public static final RpcMethod<Empty, BackupManifest> CREATE_BACKUP =
-      new RpcMethod<>(402, "CreateBackup", Role.ADMIN, Empty.parser(), BackupManifest.parser());
+  public static final RpcMethod<CreateBackupRequest, BackupManifest> CREATE_BACKUP =
+      new RpcMethod<>(
+          402, "CreateBackup", Role.ADMIN, CreateBackupRequest.parser(), BackupManifest.parser());
   public static final RpcMethod<ReadBackupRequest, ReadBackupResponse> READ_BACKUP =
       new RpcMethod<>(
           403, "ReadBackup", Role.ADMIN, ReadBackupRequest.parser(), ReadBackupResponse.parser());

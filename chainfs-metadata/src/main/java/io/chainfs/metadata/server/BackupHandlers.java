@@ -36,6 +36,7 @@ final class BackupHandlers {
   private final String clusterId;
   private final ExecutorService worker = Tasks.createWorker("backup", MAX_QUEUED_REQUESTS);
   private @Nullable BackupManifest manifest;
+  private long lastRequestId;
   private boolean recentlyUsed;
 
   BackupHandlers(EventLoop loop, GroupMember member, Path directory, String clusterId) {
@@ -55,7 +56,8 @@ final class BackupHandlers {
           return service
               .awaitHistoryConfirmation()
               .thenCompose(confirmed -> member.getLog().confirmLeadership())
-              .thenCompose(confirmed -> submit(() -> createBackup(backupId)));
+              .thenCompose(
+                  confirmed -> submit(() -> createBackup(backupId, request.getRequestId())));
         });
     service.registerRelayedMethod(
         server, GroupMethods.READ_BACKUP, (peer, request) -> submit(() -> readChunk(request)));
@@ -88,7 +90,10 @@ final class BackupHandlers {
     loop.schedule(IDLE_TIMEOUT, this::expireIdleBackup);
   }
 
-  private BackupManifest createBackup(long backupId) throws IOException {
+  private BackupManifest createBackup(long backupId, long requestId) throws IOException {
+    if (manifest != null && requestId != 0 && requestId == lastRequestId) {
+      return manifest;
+    }
     deleteBackup();
     BackupManifest.Builder builder =
         BackupManifest.newBuilder()
@@ -100,6 +105,7 @@ final class BackupHandlers {
     DurableFiles.createPrivateDirectory(directory);
     builder.addAllFiles(member.getStore().createCheckpoint(checkpointDirectory));
     recentlyUsed = true;
+    lastRequestId = requestId;
     manifest = builder.build();
     return manifest;
   }

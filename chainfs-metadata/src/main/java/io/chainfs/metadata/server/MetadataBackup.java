@@ -12,6 +12,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.BackupManifest;
 import io.chainfs.protocol.message.CheckpointFile;
+import io.chainfs.protocol.message.CreateBackupRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReadBackupRequest;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Downloads and restores backups: a directory with a RocksDB checkpoint and a manifest. */
 public final class MetadataBackup {
@@ -52,13 +54,13 @@ public final class MetadataBackup {
     EventLoop loop = network.getEventLoop();
     RpcClient client = new RpcClient(network);
     MetadataChannel channel = new MetadataChannel(loop, client, memberAddresses);
+    CreateBackupRequest creation =
+        CreateBackupRequest.newBuilder()
+            .setRequestId(ThreadLocalRandom.current().nextLong())
+            .build();
     try {
       BackupManifest manifest =
-          callAndWait(
-              loop,
-              () ->
-                  channel.call(
-                      GroupMethods.CREATE_BACKUP, Empty.getDefaultInstance(), CALL_TIMEOUT));
+          callAndWait(loop, () -> channel.call(GroupMethods.CREATE_BACKUP, creation, CALL_TIMEOUT));
       CheckpointWriter writer = new CheckpointWriter(outputDirectory, manifest.getFilesList());
       while (!writer.isComplete()) {
         ReadBackupRequest request =

@@ -22,6 +22,7 @@ import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.CreateBackupRequest;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.HeartbeatRequest;
@@ -369,11 +370,26 @@ class GroupOperationsTest {
                 fixture.callMember(
                     follower,
                     GroupMethods.CREATE_BACKUP.withRelayFlag(),
-                    Empty.getDefaultInstance()))
+                    CreateBackupRequest.getDefaultInstance()))
             .getBackupId();
     ReadBackupRequest read = ReadBackupRequest.newBuilder().setBackupId(backupId).build();
     assertThat(fixture.callMember(follower, GroupMethods.READ_BACKUP.withRelayFlag(), read))
         .succeedsWithin(Duration.ofSeconds(60));
+  }
+
+  @Test
+  void repeatedRequestDoesNotSupersedeItsOwnBackup() throws IOException {
+    startGroup(1);
+    fixture.createDirectory("/directory");
+    long backupId = createBackup(1);
+
+    assertThat(createBackup(1)).isEqualTo(backupId);
+    assertThat(createBackup(2)).isNotEqualTo(backupId);
+  }
+
+  private long createBackup(long requestId) throws IOException {
+    CreateBackupRequest request = CreateBackupRequest.newBuilder().setRequestId(requestId).build();
+    return Tasks.await(fixture.callMember(0, GroupMethods.CREATE_BACKUP, request)).getBackupId();
   }
 
   /** Leaves a directory that lacks /confirmed, which the storage node has witnessed. */
