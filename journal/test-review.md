@@ -144,3 +144,14 @@ The verdicts are model-labelled, by a model that had written none of these chang
 | `FinalizationDuringJoinTest` | Two races, from reading: a 2 s query of the joiner can refuse the addition, and the catch-up ends after 5.6 s. | It repeats that setup, and the catch-up lasts 22 s. |
 | The child JVM of `LoopCallsTest` | No race found. It passed five runs each on JDK 17 and 25, on one to four loaded cores. | |
 | Other new tests with real threads or processes | No race found, from reading alone. `SlowVoterTest` and the slow voter of `InterruptedChangeTest` depend on real election timers, and were not run. | |
+
+## Sixth review: c977aadd, and changes from 924b4fcb to 448b9eb6
+
+The verdicts are model-labelled, from reading, by a model that had written none of these changes.
+
+| Change | Verdict and reason | Action |
+|---|---|---|
+| `WebHdfsIT` expects a prefix again, of a larger body | As strict as at 7157f803, but no test required that an incomplete body within the spool stores nothing. | A new test does. |
+| `AbandonedRequestIT` | Stricter, but the spool's bound was untested. | The passing case sends that size. |
+| `FinalizationDuringJoinTest` repeats its setup | As strict. Under load, its second test can pass on a timeout of the query instead of the refusal. | None |
+| Other tests and fixtures | Added cases and equivalent helpers. No checker changed. | |

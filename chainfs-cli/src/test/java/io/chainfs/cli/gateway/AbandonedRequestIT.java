@@ -121,7 +121,7 @@ class AbandonedRequestIT extends GatewayTestBase {
 
   @Test
   void appendThatAProxyHasBufferedDoesNotFollowALaterChange() throws Exception {
-    replayBufferedAppendAfterTruncate("/buffered", 40 << 20);
+    replayBufferedAppendAfterTruncate("/buffered", SPOOL_BYTES);
 
     assertUnchanged(List.of("/buffered"));
   }

@@ -209,6 +209,24 @@ class WebHdfsIT extends GatewayTestBase {
     assertThat(readText("/cut")).isEqualTo("old,new");
   }
 
+  @Test
+  void appendThatLosesItsGatewayWithinTheSpoolStoresNothing() throws Exception {
+    writeText("/spooled", "old,");
+    try (Socket socket =
+        sendRawRequest(
+            "POST /webhdfs/v1/spooled?op=APPEND&data=true",
+            "Host: localhost\r\nContent-Length: " + (48 << 20))) {
+      socket.getOutputStream().write(new byte[40 << 20]);
+      await().atMost(TIMEOUT).until(() -> client.getStatus("/spooled").open());
+      gateway.kill();
+    } finally {
+      gateway.start();
+    }
+    client.recoverLease("/spooled");
+
+    assertThat(readText("/spooled")).isEqualTo("old,");
+  }
+
   /** The kill usually interrupts the copy from the spool, but may follow the response. */
   @Test
   void appendThatLosesItsGatewayAfterItsBodyLeavesAPrefix() throws Exception {
