@@ -31,3 +31,8 @@ c4091c4b against e45dcf6, with the same method. Each cluster ran the command abo
 | Highest latency after the freeze, s | 1.9, 1.8, 10.5 | 10.7, 3.3, 2.2 |
 
 One run of each release had not settled at its end. Neither was traced.
+
+## The last fixes
+
+40be51f6 was measured against e45dcf6 without faults, with a slow node and beside streams; [docs/performance.md](../docs/performance.md#failures) has the figures.
+Flushes without faults show no cost. Beside streams, two of three runs stalled for over 5 s, against one of three at c4091c4b. Those stalls were not traced.
