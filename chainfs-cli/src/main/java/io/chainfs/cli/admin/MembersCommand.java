@@ -10,8 +10,11 @@ import io.chainfs.protocol.message.MemberStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,6 +28,7 @@ import picocli.CommandLine.Mixin;
     footer = "  chainfs admin members")
 final class MembersCommand extends ClientCommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final String NON_VOTER_ROLE = "non-voter";
 
   record Member(
       String address,
@@ -41,7 +45,7 @@ final class MembersCommand extends ClientCommand {
     ChainFsAdmin admin = getClient().getAdmin();
     Map<String, Member> members = new TreeMap<>();
     Set<String> queriedAddresses = new HashSet<>();
-    Set<String> groupAddresses = new HashSet<>();
+    Map<String, MemberStatus> statuses = new HashMap<>();
     Queue<String> addresses = new ArrayDeque<>(getMemberAddresses());
     while (!addresses.isEmpty()) {
       String address = addresses.remove();
@@ -51,7 +55,7 @@ final class MembersCommand extends ClientCommand {
       try {
         MemberStatus status = admin.getMemberStatus(address, TIMEOUT);
         addresses.addAll(status.getMemberAddressesList());
-        groupAddresses.addAll(status.getMemberAddressesList());
+        statuses.put(address, status);
         members.put(
             status.getAddress(),
             new Member(
@@ -69,13 +73,7 @@ final class MembersCommand extends ClientCommand {
     if (members.values().stream().noneMatch(member -> member.error().isEmpty())) {
       markFailed();
     }
-    if (!groupAddresses.isEmpty()) {
-      // The URI may name a removed member.
-      members
-          .values()
-          .removeIf(
-              member -> !member.error().isEmpty() && !groupAddresses.contains(member.address()));
-    }
+    omitRemovedMembers(members, statuses);
     Table table = new Table("ADDRESS", "ROLE", "TERM", "APPLIED_INDEX", "STATUS_PAGE", "ERROR");
     for (Member member : members.values()) {
       table.addRow(
@@ -89,10 +87,43 @@ final class MembersCommand extends ClientCommand {
     output.printReport(Map.of("members", members.values()), table::print);
   }
 
+  /**
+   * The URI may name a removed member, which is silent, or reports its old role if it has missed
+   * the change. The keys of {@code statuses} are the queried addresses.
+   */
+  private static void omitRemovedMembers(
+      Map<String, Member> members, Map<String, MemberStatus> statuses) {
+    Optional<MemberStatus> leader = findLeader(statuses.values());
+    Set<String> listedAddresses = new HashSet<>();
+    for (MemberStatus status : leader.isPresent() ? Set.of(leader.get()) : statuses.values()) {
+      listedAddresses.addAll(status.getMemberAddressesList());
+    }
+    if (listedAddresses.isEmpty()) {
+      return;
+    }
+    statuses.forEach(
+        (address, status) -> {
+          if (leader.isEmpty()
+              || listedAddresses.contains(address)
+              || getRole(status).equals(NON_VOTER_ROLE)) {
+            listedAddresses.add(status.getAddress());
+          }
+        });
+    members.keySet().retainAll(listedAddresses);
+  }
+
+  /** Returns the answer of the leader, unless another answer has a higher term. */
+  private static Optional<MemberStatus> findLeader(Collection<MemberStatus> statuses) {
+    long maxTerm = statuses.stream().mapToLong(MemberStatus::getTerm).max().orElse(0);
+    return statuses.stream()
+        .filter(status -> status.getLeader() && status.getTerm() == maxTerm)
+        .findFirst();
+  }
+
   private static String getRole(MemberStatus status) {
     if (status.getLeader()) {
       return "leader";
     }
-    return status.getVoting() ? "follower" : "non-voter";
+    return status.getVoting() ? "follower" : NON_VOTER_ROLE;
   }
 }
