@@ -2,6 +2,7 @@ package io.chainfs.metadata.log.member;
 
 import static io.chainfs.metadata.log.member.TestGroup.awaitCondition;
 
+import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -52,6 +53,29 @@ class SlowVoterTest extends GroupTestBase {
 
     group.commitValues(1);
     group.assertLeaderHasAcknowledgedValues();
+  }
+
+  /** Each vote exceeds the vote timeout of 30 s, and the voter cannot become a candidate itself. */
+  @Test
+  @ExpectedFailure("election by a voter that exceeds the vote timeout")
+  void candidateIsElectedAlthoughAVoteExceedsTheVoteTimeout() throws IOException {
+    group.start(3);
+    TestMember leader = group.awaitLeader();
+    TestMember candidate = group.getOthers(leader).get(0);
+    TestMember slow = group.getOthers(leader).get(1);
+    leader.crash();
+    candidate.crash();
+    slow.setBlockedPeers(group.getOthers(slow));
+    slow.setSyncDelay(Duration.ofSeconds(35));
+    try {
+      candidate.start();
+
+      awaitCondition()
+          .alias("election by a voter that exceeds the vote timeout")
+          .until(candidate::isRaftLeader);
+    } finally {
+      slow.setSyncDelay(Duration.ZERO);
+    }
   }
 
   /** The hung member answers probes but calls no peer, and the restarted one has a short log. */

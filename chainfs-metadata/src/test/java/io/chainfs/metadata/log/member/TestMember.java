@@ -311,6 +311,12 @@ final class TestMember {
     return isRunning() && service.isLeader();
   }
 
+  /** Unlike {@link #isLeader}, does not require a commit in the new term. */
+  boolean isRaftLeader() {
+    RaftNode node = ((RatisLog) member.getLog()).getNode();
+    return node != null && node.getInfo().isLeader();
+  }
+
   private <T> CompletableFuture<T> callOnLoop(Callable<CompletableFuture<T>> call) {
     return Tasks.startCall(serviceNetwork.getEventLoop(), call);
   }
