@@ -33,4 +33,8 @@ Neither case was run on real processes.
 **A rebooted holder.** An independent model tester showed that the fence was not relayed while another holder served, even if its answer was uncertain.
 Relaying unless a serving member might still give a certain answer was not enough: the next tester used a holder with hung disks, and a restored block, which needs every member.
 Any fence that is undecided after 1 s is now relayed, which is also the cost. `leaseRecoveryEndsBesideARebootedHolder`, `leaseRecoveryEndsBesideAHolderThatAnswersNoFence` and
-`leaseRecoveryAfterARestoreEndsWithAllHoldersRunning` failed before. Loss checks are not relayed, so an invalid member that the leader cannot call stays awaited; that is from reading.
+`leaseRecoveryAfterARestoreEndsWithAllHoldersRunning` failed before.
+
+**Open: loss checks are not relayed.** A review of the code found it, and the simulator confirms it. `MemberQueries.queryMember` asks no unreachable node, so an invalid member that the leader cannot call stays awaited.
+With a damaged head and two rebooted members, a lease recovery was still pending after 2 minutes, and named the head as the reason.
+`leaseRecoveryEndsBesideAnUnreachableInvalidMember` is an expected failure, and `leaseRecoveryEndsBesideAReachableInvalidMember` passes without the partition. No fix was attempted, for lack of time, and the case was not run on real processes.

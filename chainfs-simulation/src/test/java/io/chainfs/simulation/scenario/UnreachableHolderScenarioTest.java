@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +71,50 @@ class UnreachableHolderScenarioTest extends Scenario {
     partitionMembers(chain.get(0), spares);
     chain.get(0).start();
     assertLeaseRecoveryEnds();
+  }
+
+  @Test
+  void leaseRecoveryEndsBesideAReachableInvalidMember() {
+    assertLeaseRecoveryEndsBesideAnInvalidMember(/* partitioned= */ false);
+  }
+
+  @Test
+  @ExpectedFailure("lease recovery beside an invalid member")
+  void leaseRecoveryEndsBesideAnUnreachableInvalidMember() {
+    assertLeaseRecoveryEndsBesideAnInvalidMember(/* partitioned= */ true);
+  }
+
+  /** The head is damaged, and the other members have rebooted, so they wait for its loss check. */
+  private void assertLeaseRecoveryEndsBesideAnInvalidMember(boolean partitioned) {
+    ScenarioFile log = new ScenarioFile(cluster, "damaged", 1 << 20, 200_000);
+    log.writeAndFlush(200_000);
+    List<StorageHost> chain = log.locateChain();
+    simulation.runFor(Duration.ofSeconds(20));
+    log.getClient().crash();
+    StorageHost head = chain.get(0);
+    var disk = head.getDataDisks().get(0);
+    disk.listFiles().stream()
+        .filter(name -> name.endsWith(".open"))
+        .forEach(name -> disk.flipBit(name, 0));
+    var replicas = head.getStore().listOpenReplicas();
+    replicas.forEach(replica -> head.getStore().scrubReplica(replica.getReplicaId()));
+    simulation.runUntil(() -> replicas.stream().anyMatch(Replica::isDamaged));
+    List<StorageHost> others = chain.subList(1, 3);
+    others.forEach(StorageHost::losePower);
+    others.forEach(StorageHost::start);
+    simulation.runUntil(() -> others.stream().allMatch(StorageHost::isReady));
+    if (partitioned) {
+      List<StorageHost> spares = new ArrayList<>(cluster.getStorageHosts());
+      spares.removeAll(chain);
+      partitionMembers(head, spares);
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+
+    var recovery = log.startLeaseRecovery();
+    simulation.tryRunUntil(recovery::isDone, Duration.ofMinutes(2));
+
+    assertThat(recovery).as("lease recovery beside an invalid member").isCompleted();
+    assertThat(log.verifyReplicas()).isEqualTo(200_000);
   }
 
   private void partitionMembers(StorageHost holder, List<StorageHost> spares) {
