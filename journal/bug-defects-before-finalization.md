@@ -16,3 +16,5 @@ Members of 0.3.0 must apply level 3 identically, so those fixes start at level 4
 - `DeletionScenarioTest.newLeaderFencesAWriterThatWasRenamedOutOfTheRestoredDirectory` failed before its assertion, because its restore did not find the directory in the trash. The cause was not investigated.
 
 "Metadata on old disks" and the other rows were not tried.
+
+**Cost.** None: only tests and documents changed.

@@ -8,3 +8,9 @@
 - **Fix.** Any error in the first marker write fails the volume. A start then fails with `NO_SPACE`. A running node keeps the declaration and retries.
 - **Test.** `MountPointTest.directoryWithoutSpaceForItsFirstMarkerFailsTheStart` and `VolumeFaultTest.replacementEntersServiceOnlyWithAMarker` both failed before.
 - **Cost.** A node does not start while a directory without a marker lacks 8 KiB or an inode for one. That includes a full disk whose marker is damaged.
+
+## Open: a failed start on a replacement disk
+
+An independent model tester declared a full replacement disk, whose start failed, and then started without its mount. The node formatted the bare mount point.
+From reading, the start's checkpoint drops the replaced volume before the successor's marker is written, so the journal then knows neither.
+Keeping the old volume until that marker is durable should fix it; that was not tried. `MountPointTest.failedStartOnAReplacementKeepsItsMountPointKnown` is an expected failure.

@@ -6,6 +6,7 @@
 
 **Fix.** If a leader answers and no answer has a higher term, its member list decides. `MembersCommand` omits every other server that is silent, or that reports itself as a voter or leader.
 A non-voter is still listed, because it may be waiting to be added. Without such a leader, all answers are listed as before, so the removed member can appear during an election.
+That stays open: `removedMemberIsNoFollowerDuringAnElection` is an expected failure, and no fix was tried.
 
 **Test.** Both cases of `MembersCommandTest.removedMemberIsOmitted` failed without the fix. One has a removed leader.
 

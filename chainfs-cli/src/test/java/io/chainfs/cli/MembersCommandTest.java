@@ -6,6 +6,7 @@ import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.netty.LoopbackFixture;
 import io.chainfs.transport.rpc.RpcServer;
@@ -38,6 +39,14 @@ class MembersCommandTest {
     keptMember.setLeader(true);
 
     assertThat(listRoles()).isEqualTo(Map.of(keptAddress, "leader", newAddress, "follower"));
+  }
+
+  @Test
+  @ExpectedFailure("role of the removed member")
+  void removedMemberIsNoFollowerDuringAnElection() throws IOException {
+    assertThat(listRoles())
+        .as("role of the removed member")
+        .doesNotContainEntry(oldAddress, "follower");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.log.LogLayout;
+import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,6 +110,22 @@ class MountPointTest {
     runStore();
     added.wipe();
     assertNeedsDeclaration(added);
+  }
+
+  @Test
+  @ExpectedFailure("refusal of the bare mount point")
+  void failedStartOnAReplacementKeepsItsMountPointKnown() {
+    dataDisk.wipe();
+    dataDisk.declareReplaced();
+    dataDisk.setFull(true);
+    assertThat(awaitRefusal()).contains("No space left");
+    dataDisk.setFull(false);
+    dataDisk.wipe();
+
+    var opening = fixture.startOpening();
+    fixture.simulation.runUntil(opening::isDone);
+
+    assertThat(opening).as("refusal of the bare mount point").isCompletedExceptionally();
   }
 
   @Test
