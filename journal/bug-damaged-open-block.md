@@ -76,6 +76,8 @@ The log was then unreadable and its lease recovery stayed pending, although ever
   `restoredBlockWithoutAnyReplicaNamesTheDecommissionOfItsDeclaredMembers` failed before.
 - **Cost.** Giving up takes one more failed copy for each length, which needs three nodes. A successor that gives no answer is given up only when its node is stopped and decommissioned.
   `CopyReplica` from damaged sources has one more error code.
+- **A gap.** Another independent model tester lost the block because a temporary outage of one data directory counted as such a report. `DISK_FAILED` no longer does, so lasting read errors
+  need the decommission too. `declarationsKeepQuarantinedReplicasDuringReadErrors` failed before. No tester has tried this last change.
 
 ## A reader took an uncertain member's length although damaged ones were longer
 

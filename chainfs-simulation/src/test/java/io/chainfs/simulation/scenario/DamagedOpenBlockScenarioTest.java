@@ -279,6 +279,25 @@ class DamagedOpenBlockScenarioTest extends Scenario {
   }
 
   @Test
+  void declarationsKeepQuarantinedReplicasDuringReadErrors() {
+    InMemoryKeyValueStore backup = backUpAndRebuildBlock();
+    chain.forEach(this::damageReplica);
+    var disks = chain.subList(1, 3).stream().flatMap(host -> host.getDisks().stream()).toList();
+    disks.forEach(disk -> disk.setReadsFailed(true));
+    cluster.restoreMetadata(backup);
+    CompletableFuture<?> recovery = file.startLeaseRecovery();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    declareMembersLost();
+    simulation.runFor(Duration.ofSeconds(20));
+    disks.forEach(disk -> disk.setReadsFailed(false));
+
+    simulation.await(recovery);
+    assertThat(simulation.await(cluster.getDefaultClient().readFile(file.getPath())).length)
+        .isEqualTo(200_100);
+  }
+
+  @Test
   void declarationsGiveUpOnlyTheQuarantinedReplicasThatContainTheLostChunk() throws IOException {
     InMemoryKeyValueStore backup = backUpAndRebuildBlock();
     StorageHost head = chain.get(0);
