@@ -84,7 +84,7 @@ A third model, which had written none of these changes, read them. Its own edits
 |---|---|---|
 | `CompactionTest`: the writer on a shared disk waits 20 ms for backpressure to end | Weaker. The old test passed by its seed: 12 of 80 seeds meet backpressure at 7e9a5fb3 and 19 of 80 after it, for at most 4.5 ms. Each time a latency outlier of the disk had filled the batch queue; the log was never over its limit. | No backpressure is allowed on a disk without outliers, where 200 of 200 seeds have none. The version with the wait also runs. |
 | `WrongRestoreIT` allows replicas above the highest quarantined ID | Weaker: it also allowed replicas from after the undo. That highest ID can be the copy's own, so the race remained: it failed with two nodes down for 8 s after the restore. | Allows only IDs that the wrongly restored group issued. |
-| `ReturningDiskIT` declares returning disks outside the root file system | Unchanged on the root file system. Elsewhere it follows the cost recorded in `bug-undeclared-mount-point-returns.md`. | |
+| `ReturningDiskIT` declares returning disks outside the root file system | Unchanged on the root file system. Elsewhere it follows the cost recorded in `bugs/undeclared-mount-point-returns.md`. | |
 | `NamespaceCommandsIT`, `PromisesIT`, `FlinkFileSystemIT`: `client.read.timeout` is 2 s | As strict: they require the same error, and bound no duration. | |
 | `InterruptedChangeTest`, `PartitionedNetwork` | Stricter: an election no longer leaves a row untested. Only the setup repeats, never an assertion. | |
 | `DamagedDirectoryTest` accepts an entry in the snapshot | As strict: it requires one particular commit instead of any entry. | |
@@ -109,7 +109,7 @@ The verdicts are model-labelled, by a model that had written none of these chang
 | Change | Verdict and reason | Action |
 |---|---|---|
 | `NoUnexplainedExits` accepts the refusal of a removed node whose address is taken | The refusal is right: the old disks would hide the new node's replicas. The exemption was too wide, because it also covered a return at the address of a declared replacement. | The refusal must name a node at that address that has no recorded predecessor. |
-| `NoUnexplainedExits` accepts the refusal of any node that a rollback has brought back | Weaker. Both seeds end in the case above, after [a product bug](bug-late-registration-stops-successor.md). | Removed, and the bug is fixed. At 3fab3645, the narrower checker passes 31006375, 31009247, 31014386, 31018587, 31021969, 31022211 and 31059823. |
+| `NoUnexplainedExits` accepts the refusal of any node that a rollback has brought back | Weaker. Both seeds end in the case above, after [a product bug](bugs/late-registration-stops-successor.md). | Removed, and the bug is fixed. At 3fab3645, the narrower checker passes 31006375, 31009247, 31014386, 31018587, 31021969, 31022211 and 31059823. |
 | `Supervisor` declares the data disks after a lost journal | As strict: it follows the manual, and `NoUnexplainedExits` still judges the exit. | |
 | `StoreCrashTest.crashAndVerify` declares on request | As strict: a refusal still fails it, because it requires an intact journal. | |
 | `StoreCrashTest.damagedFileNeverYieldsShortOrWrongReplica` declares on request | Weaker: starts without the journal were refused, so no crash interrupted their recovery. | It also runs with the declarations in place. |

@@ -19,11 +19,11 @@ interrupts it, which ends its retries.
 TCP delivers a close only after the body. `CREATE` publishes after the whole body, but a large `APPEND` must open its file before it can read
 on. `PendingAppends` therefore makes the gateway's later changes of that path wait for the open.
 
-That order was not enough: see [the later fix](bug-abandoned-append-order.md).
+That order was not enough: see [the later fix](abandoned-append-order.md).
 
 ## The same mistake elsewhere
 
-The open of a WebSocket writer uses the same guard, so abandoned resumes also release their threads. Reads were [covered later](bug-abandoned-reads-block-gateway.md).
+The open of a WebSocket writer uses the same guard, so abandoned resumes also release their threads. Reads were [covered later](abandoned-reads-block-gateway.md).
 An attempt that was sent before the close, or by a gateway that pauses between the check and the send, can still be applied, like any request in a network.
 
 ## Test

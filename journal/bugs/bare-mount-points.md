@@ -40,4 +40,4 @@ All 12 cases of `MountPointTest` failed without the fix, and five of `MountPoint
 - Replacing all disks takes one `replaced` per directory. A disk that was itself once declared needs another declaration to return after a wrong one.
 - Paths and hidden nodes are recorded from feature level 4. For a node without recorded paths, the leader refuses every new node on its host while it is down.
 - Nothing distinguishes a new node from one that has lost its mounts, its address and its `node.host` at once, or an added directory from its
-  mount point. Files that a node's first format left in a mount point passed for a returning disk, until [a later fix](bug-undeclared-mount-point-returns.md).
+  mount point. Files that a node's first format left in a mount point passed for a returning disk, until [a later fix](undeclared-mount-point-returns.md).

@@ -11,4 +11,4 @@ A member with a blocked disk does not answer its fence, and was already replaced
 
 **Test.** `LeaseRecoveryScenarioTest.targetWithABlockedDiskIsReplacedBeforeItsCopyTimesOut`.
 
-**Cost.** The abandoned copy. A node beyond the limit of slow-node exclusion is replaced later, as [a slow target](bug-slow-rebuild-target.md).
+**Cost.** The abandoned copy. A node beyond the limit of slow-node exclusion is replaced later, as [a slow target](slow-rebuild-target.md).

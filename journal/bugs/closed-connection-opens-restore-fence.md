@@ -1,6 +1,6 @@
 # A closed connection counted as a stopped node after a restore
 
-**Found by** an independent model tester, in [the restore's fence](bug-flushes-after-restore.md). Proxies accepted and closed the restored group's
+**Found by** an independent model tester, in [the restore's fence](flushes-after-restore.md). Proxies accepted and closed the restored group's
 connections to a chain. The group answered calls while that chain still acknowledged flushes.
 
 **Cause.** `RestoreFence` took every `UNAVAILABLE` without a cause for the node's own refusal. A closed connection has no cause either.

@@ -3,7 +3,7 @@
 **Found by** an independent model tester. Each replica of an open log had a flipped bit in another chunk. One read invalidated all three.
 The log was then unreadable and its lease recovery stayed pending, although every chunk had two intact copies.
 
-**Cause.** A damaged open replica gave neither its length nor its chunks. Only [sealed ones](bug-repair-ignores-intact-chunks.md) were sources.
+**Cause.** A damaged open replica gave neither its length nor its chunks. Only [sealed ones](repair-ignores-intact-chunks.md) were sources.
 
 **Fix.** A copy may read a damaged replica that has the committed stamp or a higher one.
 

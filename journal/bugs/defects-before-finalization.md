@@ -1,6 +1,6 @@
 # Defects that remain until an upgrade is finalized
 
-**Found by** a review of the code: several rows of [Before finalization](../docs/upgrade.md#before-finalization) had no test. Their fixes change how a command is applied.
+**Found by** a review of the code: several rows of [Before finalization](../../docs/upgrade.md#before-finalization) had no test. Their fixes change how a command is applied.
 Members of 0.3.0 must apply level 3 identically, so those fixes start at level 4.
 
 | Row | Expected failure |
@@ -12,7 +12,7 @@ Members of 0.3.0 must apply level 3 identically, so those fixes start at level 4
 
 **Not reproduced.** Two scenarios were run on a backup that was set to level 3:
 
-- `UndoneRestoreScenarioTest` passes, because [the leader withholds the deletion](bug-undone-restore-deletes-longer-replicas.md).
+- `UndoneRestoreScenarioTest` passes, because [the leader withholds the deletion](undone-restore-deletes-longer-replicas.md).
 - `DeletionScenarioTest.newLeaderFencesAWriterThatWasRenamedOutOfTheRestoredDirectory` failed before its assertion, because its restore did not find the directory in the trash. The cause was not investigated.
 
 "Metadata on old disks" and the other rows were not tried.

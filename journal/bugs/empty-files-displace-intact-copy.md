@@ -12,4 +12,4 @@
 
 - **Tests.** `HolderStateScenarioTest.emptyReplicaFilesDisplaceNoIntactCopy`, `flippedBitsDisplaceNoIntactCopy` and `purgeKeepsAReplicaOnlyIfTheHoldersFilesAreEmpty` failed without the fix.
 - **Rejected.** Preferring the newest replica would only delete the other intact one. Comparing sizes at start costs one inode read per sealed file, and misses other damage.
-- **Cost.** Removing an excess replica reads three, above 128 KiB with the scrubber's priority, and the block stays in the repair backlog until then. The time was not measured. Nodes of 0.3.0 needed [another fix](bug-old-node-confirms-without-reading.md).
+- **Cost.** Removing an excess replica reads three, above 128 KiB with the scrubber's priority, and the block stays in the repair backlog until then. The time was not measured. Nodes of 0.3.0 needed [another fix](old-node-confirms-without-reading.md).

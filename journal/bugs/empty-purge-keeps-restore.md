@@ -6,7 +6,7 @@ deletions still freed no space.
 **Cause.** Only the purge of a replica ended the period in which a restore can be undone.
 
 **Fix.** The last batch of a purge commits `finish_restore`. That command needs feature level 4, so before finalization such a purge
-[purges a placeholder](bug-purge-before-finalization.md). A purge that had to keep replicas exits 1.
+[purges a placeholder](purge-before-finalization.md). A purge that had to keep replicas exits 1.
 
 **Test.** `RestoreScenarioTest.purgeOfAnEmptyQuarantineEndsTheRestore` failed before. No other command ends that period.
 

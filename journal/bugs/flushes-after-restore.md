@@ -20,9 +20,9 @@ level. Unfenced deletions exist at level 3. At level 2 each new leader repeats t
 **Failed attempt.** Recoveries first ran with the usual 250 ms of grace. In `WrongRestoreIT`, which restarts the whole cluster, they replaced
 the node that started last and quarantined its replicas. They now give a silent member 30 s.
 
-**Other places where two histories meet.** Identifiers: [bug-restore-floor.md](bug-restore-floor.md). Deletions:
-[bug-restore-deletes-replicas.md](bug-restore-deletes-replicas.md). Commands to nodes:
-[bug-restored-copy-commands-nodes.md](bug-restored-copy-commands-nodes.md). A cached result of `Create` names a revoked lease,
+**Other places where two histories meet.** Identifiers: [restore-floor.md](restore-floor.md). Deletions:
+[restore-deletes-replicas.md](restore-deletes-replicas.md). Commands to nodes:
+[restored-copy-commands-nodes.md](restored-copy-commands-nodes.md). A cached result of `Create` names a revoked lease,
 so it cannot commit a pipeline.
 
 **What no fix can cover.** The leader cannot probe a node that joined after the backup. It waits 1 s for such nodes' heartbeats.
@@ -39,4 +39,4 @@ all nodes of the backup can be replaced one at a time, and the restored group mu
 before the first listing after a restore.
 
 **Cost.** Every writer that is open during a restore gets `LEASE_LOST`, also if the source lacks nothing. The first answer comes
-at least 1 s later. With three or more silent hosts, it waits for an operator. So does [a log with a member that is down](bug-restore-shows-fenced-bytes.md), unless a sealed member answers.
+at least 1 s later. With three or more silent hosts, it waits for an operator. So does [a log with a member that is down](restore-shows-fenced-bytes.md), unless a sealed member answers.

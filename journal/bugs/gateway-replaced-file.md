@@ -16,7 +16,7 @@ The `FILE_NOT_FOUND` of a file ID passed as that of the path, at the first read 
 
 ## The same mistake elsewhere
 
-`GET_BLOCK_LOCATIONS` joined the blocks of one lookup with the length of another. Both now come from one open stream. [The client's part](bug-replaced-path-is-absent.md) is separate.
+`GET_BLOCK_LOCATIONS` joined the blocks of one lookup with the length of another. Both now come from one open stream. [The client's part](replaced-path-is-absent.md) is separate.
 
 ## Test
 

@@ -5,7 +5,7 @@ Found by a review of the code and of its measurements: 84 chain changes without 
 **Cause.** The leader gave a suspected member a quarter of the writer's wait to answer a probe, which can be 4 ms. Each attempt on an uncommitted pipeline started with the same short timeout.
 
 **Fix.** A probe has 500 ms. A writer that leaves an uncommitted pipeline early waits three times as long on the next. A change after the final timeout copies nothing if all three members
-[confirm](bug-unconfirmed-continuation.md), and a node that answers probes has 3 s for that. `next-block` keeps the short probe, because its stall of milliseconds consists of it.
+[confirm](unconfirmed-continuation.md), and a node that answers probes has 3 s for that. `next-block` keeps the short probe, because its stall of milliseconds consists of it.
 
 **Other places.** A disk suspicion needs 130 ms and four times the wait of both peers, and the liveness probe has 2 s. Both are unchanged. So is the final timeout: a link that is silent for 600 ms,
 plus up to 3 s under reported overload, cannot be told from a cut one, and its chain changes.
@@ -13,7 +13,7 @@ plus up to 3 s under reported overload, cannot be told from a cut one, and its c
 **Tests.** `ChainChangeScenarioTest.briefPauseOfAMemberChangesNoChain` and `briefPauseOfEachNewMemberRepeatsNoFirstPipeline` failed before.
 `SuspicionScenarioTest.eachAttemptOnAnUncommittedPipelineWaitsLonger` made four further attempts, and now makes one.
 
-**Measured.** Changes that blamed a node without a fault, in [the runs with a kill and a freeze](bug-unconfirmed-continuation.md#cost):
+**Measured.** Changes that blamed a node without a fault, in [the runs with a kill and a freeze](unconfirmed-continuation.md#cost):
 
 | | e45dcf6 | b59fcf6 |
 |---|---|---|

@@ -9,4 +9,4 @@ Found by a review of the code.
 - **Tests:** `MountPointTest.declarationThatAMountHasHiddenCoversNoLaterStart` failed without the fix. `hiddenDeclarationOfTheJournalIsStale` and `MountPointScenarioTest.declarationsThatPrecedeTheLastStartAreStale` cover the journal and the whole node. `declarationThatWasHiddenBeneathARunningNodeIsStale`, `declarationThatPrecededTheMountOfAReplacementIsStale` and `declarationsThatWereHiddenBeneathARunningNodeAreStale` failed without the second fix.
 - **Cost:** one empty file and one sync per directory and start or return, a metadata log entry per return, and five protocol fields. A declaration for the next start must be repeated if any directory returns first. After the clock is set back, a declaration may need `touch -d`.
 - **Limit** (from reading): a declaration stays valid if the node noticed neither the unmount nor the mount.
-- **Open** (`UnrecordedDirectoriesTest.staleDeclarationIsRefusedByANewLeaderBeforeFinalization` is expected to fail): below feature level 4, [only the leader's memory](bug-replacement-before-finalization.md) has the start time of a node that lacks all its mounts.
+- **Open** (`UnrecordedDirectoriesTest.staleDeclarationIsRefusedByANewLeaderBeforeFinalization` is expected to fail): below feature level 4, [only the leader's memory](replacement-before-finalization.md) has the start time of a node that lacks all its mounts.

@@ -2,7 +2,7 @@
 
 - **Found by** an independent model tester. Two holders were down, and the third one's disk read hung. While the client read other files from that node,
   a read with a timeout of 10 s was still pending after 60 s.
-- **Cause.** The responses to the next 32 calls on the connection each restarted the call's timeout, because on a [slow link](bug-read-fails-on-slow-link.md) they may be queued ahead of its own.
+- **Cause.** The responses to the next 32 calls on the connection each restarted the call's timeout, because on a [slow link](read-fails-on-slow-link.md) they may be queued ahead of its own.
 - **Fix.** A server starts reads in order and answers them as they complete, so the response to a later read shows that the call is running.
   If a read that was sent a whole timeout after that overtakes it too, the server has exceeded the timeout, whatever the link's speed. `ClientConnection.checkProgress` then ends the call.
 - **Rejected.** Ignoring the responses to calls that were sent after the read timeout. On a slow link a congested server can start the waiting call together with those.

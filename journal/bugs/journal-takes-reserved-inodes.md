@@ -7,4 +7,4 @@ Found by an independent model tester.
 - **Fix:** a zeroed segment leaves four inodes and a required one leaves one. Each shard writes its first checkpoint under the lock that probes take.
 - **Tests:** `FullDiskTest.growingJournalLeavesAnInodeForTheCheckpointOfEachShard` and `shardsUseTheLastInodeInTurnAtAStart` failed without the fix. The first now accepts `NO_SPACE` for replicas that cannot fit. The second interleaves disk tasks on threads, because the simulated disk runs each atomically.
 - **Cost:** the checkpoints of a start are sequential. The time was not measured.
-- **Limit:** a log that fills its spare segments while appends are refused needed [another fix](bug-full-journal-blocks-deletions.md).
+- **Limit:** a log that fills its spare segments while appends are refused needed [another fix](full-journal-blocks-deletions.md).

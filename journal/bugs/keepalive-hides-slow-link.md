@@ -1,7 +1,7 @@
 # Keepalives hid a slow link
 
 - **Found by** an independent model tester: a bulk writer kept a member behind a link of 10 KB/s for 40 s, although spare nodes existed. It was a regression of
-  [the fix for slow chains](bug-writer-abandons-every-slow-chain.md), and is not in 0.3.0.
+  [the fix for slow chains](writer-abandons-every-slow-chain.md), and is not in 0.3.0.
 - **Cause.** Pings queue behind packets, so congestion raises the time until a link counts as silent to 3 s. If the link then collapsed, a keepalive arrived every 2 s, and it never did.
   The stall timeout of 15 s blames no member, so the next chain could have the same ones. A link that drops to 10 KB/s without earlier congestion was left within 4 s.
 - **Fix.** A node sends keepalives only for a stream with `OpenStream.keepalive`, which a writer sets after four failed attempts in a row.

@@ -1,6 +1,6 @@
 # Late probes of the survivors prevented a rebuild
 
-**Found by** an independent model tester. A regression of [the check of continuations](bug-unconfirmed-continuation.md).
+**Found by** an independent model tester. A regression of [the check of continuations](unconfirmed-continuation.md).
 
 **Symptom.** With one member killed and a round trip of 600 ms between the leader and both survivors, a log failed at its write timeout.
 

@@ -9,4 +9,4 @@ The rebalancer uses the same code, and copies for lease recovery are not paced. 
 
 **Tests.** `RepairTest.copyThatIsSlowerThanItsFirstTimeoutFinishes` and `reloadedRebalanceRateEndsARunningThrottle` failed without the fixes.
 
-**Cost.** At such rates the discarded attempts take up to twice as long as the successful one, and a new leader starts with the short timeout. A backlog of many blocks needed [another fix](bug-throttled-repair-backlog.md).
+**Cost.** At such rates the discarded attempts take up to twice as long as the successful one, and a new leader starts with the short timeout. A backlog of many blocks needed [another fix](throttled-repair-backlog.md).

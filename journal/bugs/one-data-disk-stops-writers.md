@@ -9,7 +9,7 @@ change its volume. A sync that waited for a blocked disk never failed, and a blo
 **Fix.**
 
 - After a repeated failure with `NO_SPACE` or `DISK_FAILED`, a bulk stream asks for a continuation, whose replica gets another volume.
-  All three members must confirm the old block. Prepared blocks of bulk streams therefore [reserve IDs](bug-export-block-order.md) too.
+  All three members must confirm the old block. Prepared blocks of bulk streams therefore [reserve IDs](export-block-order.md) too.
 - A blocked volume fails the syncs that wait for it. A replica that waits without a durable byte becomes unavailable, and is replaced.
 - After 30 s it leaves service. Its replicas are replaced, which lets lease recovery finish.
 

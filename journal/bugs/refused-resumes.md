@@ -25,7 +25,7 @@ Found by independent model testers.
 
 ## The same mistake elsewhere
 
-The other leases promise only a time from the last renewal. A dead takeover is in [its own entry](bug-abandoned-gateway-request.md).
+The other leases promise only a time from the last renewal. A dead takeover is in [its own entry](abandoned-gateway-request.md).
 
 ## Test
 

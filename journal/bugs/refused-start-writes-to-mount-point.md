@@ -8,4 +8,4 @@ Found by an independent model tester.
 - **Not deferred:** the checkpoints of the start, markers, the use of declarations, the removal of partial copies, and deletions that the metadata has confirmed. A metadata server on the same file system may need the space of those deletions to start.
 - **Tests:** `RefusedStartScenarioTest` and four cases of `UnregisteredStoreTest` failed without the fix. Its other two cover what is not deferred, and pass either way. `StoreFaultTest` now declares its rolled-back directory.
 - **Cost:** a data directory that is restored without its journal no longer starts without an operator. A journal does not shrink between a start and its registration.
-- **Open:** the [remaining cases](bug-copied-mount-point.md), if the journal's mount is missing too, or the disk's marker has not changed since the copy.
+- **Open:** the [remaining cases](copied-mount-point.md), if the journal's mount is missing too, or the disk's marker has not changed since the copy.

@@ -29,4 +29,4 @@ Marking every registered node `unverified` was rejected without a trial: after a
 **Cost.** Three small calls per removal, and up to three per block of an `fsck`; not timed. The page says Degraded from a node's start until its comparison ends.
 
 **Leads.** `InventoryComparison.recordDifferences` cannot quarantine a referenced replica, because the state machine checks the index again.
-`RepairScheduler.chooseTarget` ignored failed targets. That seemed only to delay a repair, but [could stop it](bug-repair-repeats-failed-target.md), and is fixed.
+`RepairScheduler.chooseTarget` ignored failed targets. That seemed only to delay a repair, but [could stop it](repair-repeats-failed-target.md), and is fixed.

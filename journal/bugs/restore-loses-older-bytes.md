@@ -19,7 +19,7 @@ can have recovered the block from a stale member.
 **Late deletions.** An adopted replica keeps its ID. The adopter now drains the node's deletion queue, makes the node witness the
 current index, so that it refuses older requests, and lists the replica again. One test covers a replica that is gone by then. `delayedDeletionIsRefusedOnceItsReplicaIsAdopted`
 builds a deletion with the authority of just before the adoption, and failed without the witness step.
-The backup's own queue is in [bug-restore-deletes-replicas.md](bug-restore-deletes-replicas.md).
+The backup's own queue is in [restore-deletes-replicas.md](restore-deletes-replicas.md).
 
 **Leads that need no fix.** A lagging snapshot can make `InventoryComparison` propose a new replica as unknown, but
 `recordInventory` skips referenced replicas when it is applied. A relay can repeat a purge, which has no call ID; the repetition passes the same

@@ -1,6 +1,6 @@
 # Bytes of a fenced writer appeared after a restore
 
-**Found by** an independent model tester, in [the fix of repeated restores](bug-restore-deletes-replicas.md). A lease recovery sealed two members at
+**Found by** an independent model tester, in [the fix of repeated restores](restore-deletes-replicas.md). A lease recovery sealed two members at
 1,000 bytes, and the old writer then sent 1,000 more to the partitioned head. After a restore, the file had 2,000 bytes.
 
 **Cause.** A restored block took its longest answer, whatever the seals said.
@@ -19,7 +19,7 @@ member until it answers, is decommissioned or is declared lost. A deletion does 
 **Fourth fix.** An independent model tester found that a sealed member with read errors was not awaited, because it was invalid. An unavailable member is now awaited, and the seal of a
 damaged one counts. `bytesOfAFencedWriterStayInvisibleIfTheSealedMembersAreInvalid` failed before.
 
-**Also checked.** [The export](bug-export-stale-seal.md).
+**Also checked.** [The export](export-stale-seal.md).
 
 **Tests.** In `RestoreScenarioTest`, `bytesOfAFencedWriterAreQuarantined` and `replicaOfAFencedWriterIsReplacedOnItsOwnNode` failed before.
 So did the three `bytesOfAFencedWriterStayInvisible` tests before the second fix.

@@ -1,6 +1,6 @@
 # A clock jump expired a file whose modification time had been renewed
 
-**Found by** an independent model tester, in [the fix of the retention clock](bug-retention-clock.md). No release had it. A file with old content was
+**Found by** an independent model tester, in [the fix of the retention clock](retention-clock.md). No release had it. A file with old content was
 deleted permanently 10 s after `setTimes`, under a policy of 40 s, when the leader's clock jumped ahead.
 
 **Cause.** The monotonic age of the content also confirmed the expiry of a time that a client had set.

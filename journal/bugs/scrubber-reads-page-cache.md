@@ -10,7 +10,7 @@ and after a remount the file was unreadable.
 **Fix.** Every read of the class `SCRUB` uses `O_DIRECT`: of sealed files, open files and the journal.
 
 **Elsewhere.** `ReplicaVerifier`, which readmits an unavailable replica, uses the same class. Reads for clients and copies may use the cache,
-because they verify the bytes that they deliver. The metadata's `SnapshotScrubber` is in `bug-snapshot-scrubber-reads-page-cache.md`.
+because they verify the bytes that they deliver. The metadata's `SnapshotScrubber` is in `snapshot-scrubber-reads-page-cache.md`.
 
 A second tester found that the check before the removal of an excess replica read up to 128 KiB as an ordinary read. It now has the class `VERIFICATION`,
 which also bypasses the caches (`SuffixVerificationTest.damageBelowThePageCacheIsDetected`).

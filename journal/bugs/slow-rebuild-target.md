@@ -32,7 +32,7 @@ A trace showed that redundant responses filled the link:
 3. Reads time out behind other connections' responses, and their hedges and retries lengthen the queue. At 66.5 s one range has no attempt left, and the copy fails.
 4. A third copy starts at offset 0 and takes 34 s.
 
-The simulated link also carries the backlog of closed connections; see the limit in [bug-copies-collapse-on-slow-network.md](bug-copies-collapse-on-slow-network.md). The case was not run on real processes.
+The simulated link also carries the backlog of closed connections; see the limit in [copies-collapse-on-slow-network.md](copies-collapse-on-slow-network.md). The case was not run on real processes.
 
 The first copy is now abandoned only if another target exists or a shorter length is safe. `leaseRecoveryFinishesOverASlowSharedLink`, which allows 90 s, failed without that.
 The hedges of step 1 remain. A copy to the only target that hangs is no longer restarted after 5 s, but when it fails or its call times out.

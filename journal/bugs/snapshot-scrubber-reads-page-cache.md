@@ -1,6 +1,6 @@
 # The snapshot scrubber verified the page cache
 
-**Found by** a review of the code, after `bug-scrubber-reads-page-cache.md`.
+**Found by** a review of the code, after `scrubber-reads-page-cache.md`.
 
 **Symptom** (from reading). Damage on the device below a cached table passed every scrub, so it could reach a second member before it was noticed.
 

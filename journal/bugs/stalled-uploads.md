@@ -14,4 +14,4 @@ An abandoned `APPEND` also kept its lease, and stored its body when the node ret
 
 **Cost.** One request field, and a lease recovery for such an `APPEND`. A leader of 0.3.0 refuses the request, so the lease then lasts until it expires.
 Bytes that had reached the storage nodes before the disconnect may survive the recovery, as those of any failed writer.
-A disconnect behind more than the spool still [stays hidden](bug-abandoned-append-order.md) during a stall.
+A disconnect behind more than the spool still [stays hidden](abandoned-append-order.md) during a stall.

@@ -28,8 +28,8 @@ The leader decides before the log entry, so no format changed, and the fix holds
 | Rebuild | Its first ack is a new answer from all three members. |
 | Planned move of a bulk stream | It was unconfirmed too, and now needs all three under either setting. |
 | A later block that had acked and then lost its chain | Its bytes counted once the earlier block was complete. Flushes now wait for its change. |
-| Close of an idle stream whose member has frozen unnoticed | It returned with two running holders, until [a later fix](bug-close-after-silent-member-loss.md). |
-| Flush or close without new bytes by a client of 0.3.0 | The flush makes no call, so it still returns during a change. The leader [checks the close](bug-close-after-silent-member-loss.md). |
+| Close of an idle stream whose member has frozen unnoticed | It returned with two running holders, until [a later fix](close-after-silent-member-loss.md). |
+| Flush or close without new bytes by a client of 0.3.0 | The flush makes no call, so it still returns during a change. The leader [checks the close](close-after-silent-member-loss.md). |
 
 ## Tests
 

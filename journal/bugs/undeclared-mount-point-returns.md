@@ -8,4 +8,4 @@ Found by an independent model tester. A review of the code found the same mistak
 - **Rejected:** a declaration for every return, which breaks the documented one; and comparing the mounts of both directories, because in a container a bare mount point is a bind mount too.
 - **Tests:** `MountPointTest.mountPointThatWasFormattedWithoutADeclarationNeedsOneToReturn`, `mountPointOfTheFirstFormatNeedsADeclaration`, `mountPointThatWasHiddenBeneathARunningNodeNeedsADeclaration` and `MountPointScenarioTest.nodeThatWasFirstFormattedInTheMountPointsNeedsADeclaration` failed without the fix.
 - **Cost:** if the mount points are themselves outside the root file system, a wrongly declared disk needs a declaration to return.
-- **Limit** (from reading): a node that has lost its journal accepts every marker with its storage ID whose directory was never declared (see `bug-lost-journal-accepts-mount-point.md`).
+- **Limit** (from reading): a node that has lost its journal accepts every marker with its storage ID whose directory was never declared (see `lost-journal-accepts-mount-point.md`).

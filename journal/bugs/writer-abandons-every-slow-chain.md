@@ -4,7 +4,7 @@
   On three nodes, a new bulk file acked nothing while one journal took 6 s per sync.
 - **Cause.** A ping queues behind the packets of its link, so a node that was still receiving one counted as silent, and the link was closed after 10 s.
   The timeouts also stopped growing at 9.3 s for a disk and 15 s for an ack, so each attempt ended before its first ack.
-- **Fix.** A node sends an empty ack frame every 2 s while a packet arrives, [once the writer asks for it](bug-keepalive-hides-slow-link.md). After ten failures in a row, each stall extends the final timeout, by 10, 20 and then 40 s.
+- **Fix.** A node sends an empty ack frame every 2 s while a packet arrives, [once the writer asks for it](keepalive-hides-slow-link.md). After ten failures in a row, each stall extends the final timeout, by 10, 20 and then 40 s.
   The first ack of a byte restarts `client.write.timeout` even before its pipeline is committed.
 - **Test.** All cases of `SlowWriteScenarioTest` failed without the fix. With real processes, the 16 writers flush 128 MB by sending 183 MB,
   and a file of 3 MiB takes 72 s at 6 s per sync, and 84 s at 12 s.

@@ -31,7 +31,7 @@ public final class WriteSettings {
   // is not the default because flushes then return while the block's earlier bytes are on fewer
   // than
   // three running machines, and its short probes replace healthy members. See
-  // journal/bug-unconfirmed-continuation.md.
+  // journal/bugs/unconfirmed-continuation.md.
   public static final Setting<String> LOG_RECOVERY =
       Setting.ofChoice(
           "client.write.log.recovery",
