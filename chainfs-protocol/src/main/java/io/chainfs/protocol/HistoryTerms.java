@@ -6,8 +6,6 @@ package io.chainfs.protocol;
  * that wrote the entry. That history ID is 0 below feature level 4.
  */
 public final class HistoryTerms {
-  public static final int FEATURE_LEVEL = 4;
-
   private HistoryTerms() {}
 
   public static long encodeLogTerm(long term, int historyId) {

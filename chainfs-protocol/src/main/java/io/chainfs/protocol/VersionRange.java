@@ -8,7 +8,7 @@ public record VersionRange(int min, int max) {
   public static final VersionRange WIRE_VERSIONS = new VersionRange(2, Limits.WIRE_VERSION);
 
   /** The commands and stored formats that the cluster may use once it has committed the level. */
-  public static final VersionRange FEATURE_LEVELS = new VersionRange(2, 4);
+  public static final VersionRange FEATURE_LEVELS = new VersionRange(2, 5);
 
   /** Returns the highest version in both ranges. */
   public OptionalInt findCommonVersion(VersionRange other) {

@@ -24,6 +24,7 @@ import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.replica.Quarantine;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.metadata.state.store.HistoryTable;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.VersionRange;
@@ -93,16 +94,16 @@ public final class MetadataState implements StateView {
   public List<CommandResult> applyEntry(long index, LogEntry entry, StateListener listener) {
     checkFormatVersion("a log entry", entry.getFormatVersion());
     prefetcher.prefetchEntry(entry);
-    int previousLevel = tables.counters.getFeatureLevel();
+    FeatureLevel entryLevel = FeatureLevel.forNumber(entry.getFormatVersion());
+    FeatureLevel previousLevel = tables.counters.getFeatureLevel();
     tables.counters.beginEntry(entry);
     histories.recordEntry(entry.getHistoryId(), appliedIndex);
-    if (previousLevel < UnfencedDeletions.STORAGE_LEVEL
-        && entry.getFormatVersion() >= UnfencedDeletions.STORAGE_LEVEL) {
+    if (!previousLevel.storesUnfencedDeletions() && entryLevel.storesUnfencedDeletions()) {
       addUnknownDeletions();
     }
     tables.audit.beginEntry(index, entry.getTimeMillis());
     // A member that replays an entry of version 1 must store the same rows as the earlier release.
-    if (entry.getFormatVersion() > 1) {
+    if (entryLevel.countsUsage()) {
       tables.usage.startScan();
     }
     List<CommandResult> results = dispatcher.applyCommands(entry);

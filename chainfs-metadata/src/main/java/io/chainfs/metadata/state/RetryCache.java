@@ -10,6 +10,7 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.DurableQueue;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.metadata.state.store.Key;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
@@ -27,8 +28,6 @@ public final class RetryCache {
   public static final Duration RETENTION = Duration.ofHours(1);
 
   private static final int MAX_PRUNED_RESULTS = 256;
-  private static final int CALL_EXPIRY_LEVEL = 3;
-  private static final int ABANDONED_CALL_LEVEL = 4;
   private static final int MAX_ABANDONED_CALL_COUNT = 16_384;
   private static final CommandResult ABANDONED_RESULT =
       CommandResult.newBuilder()
@@ -64,7 +63,7 @@ public final class RetryCache {
     Arguments.checkLabel("clientId", call.getClientId());
     Arguments.checkRange("sequence", sequence, 1, Long.MAX_VALUE - 1);
     Arguments.checkRange("lowestPendingSequence", call.getLowestPendingSequence(), 0, sequence);
-    boolean tracksAbandonedCalls = counters.getFeatureLevel() >= ABANDONED_CALL_LEVEL;
+    boolean tracksAbandonedCalls = counters.getFeatureLevel().refusesAbandonedCalls();
     if (tracksAbandonedCalls) {
       Arguments.checkRange(
           "abandonedCallCount", call.getAbandonedSequencesCount(), 0, MAX_ABANDONED_CALL_COUNT);
@@ -109,12 +108,12 @@ public final class RetryCache {
   /** Returns whether the call may be a duplicate whose result has been deleted. */
   private boolean isExpired(CallId call) {
     return precedesRetention(call, counters.getElapsedMillis())
-        && counters.getSummary().getFormatVersion() >= CALL_EXPIRY_LEVEL;
+        && counters.getFeatureLevel().expiresCalls();
   }
 
   /** The leader's check of a proposal, at the level whose state machine ignores a call's start. */
   public static Command rejectIfExpired(Command command, StateSummary summary) {
-    return summary.getFormatVersion() < CALL_EXPIRY_LEVEL
+    return !FeatureLevel.of(summary).expiresCalls()
             && precedesRetention(command.getCall(), summary.getElapsedMillis())
         ? command.toBuilder().setRejection(EXPIRED_RESULT.getError()).build()
         : command;

@@ -10,7 +10,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.RemoveNodeCommand;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
-import io.chainfs.metadata.state.node.NodeCommands;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,7 +49,7 @@ final class NodeRemover {
   private boolean isRemovable(Node node) {
     return node.isDead()
         && (node.getRecord().getDecommissioning()
-            ? runtime.getView().getSummary().getFormatVersion() >= NodeCommands.TOMBSTONE_LEVEL
+            ? FeatureLevel.of(runtime.getView().getSummary()).keepsNodeTombstones()
             : node.getRecord().getReplaced())
         && runtime.getView().getReplicaCount(node.getStorageId()) == 0
         && requireNonNull(runtime.getView().getNode(node.getStorageId()))

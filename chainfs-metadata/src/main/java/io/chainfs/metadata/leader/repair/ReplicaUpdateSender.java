@@ -17,7 +17,7 @@ import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
-import io.chainfs.metadata.state.block.BlockTable;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaSeal;
@@ -235,7 +235,7 @@ final class ReplicaUpdateSender implements NodeRegistry.Listener {
   private List<Long> omitRestoredReplicas(List<Long> replicaIds) {
     StateSummary summary = runtime.getView().getSummary();
     return summary.hasReversibleRestoreMillis()
-            && summary.getFormatVersion() < BlockTable.COPY_QUARANTINE_LEVEL
+            && !FeatureLevel.of(summary).quarantinesRestoredCopies()
         ? replicaIds.stream().filter(replicaId -> replicaId > summary.getRestoreFloor()).toList()
         : replicaIds;
   }

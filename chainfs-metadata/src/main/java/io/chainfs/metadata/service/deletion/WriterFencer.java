@@ -14,6 +14,7 @@ import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.deletion.UnfencedDeletions;
 import io.chainfs.metadata.state.node.NodeTable;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.WriterHandle;
@@ -46,7 +47,7 @@ public final class WriterFencer {
     state
         .getUnfencedDeletions()
         .attachLeader(deletion -> scheduleAttempt(deletion, listWriters(deletion), Duration.ZERO));
-    if (state.getSummary().getFormatVersion() < UnfencedDeletions.STORAGE_LEVEL) {
+    if (!FeatureLevel.of(state.getSummary()).storesUnfencedDeletions()) {
       state.addUnknownDeletions();
       if (state.getNodes().stream().anyMatch(NodeTable::needsRegistration)) {
         state.getUnfencedDeletions().addRestore();

@@ -14,6 +14,7 @@ import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.deletion.RetentionScan;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.metadata.state.store.Counters;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
@@ -92,7 +93,7 @@ public final class NamespaceMaintenance {
     }
     boolean hasRules = !retentionScan.isFinished();
     StateSummary summary = context.getView().getSummary();
-    boolean onlyLeaderChecksAge = summary.getFormatVersion() < Counters.FILE_AGE_LEVEL;
+    boolean onlyLeaderChecksAge = !FeatureLevel.of(summary).recordsFileAges();
     List<Long> fileIds =
         onlyLeaderChecksAge
             ? retentionScan.findExpiredFileIds(clock::getTimeMillis, clock.getLeadershipMillis())
@@ -135,7 +136,7 @@ public final class NamespaceMaintenance {
     StateView view = context.getView();
     boolean idle = view.getAppliedIndex() == clockCheckIndex;
     clockCheckIndex = view.getAppliedIndex();
-    if (!idle || view.getSummary().getFormatVersion() < Counters.FILE_AGE_LEVEL) {
+    if (!idle || !FeatureLevel.of(view.getSummary()).recordsFileAges()) {
       return completedFuture(CLOCK_CHECK_INTERVAL);
     }
     return proposeCommand(

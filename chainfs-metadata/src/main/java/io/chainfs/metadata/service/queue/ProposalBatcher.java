@@ -8,8 +8,8 @@ import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.HistoryTerms;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
@@ -239,7 +239,7 @@ public final class ProposalBatcher {
             .setProposalId(eventLoop.getRandom().nextLong())
             .setTimeMillis(eventLoop.currentTimeMillis())
             .setElapsedMillis(Math.min(elapsedMillis, MAX_ELAPSED_TIME.toMillis()));
-    if (featureLevel >= HistoryTerms.FEATURE_LEVEL) {
+    if (FeatureLevel.forNumber(featureLevel).recordsHistoryIds()) {
       if (historyId == 0) {
         historyId = 1 + Math.floorMod(entry.getProposalId(), Integer.MAX_VALUE);
       }

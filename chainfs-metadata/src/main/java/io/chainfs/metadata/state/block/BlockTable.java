@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The block records. Every change passes through here and updates all derived indexes. */
 public final class BlockTable {
-  /** From this level on, deleting a restored block also quarantines its later copies. */
-  public static final int COPY_QUARANTINE_LEVEL = 4;
 
   private static final int NO_PRIORITY = -1;
 
@@ -174,12 +172,12 @@ public final class BlockTable {
     boolean replicaRestored = replica.getReplicaId() <= floor;
     // Copies may have replaced every replica that the discarded history knows.
     boolean contentRestored =
-        counters.getFeatureLevel() >= COPY_QUARANTINE_LEVEL
+        counters.getFeatureLevel().quarantinesRestoredCopies()
             ? block.getBlockId() <= floor
             : replicaRestored;
     // The discarded history may have sealed the block at this replica's length.
     boolean possiblyIntact =
-        counters.getFeatureLevel() >= COPY_QUARANTINE_LEVEL
+        counters.getFeatureLevel().quarantinesRestoredCopies()
             && replicaRestored
             && replica.getState() == ReplicaState.REPLICA_INVALID
             && !replica.getAbsent();

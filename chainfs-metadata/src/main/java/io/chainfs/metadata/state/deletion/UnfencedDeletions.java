@@ -34,10 +34,6 @@ public final class UnfencedDeletions {
   /** The {@code fileId} of a restore. No other deletion has the root's ID. */
   public static final long DISCARDED_HISTORY = Namespace.ROOT_ID;
 
-  public static final int STORAGE_LEVEL = 3;
-
-  private static final int MOVED_INODE_LEVEL = 4;
-
   /** Matches no path, and stands for any. */
   private static final String UNKNOWN_PATH = "";
 
@@ -85,7 +81,7 @@ public final class UnfencedDeletions {
   }
 
   private void addDeletion(long fileId, String path) {
-    boolean stored = counters.getFeatureLevel() >= STORAGE_LEVEL;
+    boolean stored = counters.getFeatureLevel().storesUnfencedDeletions();
     if (!stored && leader == null) {
       return;
     }
@@ -121,7 +117,7 @@ public final class UnfencedDeletions {
 
   /** Lets a later leader find the writers that a rename takes out of a restored directory. */
   public void recordMovedInode(ResolvedPath source) {
-    if (isEmpty() || counters.getFeatureLevel() < MOVED_INODE_LEVEL) {
+    if (isEmpty() || !counters.getFeatureLevel().recordsMovedInodes()) {
       return;
     }
     long movedId = source.getLastEntry().getFileId();

@@ -22,10 +22,6 @@ import java.util.stream.LongStream;
  * and quotas keep their reservations. See journal/next-block-recovery.md.
  */
 final class Continuations {
-  static final int FEATURE_LEVEL = 3;
-
-  /** From this level on, a writer's block IDs ascend. Nothing else orders a quarantine's export. */
-  static final int ASCENDING_ID_LEVEL = 4;
 
   private static final int RESERVED_ID_COUNT = 64;
   private static final int MAX_SKIPPED_ID_COUNT = 256;

@@ -27,7 +27,7 @@ public record OpenBlocks(
     List<BlockRecord> blocks = tables.blocks.getOpenBlocks(file);
     int firstIndex =
         tables.getEntry(file).inode().getSealedBlockCount() - file.getContinuationCount();
-    boolean ascendingIds = tables.counters.getFeatureLevel() >= Continuations.ASCENDING_ID_LEVEL;
+    boolean ascendingIds = tables.counters.getFeatureLevel().issuesAscendingBlockIds();
     int lastPosition = blocks.size() - 1;
     return lastPosition >= 0 && blocks.get(lastPosition).getPendingContinuation()
         ? new OpenBlocks(

@@ -40,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The commands of a lease holder. Each validates completely before its first write. */
 public final class WriterCommands {
-  private static final int CLOSED_STAGING_FEATURE_LEVEL = 4;
-
-  private static final int LEASE_TIMEOUT_LEVEL = 4;
 
   private final Tables tables;
   private final BlockTable blocks;
@@ -73,7 +70,7 @@ public final class WriterCommands {
             .setLeaseEpoch(tables.counters.issueStamp())
             .setClientId(command.getCall().getClientId())
             .setUser(command.getCaller().getUser());
-    if (tables.counters.getFeatureLevel() >= LEASE_TIMEOUT_LEVEL) {
+    if (tables.counters.getFeatureLevel().recordsLeaseTimeouts()) {
       builder.setLeaseTimeoutMillis(command.getLeaseTimeoutMillis());
     }
     OpenFile file = (staging == null ? builder : builder.setStaging(staging)).build();
@@ -242,7 +239,7 @@ public final class WriterCommands {
       // The lease continues until the file is published.
       Staging.Builder staging =
           file.getStaging().toBuilder()
-              .setClosed(tables.counters.getFeatureLevel() >= CLOSED_STAGING_FEATURE_LEVEL);
+              .setClosed(tables.counters.getFeatureLevel().marksClosedStaging());
       setOpenBlocks(file.toBuilder().setStaging(staging).build(), List.of());
     } else {
       tables.leases.removeFile(file.getFileId());
@@ -360,7 +357,7 @@ public final class WriterCommands {
     empty
         .setBlockId(empty.getBlockId() == 0 ? tables.counters.issueBlockId() : empty.getBlockId())
         .setFileId(file.getFileId())
-        .setContinuable(tables.counters.getFeatureLevel() >= Continuations.FEATURE_LEVEL)
+        .setContinuable(tables.counters.getFeatureLevel().allowsContinuations())
         .setBlockIndex(tables.getEntry(file).inode().getSealedBlockCount() + position);
     BlockRecord block = addPendingPipeline(empty.build(), storageIds);
     blocks.addBlock(block);

@@ -7,6 +7,7 @@ import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.store.Counters;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
 
 /**
@@ -14,7 +15,6 @@ import io.chainfs.protocol.ChainFsException;
  * recovery other than that of a resume, and any edit of the content end that right.
  */
 public final class WriterRecords {
-  private static final int FEATURE_LEVEL = 3;
 
   private final Counters counters;
   private final Namespace namespace;
@@ -30,13 +30,13 @@ public final class WriterRecords {
           LEASE_LOST,
           ("cannot resume %s: a lease recovery, another writer or an edit has intervened, or the"
                   + " file was opened below featureLevel=%d")
-              .formatted(resolved.path(), FEATURE_LEVEL));
+              .formatted(resolved.path(), FeatureLevel.LEVEL_3.getNumber()));
     }
   }
 
   /** Returns the value for {@code Inode.writer_id}, which format version 2 lacks. */
   public String acceptWriterId(String writerId) throws ChainFsException {
-    if (counters.getFeatureLevel() < FEATURE_LEVEL) {
+    if (!counters.getFeatureLevel().recordsWriterIds()) {
       return "";
     }
     Arguments.checkTextLength("writerId", writerId, Arguments.MAX_LABEL_BYTES);

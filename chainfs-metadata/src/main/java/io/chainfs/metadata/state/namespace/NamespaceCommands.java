@@ -40,12 +40,6 @@ public final class NamespaceCommands {
   /** The owner can always create entries in an implicitly created ancestor. */
   private static final int ANCESTOR_MODE_BITS = 0300;
 
-  private static final int EXCLUSIVE_DIRECTORY_LEVEL = 4;
-  private static final int MIN_LENGTH_LEVEL = 4;
-
-  /** From this level on, the missing ancestors of a staged file appear when it is published. */
-  private static final int DEFERRED_PARENTS_LEVEL = 4;
-
   private final Tables tables;
   private final Namespace namespace;
   private final WriterCommands writers;
@@ -84,7 +78,7 @@ public final class NamespaceCommands {
       throws ChainFsException {
     CreateCommand create = command.getCreateStaged();
     ResolvedPath resolved = checkCreation(command.getCaller(), create.getRequest());
-    boolean defersParents = tables.counters.getFeatureLevel() >= DEFERRED_PARENTS_LEVEL;
+    boolean defersParents = tables.counters.getFeatureLevel().defersStagedParents();
     DirectoryEntry parent =
         defersParents
             ? resolved.requireAncestor()
@@ -162,7 +156,7 @@ public final class NamespaceCommands {
       WriterRecords.checkResume(resolved, writerId);
     }
     Inode file = tables.leases.requireClosedFile(command.getCaller(), resolved, Permissions.WRITE);
-    if (tables.counters.getFeatureLevel() >= MIN_LENGTH_LEVEL
+    if (tables.counters.getFeatureLevel().checksMinLength()
         && append.getMinLength() > file.getSealedLength()) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
@@ -184,7 +178,8 @@ public final class NamespaceCommands {
       throws ChainFsException {
     int mode = request.hasMode() ? checkMode(request.getMode()) : Namespace.DEFAULT_DIRECTORY_MODE;
     ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
-    if (request.getExclusive() && tables.counters.getFeatureLevel() >= EXCLUSIVE_DIRECTORY_LEVEL) {
+    if (request.getExclusive()
+        && tables.counters.getFeatureLevel().createsDirectoriesExclusively()) {
       resolved.checkAbsent();
       resolved.requireParent();
     }
@@ -237,7 +232,7 @@ public final class NamespaceCommands {
     }
     new PathLimitCheck(namespace, tables.usage, destination.path())
         .checkMove(entry.inode(), source.path());
-    if (tables.counters.getFeatureLevel() >= 3
+    if (tables.counters.getFeatureLevel().protectsFilesFromRetention()
         && !command.getSubtreeChecked()
         && tables.retention.needsSubtreeCheck(caller, source, destination)) {
       throw Permissions.createDenial(
@@ -335,7 +330,7 @@ public final class NamespaceCommands {
     }
     Permissions.checkSetAttributes(caller, entry.inode(), request, resolved.path());
     // An earlier modification time makes retention delete the file.
-    if (tables.counters.getFeatureLevel() >= 3
+    if (tables.counters.getFeatureLevel().protectsFilesFromRetention()
         && !entry.isDirectory()
         && inode.getModificationTimeMillis() < entry.inode().getModificationTimeMillis()
         && tables.retention.findEffectiveRule(resolved) != null) {

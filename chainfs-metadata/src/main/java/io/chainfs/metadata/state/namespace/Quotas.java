@@ -20,7 +20,6 @@ import java.util.List;
  * feature level 3 on, a byte quota also counts open blocks at their capacity, and the trash.
  */
 public final class Quotas {
-  private static final int RESERVATION_FEATURE_LEVEL = 3;
 
   /** With this divisor, 2,000 idle writers leave at least a third of the available bytes. */
   private static final int SHARE_DIVISOR = 8;
@@ -168,7 +167,7 @@ public final class Quotas {
   }
 
   private boolean isReserving() {
-    return counters.getFeatureLevel() >= RESERVATION_FEATURE_LEVEL;
+    return counters.getFeatureLevel().reservesQuota();
   }
 
   private long getReservedBytes(long fileId) {

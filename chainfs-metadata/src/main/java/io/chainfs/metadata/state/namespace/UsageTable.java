@@ -26,8 +26,6 @@ import java.util.function.UnaryOperator;
 public final class UsageTable {
   public static final int SCAN_STEP_SIZE = 1024;
 
-  private static final int MOVE_COUNT_LEVEL = 4;
-
   private final RecordStore records;
   private final Counters counters;
   private UsageScan scan;
@@ -138,7 +136,7 @@ public final class UsageTable {
       ResolvedPath destination,
       UnaryOperator<UsageRecord.Builder> commonAncestorUpdate,
       UnaryOperator<UsageRecord.Builder> otherAncestorUpdate) {
-    if (counters.getFeatureLevel() < MOVE_COUNT_LEVEL) {
+    if (!counters.getFeatureLevel().countsMoves()) {
       return;
     }
     List<DirectoryEntry> sourceEntries = source.isInTrash() ? List.of() : source.entries();

@@ -19,6 +19,7 @@ import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.Tables;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.replica.ReplicaCommands;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.RegisterNodeResponse;
@@ -30,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Registration with its rollback check, and the other commands on node records. */
 public final class NodeCommands {
-  /** The feature level from which a decommission outlasts the removal of its node. */
-  public static final int TOMBSTONE_LEVEL = 4;
 
   private static final long BOOT_SEQUENCE_INCREMENT = 1L << 32;
   private static final int RETAINED_BOOT_COUNT = 8;
@@ -58,7 +57,7 @@ public final class NodeCommands {
         return RegisterNodeResponse.newBuilder().setRecordedBootId(node.getBootId()).build();
       }
       node = recordBoot(node, request);
-      if (tables.counters.getSummary().getFormatVersion() >= 4) {
+      if (tables.counters.getFeatureLevel().recordsNodeLocations()) {
         nodes.updateNode(NodeSuccession.recordLocation(nodes, node, request));
       }
       checkOpenReplicas(request, Long.MAX_VALUE);
@@ -71,7 +70,7 @@ public final class NodeCommands {
 
   /** Returns whether registrations set {@code NodeRecord.comparison_pending}. */
   public static boolean recordsPendingComparisons(StateSummary summary) {
-    return summary.getFormatVersion() >= 4;
+    return FeatureLevel.of(summary).recordsPendingComparisons();
   }
 
   public void setDecommissioning(SetDecommissioningCommand command) throws ChainFsException {
@@ -106,7 +105,7 @@ public final class NodeCommands {
               .formatted(storageId, replicaCount, deletionBacklog));
     }
     if (nodes.requireNode(storageId).getDecommissioning()
-        && tables.counters.getSummary().getFormatVersion() >= TOMBSTONE_LEVEL) {
+        && tables.counters.getFeatureLevel().keepsNodeTombstones()) {
       nodes.addTombstone(storageId);
     }
     nodes.removeNode(storageId);

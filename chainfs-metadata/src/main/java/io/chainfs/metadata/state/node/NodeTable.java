@@ -10,6 +10,7 @@ import io.chainfs.metadata.message.RecordLivenessCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.SetMaintenanceCommand;
 import io.chainfs.metadata.state.Notifications;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
@@ -28,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The storage node records, mirrored in memory. */
 public final class NodeTable {
-  /** Below this level, a member of 0.3.0 would not clear {@code decommissioning_restored}. */
-  private static final int RESTORED_DECOMMISSION_LEVEL = 4;
 
   private final RecordStore records;
   private final Notifications notifications;
@@ -189,7 +188,7 @@ public final class NodeTable {
   }
 
   /** Ends every registration, and marks the replicas up to {@code floor} as unverified. */
-  public void recordRestore(long floor, int featureLevel) {
+  public void recordRestore(long floor, FeatureLevel featureLevel) {
     List.copyOf(nodes.values())
         .forEach(
             node ->
@@ -198,8 +197,7 @@ public final class NodeTable {
                         .clearBootId()
                         .setRestoredReplicaId(floor)
                         .setDecommissioningRestored(
-                            node.getDecommissioning()
-                                && featureLevel >= RESTORED_DECOMMISSION_LEVEL)
+                            node.getDecommissioning() && featureLevel.marksRestoredDecommissions())
                         .build()));
   }
 

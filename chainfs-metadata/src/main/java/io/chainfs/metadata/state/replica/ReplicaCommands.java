@@ -20,6 +20,7 @@ import io.chainfs.metadata.state.Arguments;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.Tables;
 import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ReplicaReport;
@@ -126,12 +127,12 @@ public final class ReplicaCommands {
    * An entry of format version 1 must have the effect that it had on the members that applied it.
    */
   private boolean supportsRevalidation() {
-    return tables.counters.getSummary().getFormatVersion() > 1;
+    return tables.counters.getFeatureLevel().revalidatesReplicas();
   }
 
   /** From level 3 on, nodes also report replicas that are only unavailable for a while. */
   public static boolean supportsUnavailableReplicas(StateSummary summary) {
-    return summary.getFormatVersion() > 2;
+    return FeatureLevel.of(summary).reportsUnavailableReplicas();
   }
 
   private void adoptReplica(long storageId, ReplicaReport replica) {
@@ -205,7 +206,7 @@ public final class ReplicaCommands {
 
   /** A replica that the proposer has not seen is unconfirmed, and must displace no other. */
   private boolean hasUnknownReplica(BlockRecord block, BlockUpdate update) {
-    return tables.counters.getSummary().getFormatVersion() >= 4
+    return tables.counters.getFeatureLevel().checksKnownReplicas()
         && update.getKnownReplicaIdsCount() > 0
         && Blocks.getValidReplicas(block).stream()
             .anyMatch(replica -> !update.getKnownReplicaIdsList().contains(replica.getReplicaId()));

@@ -12,7 +12,6 @@ import io.chainfs.protocol.message.ReplicaReport;
 
 /** The summary record: identifier counters, object counts, the token key and the state's clock. */
 public final class Counters {
-  public static final int FILE_AGE_LEVEL = 4;
 
   /** Keeps the allowance for drift from accumulating until the wall clock jumps. */
   private static final long MAX_SLEW_INTERVAL_MILLIS = 60_000;
@@ -151,7 +150,8 @@ public final class Counters {
   public long advanceSlewedTime(long wallMillis) {
     long previousMillis = summary.getSlewedTimeMillis();
     long stepMillis = getElapsedMillis() - summary.getSlewedElapsedMillis();
-    long maxStepMillis = stepMillis + stepMillis / (getFeatureLevel() >= 3 ? 1000 : 10);
+    long maxStepMillis =
+        stepMillis + stepMillis / (getFeatureLevel().slewsClockSlowly() ? 1000 : 10);
     setSlewedTime(Math.max(previousMillis, Math.min(wallMillis, previousMillis + maxStepMillis)));
     return summary.getSlewedTimeMillis();
   }
@@ -164,10 +164,10 @@ public final class Counters {
    * Returns whether a change of a file's content sets {@code Inode.modification_elapsed_millis}.
    */
   public boolean recordsFileAges() {
-    return getFeatureLevel() >= FILE_AGE_LEVEL;
+    return getFeatureLevel().recordsFileAges();
   }
 
-  /** Returns the least age of a file that was last changed below {@link #FILE_AGE_LEVEL}. */
+  /** Returns the least age of a file that was last changed below feature level 4. */
   public static long getMinUnrecordedAgeMillis(StateSummary summary) {
     return summary.getElapsedMillis() - summary.getFileAgeStartMillis();
   }
@@ -180,8 +180,8 @@ public final class Counters {
     return file.setModificationTimeMillis(timeMillis);
   }
 
-  public int getFeatureLevel() {
-    return summary.getFormatVersion();
+  public FeatureLevel getFeatureLevel() {
+    return FeatureLevel.of(summary);
   }
 
   public long getElapsedMillis() {

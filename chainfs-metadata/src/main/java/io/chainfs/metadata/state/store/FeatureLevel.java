@@ -1,0 +1,164 @@
+package io.chainfs.metadata.state.store;
+
+import io.chainfs.metadata.message.StateSummaryOrBuilder;
+
+/**
+ * The behavior that a cluster has committed to. Each log entry carries its level as {@code
+ * format_version}, and must have the effect that it had on the release that wrote it. A released
+ * level therefore never changes, and each change of behavior has a predicate here.
+ */
+public enum FeatureLevel {
+  /** Release 0.1.0. */
+  LEVEL_1(1),
+  /** Release 0.2.0. */
+  LEVEL_2(2),
+  /** Release 0.3.0. */
+  LEVEL_3(3),
+  /** Release 0.4.0. */
+  LEVEL_4(4),
+  /** Release 0.5.0. */
+  LEVEL_5(5);
+
+  private static final FeatureLevel[] LEVELS = values();
+
+  private final int number;
+
+  FeatureLevel(int number) {
+    this.number = number;
+  }
+
+  /** A state that has applied no entry has the number 0, and behaves as the first level. */
+  public static FeatureLevel forNumber(int number) {
+    return LEVELS[Math.max(number, 1) - 1];
+  }
+
+  public static FeatureLevel of(StateSummaryOrBuilder summary) {
+    return forNumber(summary.getFormatVersion());
+  }
+
+  public int getNumber() {
+    return number;
+  }
+
+  public boolean isAtLeast(FeatureLevel other) {
+    return number >= other.number;
+  }
+
+  public boolean countsUsage() {
+    return isAtLeast(LEVEL_2);
+  }
+
+  /** An invalid replica becomes valid again when its node reports it intact. */
+  public boolean revalidatesReplicas() {
+    return isAtLeast(LEVEL_2);
+  }
+
+  /** A call that started before the oldest cached result is refused. */
+  public boolean expiresCalls() {
+    return isAtLeast(LEVEL_3);
+  }
+
+  public boolean storesUnfencedDeletions() {
+    return isAtLeast(LEVEL_3);
+  }
+
+  public boolean allowsContinuations() {
+    return isAtLeast(LEVEL_3);
+  }
+
+  public boolean recordsWriterIds() {
+    return isAtLeast(LEVEL_3);
+  }
+
+  public boolean reservesQuota() {
+    return isAtLeast(LEVEL_3);
+  }
+
+  /** A rename or an earlier modification time cannot make retention delete a foreign file. */
+  public boolean protectsFilesFromRetention() {
+    return isAtLeast(LEVEL_3);
+  }
+
+  public boolean slewsClockSlowly() {
+    return isAtLeast(LEVEL_3);
+  }
+
+  /** Nodes also report replicas that are only unavailable for a while. */
+  public boolean reportsUnavailableReplicas() {
+    return isAtLeast(LEVEL_3);
+  }
+
+  public boolean refusesAbandonedCalls() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  /** Deleting a restored block also quarantines its later copies. */
+  public boolean quarantinesRestoredCopies() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  public boolean recordsMovedInodes() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  /** A writer's block IDs ascend. Nothing else orders a quarantine's export. */
+  public boolean issuesAscendingBlockIds() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  public boolean marksClosedStaging() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  public boolean recordsLeaseTimeouts() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  public boolean createsDirectoriesExclusively() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  public boolean checksMinLength() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  /** The missing ancestors of a staged file appear when it is published. */
+  public boolean defersStagedParents() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  public boolean countsMoves() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  public boolean recordsNodeLocations() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  public boolean recordsPendingComparisons() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  /** A decommission outlasts the removal of its node. */
+  public boolean keepsNodeTombstones() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  public boolean marksRestoredDecommissions() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  /** A block that has gained a replica since the proposal is not evaluated. */
+  public boolean checksKnownReplicas() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  /** A change of a file's content sets {@code Inode.modification_elapsed_millis}. */
+  public boolean recordsFileAges() {
+    return isAtLeast(LEVEL_4);
+  }
+
+  public boolean recordsHistoryIds() {
+    return isAtLeast(LEVEL_4);
+  }
+}
