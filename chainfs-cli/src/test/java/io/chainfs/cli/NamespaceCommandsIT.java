@@ -34,6 +34,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NamespaceCommandsIT {
   @RegisterExtension
@@ -157,13 +159,35 @@ class NamespaceCommandsIT {
     runner.expectSuccess("put", tooLarge, "/batch");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"put", "cp", "mv"})
+  void replacedFileGoesToTheTrashUnlessSkipped(String command) throws IOException {
+    String path = "/replaced-by-" + command + "/file";
+    byte[] oldContent = writeFile(path, 10);
+    Path localSource = Files.write(directory.resolve("new"), new byte[3]);
+    Object source = command.equals("put") ? localSource : path + ".new";
+
+    runner.expectSuccess("put", localSource, path + ".new");
+    runner.expectSuccess(command, "-f", source, path);
+    assertThat(client.getStatus(path).length()).isEqualTo(3);
+    runner.expectSuccess("trash", "restore", "--to", path + ".old", path);
+    try (InputStream input = client.open(path + ".old")) {
+      assertThat(input).hasBinaryContent(oldContent);
+    }
+
+    runner.expectSuccess("put", "-f", localSource, path + ".new");
+    runner.expectSuccess(command, "-f", "--skip-trash", source, path);
+    assertThat(client.getTrash().purge(path)).isZero();
+  }
+
   @Test
   void trashUsesQuotaUntilItIsEmptied() throws IOException {
     client.createDirectories("/recycled");
     runner.expectSuccess("quota", "set", "/recycled", "--bytes", "150000");
     Path source = Files.write(directory.resolve("file"), new byte[100_000]);
     runner.expectSuccess("put", source, "/recycled");
-    runner.expectSuccess("put", "-f", source, "/recycled");
+    assertThat(runner.expectError(1, "put", "-f", source, "/recycled")).contains("quota");
+    runner.expectSuccess("put", "-f", "--skip-trash", source, "/recycled");
     runner.expectSuccess("rm", "/recycled/file");
 
     assertThat(runner.expectError(1, "put", source, "/recycled"))

@@ -1,5 +1,6 @@
 package io.chainfs.client;
 
+import io.chainfs.client.error.PathExistsException;
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
@@ -73,6 +74,30 @@ public final class ChainFsTrash {
   public void delete(String path, boolean recursive) throws IOException {
     PathArguments.checkEncoding(path);
     LoopCalls.callCancelable(client, scope -> scope.moveToTrash(path, recursive));
+  }
+
+  /**
+   * Like {@link ChainFsClient#createStaged} with overwrite, but the publication moves the replaced
+   * file to the trash. The new file needs quota beside it.
+   *
+   * @throws PathExistsException if {@code path} exists and the feature level is below 5
+   */
+  public StagedFile createStaged(String path, CreateOptions options) throws IOException {
+    PathArguments.checkNewPath(path);
+    return LeasedStagedFile.create(
+        loop, client, path, scope -> scope.createStagedWithTrash(path, options));
+  }
+
+  /**
+   * Renames atomically, and moves a closed file or empty directory at {@code destination} to the
+   * trash.
+   *
+   * @throws PathExistsException if {@code destination} exists and the feature level is below 5
+   */
+  public void rename(String source, String destination) throws IOException {
+    PathArguments.checkEncoding(source);
+    PathArguments.checkNewPath(destination);
+    LoopCalls.callCancelable(client, scope -> scope.renameWithTrash(source, destination));
   }
 
   /** Restores the newest entry that had {@code path}. */

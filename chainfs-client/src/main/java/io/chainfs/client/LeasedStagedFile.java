@@ -7,6 +7,7 @@ import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** A staged file that has no name, and exists only as long as its lease. */
 final class LeasedStagedFile implements StagedFile {
@@ -29,10 +30,19 @@ final class LeasedStagedFile implements StagedFile {
 
   static StagedFile create(EventLoop loop, AsyncClient client, String path, CreateOptions options)
       throws IOException {
+    return create(loop, client, path, scope -> scope.createStaged(path, options));
+  }
+
+  static StagedFile create(
+      EventLoop loop,
+      AsyncClient client,
+      String path,
+      Function<AsyncClient, CompletableFuture<FileWriter>> creation)
+      throws IOException {
     FileWriter writer =
         LoopCalls.callCancelable(
             client,
-            scope -> scope.createStaged(path, options),
+            creation,
             unclaimed -> {
               unclaimed.abort();
               loop.execute(() -> client.discard(unclaimed.getHandle()));

@@ -2,11 +2,14 @@ package io.chainfs.cli.file;
 
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.client.TrashOption;
 import io.chainfs.cli.support.SourceNames;
+import io.chainfs.client.error.PathExistsException;
 import java.io.IOException;
 import java.nio.file.NotDirectoryException;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -27,6 +30,8 @@ public final class MoveCommand extends ClientCommand {
       names = {"-f", "--force"},
       description = "Replace a closed file or an empty directory.")
   boolean overwrite;
+
+  @Mixin TrashOption trash;
 
   @Override
   protected void runCommand() throws IOException {
@@ -52,6 +57,14 @@ public final class MoveCommand extends ClientCommand {
     if (!source.isInSameCluster(destination)) {
       throw new IOException("cannot move " + source + " to another cluster");
     }
-    source.client().rename(source.path(), destination.path(), overwrite);
+    if (!overwrite || !trash.usesTrash()) {
+      source.client().rename(source.path(), destination.path(), overwrite);
+      return;
+    }
+    try {
+      source.client().getTrash().rename(source.path(), destination.path());
+    } catch (PathExistsException e) {
+      throw TrashOption.createFeatureLevelError(destination, e);
+    }
   }
 }

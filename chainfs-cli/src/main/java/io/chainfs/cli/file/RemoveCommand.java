@@ -2,10 +2,12 @@ package io.chainfs.cli.file;
 
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.client.TrashOption;
 import io.chainfs.client.error.PathNotFoundException;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -28,10 +30,7 @@ public final class RemoveCommand extends ClientCommand {
       description = "Ignore absent paths.")
   boolean ignoreAbsent;
 
-  @Option(
-      names = {"--skip-trash", "-skipTrash"},
-      description = "Delete permanently.")
-  boolean skipTrash;
+  @Mixin TrashOption trash;
 
   @Override
   protected void runCommand() throws IOException {
@@ -43,10 +42,10 @@ public final class RemoveCommand extends ClientCommand {
       throw new IOException("the root directory cannot be deleted");
     }
     try {
-      if (skipTrash) {
-        path.client().delete(path.path(), recursive);
-      } else {
+      if (trash.usesTrash()) {
         path.client().getTrash().delete(path.path(), recursive);
+      } else {
+        path.client().delete(path.path(), recursive);
       }
     } catch (PathNotFoundException e) {
       if (!ignoreAbsent) {

@@ -1,6 +1,7 @@
 package io.chainfs.cli.transfer;
 
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.client.TrashOption;
 import io.chainfs.cli.support.FileModes;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.SourceNames;
@@ -11,6 +12,7 @@ import java.io.InputStream;
 import java.nio.file.NotDirectoryException;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The {@code cp} command. */
@@ -25,6 +27,8 @@ public final class CopyCommand extends TransferCommand {
       hideParamSyntax = true,
       description = "The destination is the new path or a directory.")
   List<String> arguments;
+
+  @Mixin TrashOption trash;
 
   @Override
   void measureSources(ProgressBar progress) throws IOException {
@@ -81,7 +85,7 @@ public final class CopyCommand extends TransferCommand {
         });
   }
 
-  private static void copyFile(
+  private void copyFile(
       RemotePath root,
       FileStatus source,
       RemotePath target,
@@ -89,7 +93,8 @@ public final class CopyCommand extends TransferCommand {
       IoConsumer<Integer> listener)
       throws IOException {
     try (InputStream input = root.openEntry(source)) {
-      RemoteFiles.writeFile(target, options, output -> Streams.copy(input, output, listener));
+      RemoteFiles.writeFile(
+          target, options, trash, output -> Streams.copy(input, output, listener));
     }
   }
 }

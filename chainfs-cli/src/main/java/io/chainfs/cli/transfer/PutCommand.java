@@ -1,6 +1,7 @@
 package io.chainfs.cli.transfer;
 
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.client.TrashOption;
 import io.chainfs.cli.support.FileModes;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.SourceNames;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -47,6 +49,8 @@ public final class PutCommand extends TransferCommand {
       paramLabel = "SIZE",
       description = "Default: the cluster's block.size.")
   String blockSize = BLOCK_SIZE.defaultText();
+
+  @Mixin TrashOption trash;
 
   private CreateOptions createOptions = CreateOptions.DEFAULT;
 
@@ -167,6 +171,7 @@ public final class PutCommand extends TransferCommand {
       RemoteFiles.writeFile(
           destination,
           createOptions,
+          trash,
           output -> {
             Streams.copy(input, output, listener);
             if (!Streams.isRegularFile(source)) {

@@ -2,6 +2,7 @@ package io.chainfs.cli.transfer;
 
 import io.chainfs.bench.support.Cleanup;
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.client.TrashOption;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.StagedFile;
@@ -17,14 +18,21 @@ final class RemoteFiles {
 
   /** A replaced file passes on its mode, owner and group. */
   static void writeFile(
-      RemotePath destination, CreateOptions options, IoConsumer<OutputStream> writer)
+      RemotePath destination,
+      CreateOptions options,
+      TrashOption trash,
+      IoConsumer<OutputStream> writer)
       throws IOException {
+    boolean useTrash = options.overwrite() && trash.usesTrash();
     // A signal discards the file, even during its creation, which releases the path at once.
     CompletableFuture<Closeable> created = new CompletableFuture<>();
     try (Cleanup unused = Cleanup.register(() -> created.join().close())) {
       StagedFile file;
       try {
-        file = destination.client().createStaged(destination.path(), options);
+        file =
+            useTrash
+                ? destination.client().getTrash().createStaged(destination.path(), options)
+                : destination.client().createStaged(destination.path(), options);
         created.complete(file);
       } finally {
         created.complete(() -> {});
@@ -32,7 +40,9 @@ final class RemoteFiles {
       writer.accept(file.getOutput());
       file.publish();
     } catch (PathExistsException e) {
-      throw TransferCommand.createExistsError(destination);
+      throw useTrash
+          ? TrashOption.createFeatureLevelError(destination, e)
+          : TransferCommand.createExistsError(destination);
     }
   }
 }

@@ -156,6 +156,8 @@ class AtomicUploadIT {
                 "--set",
                 "tls.directory=" + userIdentity,
                 overwrite ? "-f" : "-q",
+                // The gateway uses no trash, in which a replaced file would still need its quota.
+                "--skip-trash",
                 "-",
                 path);
     return new Upload() {

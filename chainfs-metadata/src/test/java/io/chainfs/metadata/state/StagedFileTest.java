@@ -85,6 +85,41 @@ class StagedFileTest {
   }
 
   @Test
+  void replacedFileInTheTrashGivesNoCredit() throws ChainFsException {
+    fixture.createClosedFile(PATH, 10);
+    fixture.applyCommand(Commands.setQuota("/directory", 15, 1));
+    OpenWriterResponse writer = fixture.applyCommand(createStagedFileWithTrash()).getWriter();
+    assertThat(writer.getPipeline().getCapacity()).isEqualTo(5);
+    fixture.applyCommand(Commands.sealAndClose(writer, 5));
+    fixture.reloadState();
+
+    fixture.applyCommand(Commands.setQuota("/directory", 14, 1));
+    fixture.assertRefused(publishFile(writer), QUOTA_EXCEEDED);
+    fixture.applyCommand(Commands.setQuota("/directory", 15, 1));
+    fixture.applyCommand(publishFile(writer));
+
+    assertThat(fixture.getUsage("/directory").getTrashBytes()).isEqualTo(10);
+    assertThat(fixture.locateBlocks(PATH).getFile().getSealedLength()).isEqualTo(5);
+    fixture.applyCommand(Commands.restoreFromTrash(PATH, 0, "/old"));
+    assertThat(fixture.locateBlocks("/old").getFile().getSealedLength()).isEqualTo(10);
+  }
+
+  @Test
+  void trashRequestReplacesNothingAtLevel4() {
+    StateFixture level4 = new StateFixture(4);
+    OpenWriterResponse writer = level4.applyCommand(createStagedFileWithTrash()).getWriter();
+    level4.applyCommand(Commands.sealAndClose(writer, 5));
+    level4.createClosedFile("/source", 10);
+    level4.applyCommand(Commands.createFile(PATH, true));
+
+    level4.assertRefused(publishFile(writer), FILE_ALREADY_EXISTS);
+    level4.assertRefused(createStagedFileWithTrash(), FILE_ALREADY_EXISTS);
+    Command.Builder rename = Commands.renamePath("/source", PATH, false);
+    rename.getRenameBuilder().setTrashReplaced(true);
+    level4.assertRefused(rename, FILE_ALREADY_EXISTS);
+  }
+
+  @Test
   void renamedFileGivesNoSecondCredit() {
     fixture.createClosedFile(PATH, 10);
     fixture.applyCommand(Commands.setQuota("/directory", 10, 10));
@@ -268,6 +303,12 @@ class StagedFileTest {
 
   private static Command.Builder createStagedFile(boolean overwrite) {
     return Command.newBuilder().setCreateStaged(Commands.createFile(PATH, overwrite).getCreate());
+  }
+
+  private static Command.Builder createStagedFileWithTrash() {
+    Command.Builder command = createStagedFile(false);
+    command.getCreateStagedBuilder().getRequestBuilder().setTrashReplaced(true);
+    return command;
   }
 
   private static Command.Builder publishFile(OpenWriterResponse writer) {

@@ -14,6 +14,7 @@ import io.chainfs.metadata.state.deletion.TrashTable;
 import io.chainfs.metadata.state.deletion.UnfencedDeletions;
 import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ListTrashResponse;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.RetentionRule;
@@ -50,6 +51,24 @@ class TrashTest {
     assertThat(fixture.locateBlocks("/data/file").getFile().getSealedLength()).isEqualTo(3);
     assertThat(fixture.locateBlocks("/oldest").getFile().getSealedLength()).isEqualTo(1);
     assertThat(fixture.listDeletions(1)).isEmpty();
+  }
+
+  @Test
+  void renameKeepsTheReplacedFileAndItsQuota() throws ChainFsException {
+    fixture.createClosedFile("/data/file", 10);
+    fixture.createClosedFile("/new", 5);
+    Command.Builder rename = Commands.renamePath("/new", "/data/file", false);
+    rename.getRenameBuilder().setTrashReplaced(true);
+
+    fixture.applyCommand(Commands.setQuota("/data", 14, 1));
+    fixture.assertRefused(rename, ErrorCode.QUOTA_EXCEEDED);
+    fixture.applyCommand(Commands.setQuota("/data", 15, 1));
+    fixture.applyCommand(rename);
+
+    assertThat(fixture.locateBlocks("/data/file").getFile().getSealedLength()).isEqualTo(5);
+    assertThat(fixture.getUsage("/data").getTrashBytes()).isEqualTo(10);
+    fixture.applyCommand(Commands.restoreFromTrash("/data/file", 0, "/old"));
+    assertThat(fixture.locateBlocks("/old").getFile().getSealedLength()).isEqualTo(10);
   }
 
   @Test

@@ -148,11 +148,17 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<FileWriter> create(String path, CreateOptions options) {
-    return createFile(NamespaceMethods.CREATE, path, options);
+    return createFile(NamespaceMethods.CREATE, buildCreateRequest(path, options));
   }
 
   public CompletableFuture<FileWriter> createStaged(String path, CreateOptions options) {
-    return createFile(NamespaceMethods.CREATE_STAGED, path, options);
+    return createFile(NamespaceMethods.CREATE_STAGED, buildCreateRequest(path, options));
+  }
+
+  public CompletableFuture<FileWriter> createStagedWithTrash(String path, CreateOptions options) {
+    return createFile(
+        NamespaceMethods.CREATE_STAGED,
+        buildCreateRequest(path, options).clearOverwrite().setTrashReplaced(true));
   }
 
   public CompletableFuture<Empty> publish(
@@ -172,16 +178,18 @@ public final class AsyncClient {
   }
 
   private CompletableFuture<FileWriter> createFile(
-      RpcMethod<CreateRequest, OpenWriterResponse> method, String path, CreateOptions options) {
-    CreateRequest.Builder request =
-        CreateRequest.newBuilder()
-            .setPath(path)
-            .setOverwrite(options.overwrite())
-            .setCreateParents(options.createParents())
-            .setBlockSize(options.blockSize())
-            .setMode(options.mode());
+      RpcMethod<CreateRequest, OpenWriterResponse> method, CreateRequest.Builder request) {
     return mutate(method, call -> request.setCall(call).build())
         .thenCompose(writeSession::openWriter);
+  }
+
+  private static CreateRequest.Builder buildCreateRequest(String path, CreateOptions options) {
+    return CreateRequest.newBuilder()
+        .setPath(path)
+        .setOverwrite(options.overwrite())
+        .setCreateParents(options.createParents())
+        .setBlockSize(options.blockSize())
+        .setMode(options.mode());
   }
 
   public CompletableFuture<FileWriter> append(String path) {
@@ -259,6 +267,15 @@ public final class AsyncClient {
             .setSource(source)
             .setDestination(destination)
             .setOverwrite(overwrite);
+    return mutate(NamespaceMethods.RENAME, call -> request.setCall(call).build());
+  }
+
+  public CompletableFuture<Empty> renameWithTrash(String source, String destination) {
+    RenameRequest.Builder request =
+        RenameRequest.newBuilder()
+            .setSource(source)
+            .setDestination(destination)
+            .setTrashReplaced(true);
     return mutate(NamespaceMethods.RENAME, call -> request.setCall(call).build());
   }
 

@@ -286,6 +286,9 @@ public final class NamespaceHandlers {
         CreateCommand.newBuilder()
             .setInheritParentMode(true)
             .setRequest(request.toBuilder().clearCall().setBlockSize(blockSize));
+    if (request.getTrashReplaced() && isTrashDisabled()) {
+      create.getRequestBuilder().clearTrashReplaced().setOverwrite(true);
+    }
     if (blockSize >= Limits.MIN_BLOCK_BYTES && blockSize <= Limits.MAX_BLOCK_BYTES) {
       create.addAllStorageIds(
           chooseFirstPipeline(Limits.resolveCapacity(request.getFirstBlockCapacity(), blockSize)));
@@ -408,9 +411,7 @@ public final class NamespaceHandlers {
   }
 
   private CompletableFuture<Empty> deletePath(PeerIdentity peer, DeleteRequest request) {
-    boolean useTrash =
-        request.getUseTrash()
-            && !context.getSettings().get(ServiceSettings.TRASH_RETENTION).isZero();
+    boolean useTrash = request.getUseTrash() && !isTrashDisabled();
     Command command =
         createCommand(peer, request.getCall())
             .setDelete(request.toBuilder().clearCall().setUseTrash(useTrash))
@@ -421,6 +422,10 @@ public final class NamespaceHandlers {
             ? subtreeGuard.proposeAfterCheck(command, request.getPath())
             : context.propose(command, requestClass);
     return applied.thenApply(result -> Empty.getDefaultInstance());
+  }
+
+  private boolean isTrashDisabled() {
+    return context.getSettings().get(ServiceSettings.TRASH_RETENTION).isZero();
   }
 
   private CompletableFuture<PurgeTrashResponse> purgeTrash(
@@ -436,6 +441,9 @@ public final class NamespaceHandlers {
   private CompletableFuture<Empty> renamePath(PeerIdentity peer, RenameRequest request) {
     Command.Builder command =
         createCommand(peer, request.getCall()).setRename(request.toBuilder().clearCall());
+    if (request.getTrashReplaced() && isTrashDisabled()) {
+      command.getRenameBuilder().clearTrashReplaced().setOverwrite(true);
+    }
     return needsCheckAtLevel2(command)
             || state.getReader().needsSubtreeCheck(command.getCaller(), request)
         ? proposeAfterCheck(command.setSubtreeChecked(true), request.getSource())

@@ -299,13 +299,14 @@ public final class LeaseTable {
     assignCredit(new Destination(file.getStaging()));
   }
 
-  /** The current length of a file is the quota credit of only its oldest staged replacement. */
+  /** The length of a file is the quota credit of only the oldest staged file that would free it. */
   private void assignCredit(Destination destination) {
-    Set<Long> fileIds = stagedFileIds.get(destination);
-    if (fileIds != null) {
-      Inode replaced = namespace.findChild(destination.directoryId(), destination.name());
-      tree.setCreditBytes(
-          fileIds.iterator().next(), replaced == null ? 0 : replaced.getSealedLength());
+    for (long fileId : stagedFileIds.getOrDefault(destination, Set.of())) {
+      if (!requireNonNull(files.get(fileId)).getStaging().getTrashReplaced()) {
+        Inode replaced = namespace.findChild(destination.directoryId(), destination.name());
+        tree.setCreditBytes(fileId, replaced == null ? 0 : replaced.getSealedLength());
+        return;
+      }
     }
   }
 }

@@ -77,7 +77,11 @@ public final class NamespaceCommands {
   public OpenWriterResponse createStagedFile(Command command, long timeMillis)
       throws ChainFsException {
     CreateCommand create = command.getCreateStaged();
-    ResolvedPath resolved = checkCreation(command.getCaller(), create.getRequest());
+    boolean trashReplaced = usesTrash(create.getRequest().getTrashReplaced());
+    boolean overwrite = trashReplaced || create.getRequest().getOverwrite();
+    ResolvedPath resolved =
+        checkCreation(
+            command.getCaller(), create.getRequest().toBuilder().setOverwrite(overwrite).build());
     boolean defersParents = tables.counters.getFeatureLevel().defersStagedParents();
     DirectoryEntry parent =
         defersParents
@@ -92,7 +96,8 @@ public final class NamespaceCommands {
         Staging.newBuilder()
             .setDirectoryId(parent.getFileId())
             .setName(String.join("/", names.subList(names.size() - nameCount, names.size())))
-            .setOverwrite(create.getRequest().getOverwrite())
+            .setOverwrite(overwrite)
+            .setTrashReplaced(trashReplaced)
             .build();
     return writers.grantLease(
         command,
@@ -121,7 +126,7 @@ public final class NamespaceCommands {
     tables.quotas.checkGrowth(
         resolved,
         List.of(),
-        staged.inode().getSealedLength() - getReplacedLength(resolved),
+        staged.inode().getSealedLength() - getFreedLength(resolved, staging.getTrashReplaced()),
         countMissingEntries(resolved),
         tables.leases.getTree().getUsage(file.getFileId()).reservedBytes());
 
@@ -135,7 +140,7 @@ public final class NamespaceCommands {
             .setOwner(replaced.getOwner())
             .setGroup(replaced.getGroup());
       }
-      deleteEntry(ancestor, resolved.getLastEntry(), timeMillis);
+      removeReplacedEntry(caller, resolved, staging.getTrashReplaced(), timeMillis);
     }
     tables.leases.removeFile(file.getFileId());
     namespace.removeEntry(staged);
@@ -211,7 +216,8 @@ public final class NamespaceCommands {
           INVALID_ARGUMENT,
           "cannot move %s into its own subtree: %s".formatted(source.path(), destination.path()));
     }
-    if (!request.getOverwrite()) {
+    boolean trashReplaced = usesTrash(request.getTrashReplaced());
+    if (!request.getOverwrite() && !trashReplaced) {
       destination.checkAbsent();
     }
     DirectoryEntry destinationParent = destination.requireParent();
@@ -225,8 +231,8 @@ public final class NamespaceCommands {
       } else {
         tables.leases.checkClosed(destination);
       }
-      long replacedLength = destination.getLastEntry().inode().getSealedLength();
-      tables.quotas.checkGrowth(destination, List.of(source), -replacedLength, -1);
+      long freedLength = getFreedLength(destination, trashReplaced);
+      tables.quotas.checkGrowth(destination, List.of(source), -freedLength, -1);
     } else {
       tables.quotas.checkGrowth(destination, List.of(source), 0, 0);
     }
@@ -242,7 +248,7 @@ public final class NamespaceCommands {
     }
 
     if (destination.exists()) {
-      deleteEntry(destinationParent, destination.getLastEntry(), timeMillis);
+      removeReplacedEntry(caller, destination, trashReplaced, timeMillis);
       // An empty directory can be the destination of staged files.
       tables.leases.getTree().updateParent(destination.getLastEntry().getFileId());
     }
@@ -395,8 +401,23 @@ public final class NamespaceCommands {
     return request.hasMode() ? request.getMode() : DEFAULT_FILE_MODE;
   }
 
-  private static long getReplacedLength(ResolvedPath resolved) {
-    return resolved.exists() ? resolved.getLastEntry().inode().getSealedLength() : 0;
+  private boolean usesTrash(boolean requested) {
+    return requested && tables.counters.getFeatureLevel().trashesReplacedEntries();
+  }
+
+  /** Returns the quota that a replacement frees. An entry in the trash still counts. */
+  private static long getFreedLength(ResolvedPath replaced, boolean useTrash) {
+    return replaced.exists() && !useTrash ? replaced.getLastEntry().inode().getSealedLength() : 0;
+  }
+
+  private void removeReplacedEntry(
+      Caller caller, ResolvedPath replaced, boolean useTrash, long timeMillis)
+      throws ChainFsException {
+    if (useTrash) {
+      trash.moveToTrash(replaced, caller.getUser(), /* expired= */ false, timeMillis);
+    } else {
+      deleteEntry(replaced.requireParent(), replaced.getLastEntry(), timeMillis);
+    }
   }
 
   private static int countMissingEntries(ResolvedPath resolved) {

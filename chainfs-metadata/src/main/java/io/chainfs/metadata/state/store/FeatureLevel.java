@@ -161,4 +161,9 @@ public enum FeatureLevel {
   public boolean recordsHistoryIds() {
     return isAtLeast(LEVEL_4);
   }
+
+  /** A rename or a staged file can move the entry that it replaces to the trash. */
+  public boolean trashesReplacedEntries() {
+    return isAtLeast(LEVEL_5);
+  }
 }
