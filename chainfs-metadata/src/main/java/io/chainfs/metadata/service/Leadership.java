@@ -3,6 +3,8 @@ package io.chainfs.metadata.service;
 import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.rpc.MethodPolicies;
+import io.chainfs.metadata.rpc.MethodPolicy;
 import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.context.LeadershipContext;
 import io.chainfs.metadata.service.deletion.DeletionBarrier;
@@ -15,37 +17,16 @@ import io.chainfs.metadata.service.namespace.NamespaceMaintenance;
 import io.chainfs.metadata.service.queue.PendingFutures;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.state.MetadataState;
-import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
-import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.transport.PeerIdentity;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that exists only while this member leads. */
 final class Leadership {
-  /** The methods that an old copy of the log must not answer. Lease renewals must not wait. */
-  private static final Set<Integer> NAMESPACE_METHOD_IDS =
-      Stream.concat(
-              NamespaceHandlers.getMethods().stream(),
-              Stream.of(
-                  NamespaceMethods.RECOVER_LEASE,
-                  NamespaceMethods.AWAIT_RECOVERY,
-                  AdminMethods.LIST_OPEN_FILES,
-                  AdminMethods.CHECK_FILE,
-                  AdminMethods.DECLARE_LOST,
-                  AdminMethods.SET_MAINTENANCE,
-                  AdminMethods.ROTATE_TOKEN_KEY,
-                  AdminMethods.LIST_QUARANTINE,
-                  AdminMethods.PURGE_QUARANTINE))
-          .map(RpcMethod::id)
-          .collect(Collectors.toUnmodifiableSet());
 
   private final ServiceDependencies dependencies;
   private final LeadershipContext context;
@@ -101,6 +82,8 @@ final class Leadership {
   /** A call that is pending when the leadership ends fails with NOT_LEADER, whatever it awaits. */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> handleCall(
       RpcMethod<Q, R> method, PeerIdentity peer, Q request) throws ChainFsException {
+    MethodPolicy<Q> policy = MethodPolicies.getPolicy(method);
+    policy.checkRequestSize(request);
     CompletableFuture<R> handled = runHandler(method, peer, request);
     if (handled.isDone() && deletionBarrier.isOpen()) {
       return handled;
@@ -116,7 +99,7 @@ final class Leadership {
             completeCall(call, response, error);
           } else {
             deletionBarrier
-                .awaitFences(request, error)
+                .awaitFences(policy.scope(), request, error)
                 .whenComplete(
                     (fenced, fenceError) ->
                         completeCall(call, response, fenceError == null ? error : fenceError));
@@ -127,7 +110,7 @@ final class Leadership {
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> runHandler(
       RpcMethod<Q, R> method, PeerIdentity peer, Q request) throws ChainFsException {
-    if (NAMESPACE_METHOD_IDS.contains(method.id())) {
+    if (MethodPolicies.getPolicy(method).server() == MethodPolicy.Server.CONFIRMED_LEADER) {
       CompletableFuture<Void> confirmation = leader.awaitHistoryConfirmation();
       if (!confirmation.isDone()) {
         return confirmation.thenCompose(

@@ -9,12 +9,12 @@ import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.rpc.MethodPolicies;
+import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.group.CallRelay;
 import io.chainfs.metadata.service.group.NodeProber;
-import io.chainfs.metadata.service.group.ServiceMethods;
 import io.chainfs.metadata.service.group.StorageCallRelay;
-import io.chainfs.metadata.service.namespace.NamespaceHandlers;
 import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.service.runtime.ServiceMetrics;
@@ -23,7 +23,6 @@ import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.StateListener;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.ErrorCode;
@@ -145,9 +144,7 @@ public final class MetadataService {
     rpcServer.register(
         ServiceMethods.GET_FEATURE_LEVEL,
         (peer, request) -> CompletableFuture.completedFuture(ownLevel));
-    registerMethod(rpcServer, GroupMethods.UPGRADE);
-    NamespaceHandlers.getMethods().forEach(method -> registerMethod(rpcServer, method));
-    leaderFactory.getMethods().forEach(method -> registerMethod(rpcServer, method));
+    MethodPolicies.listLeaderMethods().forEach(method -> registerMethod(rpcServer, method));
   }
 
   /** Loads the state, which checks its format version, and starts the log. */

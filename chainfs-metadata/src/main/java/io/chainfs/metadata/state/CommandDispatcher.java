@@ -74,7 +74,11 @@ final class CommandDispatcher {
     long writeCount = tables.records.getWriteCount();
     try {
       CommandResult result = dispatchOperation(command, timeMillis);
-      tables.audit.recordCommand(command);
+      CommandPolicy policy = CommandPolicy.of(command);
+      if (!policy.auditName().isEmpty()) {
+        tables.audit.recordMutation(
+            command.getCaller(), policy.auditName(), policy.auditArguments());
+      }
       return result;
     } catch (ChainFsException e) {
       if (tables.records.getWriteCount() != writeCount) {

@@ -59,7 +59,7 @@ public final class Prefetcher {
     }
     List<Runnable> lookups = new ArrayList<>();
     for (Command command : entry.getCommandsList()) {
-      for (String path : listPaths(command)) {
+      for (String path : CommandPolicy.of(command).paths()) {
         lookups.add(() -> readFile(path, command.hasDelete() ? MAX_BLOCKS_PER_FILE : 0));
       }
       for (BlockUpdate update : command.getUpdateBlocks().getUpdatesList()) {
@@ -67,22 +67,6 @@ public final class Prefetcher {
       }
     }
     tables.records.loadInParallel(lookups);
-  }
-
-  private static List<String> listPaths(Command command) {
-    return switch (command.getOperationCase()) {
-      case CREATE -> List.of(command.getCreate().getRequest().getPath());
-      case CREATE_STAGED -> List.of(command.getCreateStaged().getRequest().getPath());
-      case RESUME -> List.of(command.getResume().getPath());
-      case APPEND -> List.of(command.getAppend().getPath());
-      case CREATE_DIRECTORIES -> List.of(command.getCreateDirectories().getPath());
-      case RENAME -> List.of(command.getRename().getSource(), command.getRename().getDestination());
-      case DELETE -> List.of(command.getDelete().getPath());
-      case SET_ATTRIBUTES -> List.of(command.getSetAttributes().getPath());
-      case TRUNCATE -> List.of(command.getTruncate().getPath());
-      case CONCAT -> command.getConcat().getSourcesList();
-      default -> List.of();
-    };
   }
 
   private void addBlockLookup(List<Runnable> lookups, long blockId) {

@@ -8,7 +8,7 @@ import io.chainfs.metadata.log.MemberAddresses;
 import io.chainfs.metadata.log.peer.GroupPeers;
 import io.chainfs.metadata.log.peer.RaftMethods;
 import io.chainfs.metadata.message.PeerState;
-import io.chainfs.metadata.service.group.ServiceMethods;
+import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
 import io.chainfs.protocol.message.ServerLevel;

@@ -675,10 +675,6 @@ class MetadataServiceTest {
                 MemberStatus.newBuilder().setLeaderAddress(log.getLeaderAddress()).build()));
     Leader.Factory factory =
         new Leader.Factory() {
-          @Override
-          public List<RpcMethod<?, ?>> getMethods() {
-            return List.of();
-          }
 
           @Override
           public Leader startLeader(LeaderContext context) {

@@ -18,7 +18,6 @@ import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Role;
-import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.Authority;
@@ -403,10 +402,6 @@ class RollingUpgradeTest {
                 MemberStatus.newBuilder().setLeaderAddress(log.getLeaderAddress()).build()));
     Leader.Factory factory =
         new Leader.Factory() {
-          @Override
-          public List<RpcMethod<?, ?>> getMethods() {
-            return List.of();
-          }
 
           @Override
           public Leader startLeader(LeaderContext context) {

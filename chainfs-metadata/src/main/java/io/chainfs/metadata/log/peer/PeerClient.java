@@ -4,7 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.message.GroupPeer;
 import io.chainfs.metadata.message.PeerState;
-import io.chainfs.metadata.service.group.ServiceMethods;
+import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;

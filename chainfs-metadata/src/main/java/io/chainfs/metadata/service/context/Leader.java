@@ -7,7 +7,6 @@ import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.state.StateListener;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 public interface Leader extends StateListener {
   /** Lives as long as the service. */
   interface Factory {
-    /** Returns the methods that each leader registers. A follower answers {@code NOT_LEADER}. */
-    List<RpcMethod<?, ?>> getMethods();
 
     /** Creates a leader, registers its handlers and starts its jobs. */
     Leader startLeader(LeaderContext context);

@@ -42,7 +42,7 @@ public interface LeaderContext extends JobContext {
 
   List<String> getMemberAddresses();
 
-  /** Serves one of {@link Leader.Factory#getMethods} for the rest of this leadership. */
+  /** Serves one of {@code MethodPolicies.listLeaderMethods} for the rest of this leadership. */
   <Q extends MessageLite, R extends MessageLite> void register(
       RpcMethod<Q, R> method, RpcServer.Handler<Q, R> handler);
 

@@ -8,6 +8,8 @@ import io.chainfs.config.Settings;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.rpc.MethodPolicies;
+import io.chainfs.metadata.rpc.MethodPolicy;
 import io.chainfs.metadata.service.queue.ProposalBatcher;
 import io.chainfs.metadata.service.queue.ReadBarriers;
 import io.chainfs.metadata.service.runtime.RequestClass;
@@ -93,6 +95,9 @@ public final class LeadershipContext implements LeaderContext {
   @Override
   public <Q extends MessageLite, R extends MessageLite> void register(
       RpcMethod<Q, R> method, RpcServer.Handler<Q, R> handler) {
+    if (MethodPolicies.getPolicy(method).server() == MethodPolicy.Server.MEMBER) {
+      throw new IllegalArgumentException("method=" + method.name() + " is no leader's method");
+    }
     handlers.put(method.id(), handler);
   }
 

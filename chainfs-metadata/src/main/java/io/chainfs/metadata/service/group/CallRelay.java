@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.chainfs.metadata.message.RelayedCall;
 import io.chainfs.metadata.message.RelayedResponse;
+import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;

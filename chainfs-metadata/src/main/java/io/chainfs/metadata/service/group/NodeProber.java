@@ -1,6 +1,7 @@
 package io.chainfs.metadata.service.group;
 
 import io.chainfs.metadata.message.NodeAddresses;
+import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.transport.EventLoop;

@@ -3,6 +3,7 @@ package io.chainfs.metadata.service.group;
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.message.NodeAddresses;
 import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.metadata.service.context.LeadershipContext;
 import io.chainfs.protocol.Limits;
 import io.chainfs.transport.EventLoop;

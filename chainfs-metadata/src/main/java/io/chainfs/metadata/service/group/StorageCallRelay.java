@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.message.NodeAddresses;
 import io.chainfs.metadata.message.RelayedResponse;
 import io.chainfs.metadata.message.RelayedStorageCall;
+import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;

@@ -1,6 +1,7 @@
 package io.chainfs.metadata.service.group;
 
 import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.metadata.service.context.LeadershipContext;
 import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.RequestClass;

@@ -1,10 +1,8 @@
 package io.chainfs.metadata.service.namespace;
 
 import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
-import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.message.AllocatePipelineCommand;
 import io.chainfs.metadata.message.AppendCommand;
 import io.chainfs.metadata.message.BlockRecord;
@@ -25,12 +23,10 @@ import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
-import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.AppendRequest;
 import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.CommitRequest;
-import io.chainfs.protocol.message.ConcatRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
@@ -44,17 +40,12 @@ import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.transport.PeerIdentity;
-import io.chainfs.transport.rpc.RpcServer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Turns clients' calls into commands and queries, for one leadership. */
 public final class NamespaceHandlers {
-  /** Far above two paths of maximum length. It keeps oversized requests out of the log. */
-  private static final int MAX_REQUEST_BYTES = 64 << 10;
-
-  private static final int MAX_CONCAT_REQUEST_BYTES = 2 << 20;
 
   /** Below this feature level, a storage node may not know length query tokens. */
   private static final int LENGTH_ONLY_LEVEL = 3;
@@ -82,116 +73,88 @@ public final class NamespaceHandlers {
     this.defaultBlockSize = context.getSettings().get(ServiceSettings.BLOCK_SIZE);
   }
 
-  public static List<RpcMethod<?, ?>> getMethods() {
-    return List.of(
-        NamespaceMethods.CREATE,
-        NamespaceMethods.CREATE_STAGED,
-        NamespaceMethods.PUBLISH,
-        NamespaceMethods.DISCARD,
-        NamespaceMethods.APPEND,
-        NamespaceMethods.RESUME,
-        NamespaceMethods.ALLOCATE_PIPELINE,
-        NamespaceMethods.COMMIT,
-        NamespaceMethods.CREATE_DIRECTORIES,
-        NamespaceMethods.RENAME,
-        NamespaceMethods.DELETE,
-        NamespaceMethods.SET_ATTRIBUTES,
-        NamespaceMethods.GET_STATUS,
-        NamespaceMethods.TRUNCATE,
-        NamespaceMethods.CONCAT,
-        NamespaceMethods.GET_USAGE,
-        NamespaceMethods.SET_QUOTA,
-        NamespaceMethods.SET_RETENTION,
-        NamespaceMethods.LIST_TRASH,
-        NamespaceMethods.RESTORE_TRASH,
-        NamespaceMethods.PURGE_TRASH,
-        NamespaceMethods.PURGE_OWN_TRASH,
-        NamespaceMethods.LIST_DIRECTORY,
-        NamespaceMethods.LOCATE_BLOCKS);
-  }
-
   /** Pipeline allocations wait for {@code nodesReady}. */
   public void registerHandlers(CompletableFuture<Void> nodesReady) {
-    registerHandler(
+    context.register(
         NamespaceMethods.CREATE,
         (peer, request) ->
             openWriter(createCommand(peer, request.getCall()).setCreate(planCreation(request))));
-    registerHandler(
+    context.register(
         NamespaceMethods.CREATE_STAGED,
         (peer, request) ->
             openWriter(
                 createCommand(peer, request.getCall()).setCreateStaged(planCreation(request))));
-    registerHandler(
+    context.register(
         NamespaceMethods.PUBLISH,
         (peer, request) ->
             proposeCommand(
                 createCommand(peer, request.getCall())
                     .setPublish(request.toBuilder().clearCall())));
-    registerHandler(
+    context.register(
         NamespaceMethods.DISCARD,
         (peer, request) ->
             proposeCommand(
                 createCommand(peer, request.getCall())
                     .setDiscard(request.toBuilder().clearCall())));
-    registerHandler(
+    context.register(
         NamespaceMethods.APPEND,
         (peer, request) ->
             openWriter(createCommand(peer, request.getCall()).setAppend(planAppend(request))));
-    registerHandler(
+    context.register(
         NamespaceMethods.RESUME,
         (peer, request) ->
             openWriter(createCommand(peer, request.getCall()).setResume(planAppend(request))));
-    registerHandler(
+    context.register(
         NamespaceMethods.ALLOCATE_PIPELINE,
         (peer, request) -> nodesReady.thenCompose(ready -> checkSuspicion(peer, request)));
 
-    registerHandler(NamespaceMethods.DELETE, this::deletePath);
-    registerHandler(NamespaceMethods.COMMIT, this::commitWrite);
-    registerHandler(
+    context.register(NamespaceMethods.DELETE, this::deletePath);
+    context.register(NamespaceMethods.COMMIT, this::commitWrite);
+    context.register(
         NamespaceMethods.CREATE_DIRECTORIES,
         (peer, request) ->
             proposeCommand(
                 createCommand(peer, request.getCall())
                     .setCreateDirectories(request.toBuilder().clearCall())));
-    registerHandler(NamespaceMethods.RENAME, this::renamePath);
-    registerHandler(NamespaceMethods.SET_ATTRIBUTES, this::setAttributes);
+    context.register(NamespaceMethods.RENAME, this::renamePath);
+    context.register(NamespaceMethods.SET_ATTRIBUTES, this::setAttributes);
 
-    registerHandler(
+    context.register(
         NamespaceMethods.SET_QUOTA,
         (peer, request) ->
             proposeCommand(
                 createCommand(peer, request.getCall())
                     .setSetQuota(request.toBuilder().clearCall())));
-    registerHandler(
+    context.register(
         NamespaceMethods.SET_RETENTION,
         (peer, request) ->
             proposeCommand(
                 createCommand(peer, request.getCall())
                     .setSetRetention(request.toBuilder().clearCall())));
-    registerHandler(
+    context.register(
         NamespaceMethods.RESTORE_TRASH,
         (peer, request) ->
             proposeCommand(
                 createCommand(peer, request.getCall())
                     .setRestoreTrash(request.toBuilder().clearCall())));
-    registerHandler(
+    context.register(
         NamespaceMethods.TRUNCATE,
         (peer, request) ->
             proposeBulkCommand(
                     createCommand(peer, request.getCall())
                         .setTruncate(request.toBuilder().clearCall()))
                 .thenApply(result -> Empty.getDefaultInstance()));
-    registerHandler(
+    context.register(
         NamespaceMethods.CONCAT,
         (peer, request) ->
             proposeBulkCommand(
                     createCommand(peer, request.getCall())
                         .setConcat(request.toBuilder().clearCall()))
                 .thenApply(result -> Empty.getDefaultInstance()));
-    registerHandler(
+    context.register(
         NamespaceMethods.PURGE_TRASH,
         (peer, request) -> purgeTrash(peer, request, /* ownOnly= */ false));
-    registerHandler(
+    context.register(
         NamespaceMethods.PURGE_OWN_TRASH,
         (peer, request) -> purgeTrash(peer, request, /* ownOnly= */ true));
     registerQueryHandlers();
@@ -199,27 +162,27 @@ public final class NamespaceHandlers {
 
   private void registerQueryHandlers() {
     NamespaceReader reader = state.getReader();
-    registerHandler(
+    context.register(
         NamespaceMethods.GET_USAGE,
         (peer, request) ->
             queryBatcher.submitQuery(() -> runQuery(reader::getUsage, peer, request)));
-    registerHandler(
+    context.register(
         NamespaceMethods.LIST_TRASH,
         (peer, request) ->
             context
                 .awaitReadBarrier(RequestClass.BULK)
                 .thenCompose(confirmed -> runQuery(reader::listTrash, peer, request)));
-    registerHandler(
+    context.register(
         NamespaceMethods.GET_STATUS,
         (peer, request) ->
             queryBatcher.submitQuery(() -> runQuery(reader::getStatus, peer, request.getPath())));
-    registerHandler(
+    context.register(
         NamespaceMethods.LIST_DIRECTORY,
         (peer, request) ->
             context
                 .awaitReadBarrier(RequestClass.BULK)
                 .thenCompose(confirmed -> runQuery(reader::listDirectory, peer, request)));
-    registerHandler(NamespaceMethods.LOCATE_BLOCKS, this::locateBlocks);
+    context.register(NamespaceMethods.LOCATE_BLOCKS, this::locateBlocks);
   }
 
   private CompletableFuture<LocateBlocksResponse> locateBlocks(
@@ -252,23 +215,6 @@ public final class NamespaceHandlers {
     return commits.length == 0
         ? CompletableFuture.completedFuture(page)
         : CompletableFuture.allOf(commits).thenCompose(forbidden -> locateBlocks(peer, request));
-  }
-
-  private <Q extends MessageLite, R extends MessageLite> void registerHandler(
-      RpcMethod<Q, R> method, RpcServer.Handler<Q, R> handler) {
-    context.register(
-        method,
-        (peer, request) -> {
-          int maxBytes =
-              request instanceof ConcatRequest ? MAX_CONCAT_REQUEST_BYTES : MAX_REQUEST_BYTES;
-          if (request.getSerializedSize() > maxBytes) {
-            throw new ChainFsException(
-                LIMIT_EXCEEDED,
-                "%s request size is %d bytes, above the limit of %d"
-                    .formatted(method.name(), request.getSerializedSize(), maxBytes));
-          }
-          return handler.handle(peer, request);
-        });
   }
 
   private static <Q, R> CompletableFuture<R> runQuery(

@@ -7,6 +7,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
+import io.chainfs.metadata.state.CommandPolicy;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.metadata.state.namespace.SubtreeCheck;
 import io.chainfs.protocol.ChainFsException;
@@ -83,20 +84,13 @@ final class SubtreeGuard {
   }
 
   private void cancelAffectedChecks(Command command) {
-    switch (command.getOperationCase()) {
-      case CREATE -> cancelForCreation(command, command.getCreate().getRequest().getPath());
-      case CREATE_STAGED ->
-          cancelForCreation(command, command.getCreateStaged().getRequest().getPath());
-      case PUBLISH -> cancelOverlappingChecks(command.getPublish().getPath());
-      case CREATE_DIRECTORIES ->
-          cancelForCreation(command, command.getCreateDirectories().getPath());
-      case SET_ATTRIBUTES -> cancelOverlappingChecks(command.getSetAttributes().getPath());
-      case RESTORE_TRASH -> cancelOverlappingChecks(command.getRestoreTrash().getDestination());
-      case RENAME -> {
-        cancelOverlappingChecks(command.getRename().getSource());
-        cancelOverlappingChecks(command.getRename().getDestination());
+    CommandPolicy policy = CommandPolicy.of(command);
+    for (String path : policy.paths()) {
+      switch (policy.treeChange()) {
+        case ADDS_OWN_ENTRY -> cancelForCreation(command, path);
+        case ANY -> cancelOverlappingChecks(path);
+        case NONE -> {}
       }
-      default -> {}
     }
   }
 

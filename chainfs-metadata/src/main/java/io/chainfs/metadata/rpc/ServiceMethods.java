@@ -1,4 +1,4 @@
-package io.chainfs.metadata.service.group;
+package io.chainfs.metadata.rpc;
 
 import io.chainfs.metadata.message.NodeAddresses;
 import io.chainfs.metadata.message.RelayedCall;
@@ -11,7 +11,7 @@ import io.chainfs.protocol.message.ServerLevel;
 
 /** Calls between the members' services, on the client RPC port. */
 public final class ServiceMethods {
-  static final RpcMethod<RelayedCall, RelayedResponse> RELAY_CALL =
+  public static final RpcMethod<RelayedCall, RelayedResponse> RELAY_CALL =
       new RpcMethod<>(470, "RelayCall", Role.NODE, RelayedCall.parser(), RelayedResponse.parser());
 
   /** Returns those of the storage nodes that the member reaches. */

@@ -1,0 +1,2 @@
+/** Declares each method of a member's client port and its policy. Immutable, for any thread. */
+package io.chainfs.metadata.rpc;
