@@ -46,14 +46,14 @@ final class QuarantineCommand extends ClientCommand {
       names = "--confirm",
       paramLabel = "COUNT",
       description =
-          "With --purge: the number of replicas. Required above 1%% of the cluster's replicas or bytes.")
+          "With --purge: the number of replicas. Required in a cluster that was restored, and above 1%% of the cluster's replicas or bytes.")
   long confirmedReplicaCount;
 
   @Option(
       names = "--export",
       paramLabel = "DIRECTORY",
       description =
-          "Save each block as a local file: at its sealed length, or else its longest replica.")
+          "Save each block as the local file block-ID: at its sealed length, or else its longest replica. The paths of their files are unknown.")
   @Nullable Path exportDirectory;
 
   @Mixin OutputOptions output;
@@ -172,13 +172,15 @@ final class QuarantineCommand extends ClientCommand {
 
   private static String formatLine(QuarantinedReplica replica) {
     Duration remaining = Duration.ofMillis(replica.getRemainingMillis());
-    return "%s: replica %d of block %d, %s, expires in %d h %d min"
+    return "%s: replica %d of block %d, %s, %s"
         .formatted(
             replica.getAddress(),
             replica.getReplicaId(),
             replica.getBlockId(),
             Units.formatSize(replica.getLength()),
-            remaining.toHours(),
-            remaining.toMinutesPart());
+            replica.getKeptUntilPurge()
+                ? "kept until the purge"
+                : "expires in %d h %d min"
+                    .formatted(remaining.toHours(), remaining.toMinutesPart()));
   }
 }

@@ -28,12 +28,10 @@ import io.chainfs.protocol.message.UpdateReplicasRequest;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.MetadataHost;
-import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.replica.StoredReplica;
 import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.rpc.RpcClient;
-import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -907,24 +905,35 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
-  void restoreRestartsTheRetentionOfTheQuarantine() {
-    Simulation retentionSimulation = new Simulation(1);
-    SimulatedCluster retentionCluster =
-        SimulatedCluster.start(
-            retentionSimulation, new ClusterOptions().set("quarantine.retention", "600s"));
-    InMemoryKeyValueStore emptyBackup = retentionCluster.backUpMetadata();
-    ScenarioFile newer = new ScenarioFile(retentionCluster, "newer");
-    newer.writeAndFlush(1000);
-    newer.closeAndVerify();
-    retentionCluster.restoreMetadata(emptyBackup);
-    retentionSimulation.runFor(Duration.ofSeconds(450));
+  void quarantineDoesNotExpireBeforeTheFirstPurge() {
+    Scenario scenario = new Scenario(new ClusterOptions().set("quarantine.retention", "60s")) {};
+    InMemoryKeyValueStore emptyBackup = scenario.cluster.backUpMetadata();
+    scenario.file.writeAndFlush(1000);
+    scenario.file.closeAndVerify();
+    scenario.cluster.restoreMetadata(emptyBackup);
 
-    retentionCluster.restoreMetadata(retentionCluster.backUpMetadata());
+    scenario.simulation.runFor(Duration.ofSeconds(600));
 
-    retentionSimulation.runFor(Duration.ofSeconds(450));
-    assertThat(retentionCluster.getStorageHosts()).flatMap(StorageHost::listReplicas).hasSize(3);
-    retentionSimulation.runFor(Duration.ofSeconds(450));
-    assertThat(retentionCluster.getStorageHosts()).flatMap(StorageHost::listReplicas).isEmpty();
+    assertThat(scenario.cluster.getStorageHosts()).flatMap(StorageHost::listReplicas).hasSize(3);
+  }
+
+  @Test
+  void purgeOfATinyQuarantineAfterARestoreNeedsAConfirmation() {
+    for (int index = 0; index < 120; index++) {
+      ScenarioFile older = new ScenarioFile(cluster, "older-" + index);
+      older.writeAndFlush(1000);
+      older.closeAndVerify();
+    }
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    file.writeAndFlush(1);
+    file.closeAndVerify();
+    cluster.restoreMetadata(backup);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(simulation.awaitFailure(purgeQuarantine(0)))
+        .hasMessageContaining("only copies")
+        .hasMessageContaining("--confirm 3");
+    assertThat(cluster.getStorageHosts()).flatMap(StorageHost::listReplicas).hasSize(363);
   }
 
   @Test
@@ -960,24 +969,6 @@ class RestoreScenarioTest extends Scenario {
     assertThat(decommissionNode(holder).getState()).isEqualTo(NodeState.NODE_DECOMMISSIONING);
     simulation.await(purgeQuarantine(3));
     assertThat(decommissionNode(holder).getState()).isEqualTo(NodeState.NODE_DECOMMISSIONED);
-  }
-
-  @Test
-  void movedAndDeletedFileAlsoReturnsBeforeFinalization() {
-    writeClosedFile();
-    InMemoryKeyValueStore backup = backUpAtLevel3();
-    cluster.restoreMetadata(backup);
-    List<StorageHost> holders = file.locateChain();
-    holders.forEach(this::decommissionNode);
-    simulation.runFor(Duration.ofSeconds(8));
-    assertThat(file.locateChain()).doesNotContainAnyElementsOf(holders);
-    assertThat(decommissionNode(holders.get(0)).getState())
-        .isEqualTo(NodeState.NODE_DECOMMISSIONING);
-    deleteFile();
-    simulation.runFor(Duration.ofSeconds(2));
-
-    cluster.restoreMetadata(backup);
-    file.verifyContent();
   }
 
   @Test
@@ -1159,17 +1150,6 @@ class RestoreScenarioTest extends Scenario {
     simulation.await(call);
   }
 
-  @Test
-  void purgeOfAnEmptyQuarantineEndsTheRestoreBeforeFinalization() {
-    writeClosedFile();
-    cluster.restoreMetadata(backUpAtLevel3());
-    simulation.await(purgeQuarantine(0));
-
-    deleteFile();
-    simulation.runFor(Duration.ofSeconds(2));
-    assertThat(cluster.getStorageHosts()).flatMap(StorageHost::listReplicas).isEmpty();
-  }
-
   /** Returns the chain. Its head is down with 2,000 bytes, and the others are sealed at 1,000. */
   private List<StorageHost> extendHeadAfterLeaseRecovery() {
     List<StorageHost> chain = file.locateChain();
@@ -1189,10 +1169,6 @@ class RestoreScenarioTest extends Scenario {
     head.crash();
     network.heal();
     return chain;
-  }
-
-  private InMemoryKeyValueStore backUpAtLevel3() {
-    return backUpWithSummary(readState().getSummary().toBuilder().setFormatVersion(3));
   }
 
   private InMemoryKeyValueStore backUpWithSummary(StateSummary.Builder summary) {

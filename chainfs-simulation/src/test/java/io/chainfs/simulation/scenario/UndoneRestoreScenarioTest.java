@@ -15,16 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A wrong restore seals replicas at another length than the history that then returns. */
 class UndoneRestoreScenarioTest {
   @ParameterizedTest
-  @CsvSource({
-    "3,false,4",
-    "3,true,4",
-    "6,false,4",
-    "6,true,4",
-    "3,false,3",
-    "3,true,3",
-    "6,false,3",
-    "6,true,3"
-  })
+  @CsvSource({"3,false,4", "3,true,4", "6,false,4", "6,true,4"})
   void continuedBlockIsRepairedFromReplicasThatWereSealedLonger(
       int runningNodeCount, boolean restarted, int featureLevel) {
     Scenario scenario = new Scenario() {};

@@ -12,11 +12,9 @@ import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.QuarantineRecord;
-import io.chainfs.metadata.message.RecordInventoryCommand;
 import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.service.context.LeaderContext;
-import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.replica.Quarantine;
@@ -31,7 +29,6 @@ import io.chainfs.protocol.message.ListQuarantineResponse;
 import io.chainfs.protocol.message.PurgeQuarantineRequest;
 import io.chainfs.protocol.message.PurgeQuarantineResponse;
 import io.chainfs.protocol.message.QuarantinedReplica;
-import io.chainfs.protocol.message.ReplicaReport;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -106,8 +103,9 @@ public final class QuarantineService {
                 .setBlockId(record.getReplica().getBlockId())
                 .setLength(record.getReplica().getLength())
                 .setSealed(record.getReplica().getSealed())
+                .setKeptUntilPurge(summary.hasReversibleRestoreMillis())
                 .setRemainingMillis(
-                    Math.max(0, retentionMillis - Quarantine.getAgeMillis(record, summary))));
+                    Quarantine.getRemainingMillis(record, summary, retentionMillis)));
       }
       if (response.getReplicasCount() > 0) {
         break;
@@ -134,15 +132,19 @@ public final class QuarantineService {
   private CompletableFuture<PurgeQuarantineResponse> purgeBatch(PurgeQuarantineRequest request) {
     ClusterSummary summary = reporter.summarizeCluster();
     long replicaCount = summary.getQuarantinedReplicaCount();
-    if (replicaCount > request.getConfirmedReplicaCount() && needsConfirmation(summary)) {
+    boolean restored = view.getSummary().getRestoreFloor() != 0;
+    if (replicaCount > request.getConfirmedReplicaCount() && (restored || isLarge(summary))) {
       return CompletableFuture.failedFuture(
           new ChainFsException(
               ErrorCode.INVALID_ARGUMENT,
-              "the quarantine holds %d replicas (%s), over %d%% of the cluster's replicas or bytes; if the metadata is the right one, repeat with --confirm %d"
+              "the quarantine holds %d replicas (%s), %s; if the metadata is the right one, repeat with --confirm %d"
                   .formatted(
                       replicaCount,
                       Units.formatSize(summary.getQuarantinedBytes()),
-                      MAX_UNCONFIRMED_PERCENT,
+                      restored
+                          ? "which may be the only copies of bytes that were written after a restored backup, and which --export saves"
+                          : "over %d%% of the cluster's replicas or bytes"
+                              .formatted(MAX_UNCONFIRMED_PERCENT),
                       replicaCount)));
     }
     return purgePages(request, PurgeQuarantineResponse.newBuilder());
@@ -196,55 +198,14 @@ public final class QuarantineService {
   }
 
   private CompletableFuture<?> finishRestore() {
-    if (!view.getSummary().hasReversibleRestoreMillis()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    Command.Builder command = Command.newBuilder().setFinishRestore(Empty.getDefaultInstance());
-    int featureLevel = FeatureSet.CURRENT.getLevel(view.getSummary());
-    return featureLevel < FeatureSet.CURRENT.getRequiredLevel(command.build())
-        ? purgePlaceholderReplica()
-        : runtime.propose(command, RequestClass.BACKGROUND);
+    return view.getSummary().hasReversibleRestoreMillis()
+        ? runtime.propose(
+            Command.newBuilder().setFinishRestore(Empty.getDefaultInstance()),
+            RequestClass.BACKGROUND)
+        : CompletableFuture.completedFuture(null);
   }
 
-  /**
-   * Below feature level 4, only the purge of a replica ends a restore. No history has issued the
-   * restore floor as a replica ID, so the node's deletion has no effect.
-   */
-  private CompletableFuture<?> purgePlaceholderReplica() {
-    Node node = registry.getNodes().stream().filter(Node::isReachable).findFirst().orElse(null);
-    if (node == null) {
-      return CompletableFuture.failedFuture(
-          new ChainFsException(
-              ErrorCode.INSUFFICIENT_NODES,
-              "the restore remains reversible, because no storage node is reachable; start one and repeat the purge"));
-    }
-    long replicaId = view.getSummary().getRestoreFloor();
-    RecordInventoryCommand.Builder inventory =
-        RecordInventoryCommand.newBuilder()
-            .setStorageId(node.getStorageId())
-            .setBootId(node.getRecord().getBootId())
-            .addUnknownReplicas(ReplicaReport.newBuilder().setReplicaId(replicaId));
-    ReleaseQuarantineCommand.Builder purge =
-        ReleaseQuarantineCommand.newBuilder()
-            .setStorageId(node.getStorageId())
-            .addPurgedReplicaIds(replicaId);
-    return runtime
-        .propose(Command.newBuilder().setRecordInventory(inventory), RequestClass.BACKGROUND)
-        .thenCompose(
-            recorded ->
-                runtime.propose(
-                    Command.newBuilder().setReleaseQuarantine(purge), RequestClass.BACKGROUND))
-        .thenCompose(
-            purged ->
-                view.getSummary().hasReversibleRestoreMillis()
-                    ? CompletableFuture.failedFuture(
-                        new ChainFsException(
-                            ErrorCode.UNAVAILABLE,
-                            "the inventory of %s changed during the purge".formatted(node)))
-                    : CompletableFuture.completedFuture(null));
-  }
-
-  private static boolean needsConfirmation(ClusterSummary summary) {
+  private static boolean isLarge(ClusterSummary summary) {
     return 100 * summary.getQuarantinedReplicaCount()
             > MAX_UNCONFIRMED_PERCENT * summary.getBlockCount() * Limits.REPLICA_COUNT
         || summary.getQuarantinedBytes() > summary.getUsedBytes() / 100 * MAX_UNCONFIRMED_PERCENT;

@@ -92,7 +92,9 @@ final class QuarantineScanner {
   private CompletableFuture<Void> expireReplicas(long storageId, List<QuarantineRecord> page) {
     List<ReplicaReport> expired =
         page.stream()
-            .filter(record -> Quarantine.getAgeMillis(record, view.getSummary()) >= retentionMillis)
+            .filter(
+                record ->
+                    Quarantine.getRemainingMillis(record, view.getSummary(), retentionMillis) == 0)
             .map(QuarantineRecord::getReplica)
             .toList();
     return purgeCheck

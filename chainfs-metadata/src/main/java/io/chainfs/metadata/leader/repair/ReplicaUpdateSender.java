@@ -14,10 +14,8 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
-import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
-import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaSeal;
@@ -200,8 +198,7 @@ final class ReplicaUpdateSender implements NodeRegistry.Listener {
         runtime.getView().listDeletions(storageId, skippedCount + MAX_DELETIONS_PER_BATCH);
     UpdateReplicasRequest.Builder request =
         volatileUpdates.toBuilder()
-            .addAllDeletedReplicaIds(
-                omitRestoredReplicas(deletions.replicaIds().stream().skip(skippedCount).toList()));
+            .addAllDeletedReplicaIds(deletions.replicaIds().stream().skip(skippedCount).toList());
     if (countUpdates(request) == 0 && deletions.replicaIds().isEmpty()) {
       return;
     }
@@ -226,18 +223,6 @@ final class ReplicaUpdateSender implements NodeRegistry.Listener {
           queueUpdate(storageId, queued -> queued.mergeFrom(volatileUpdates));
           runtime.schedule(RETRY_DELAY, () -> busyStorageIds.remove(storageId));
         });
-  }
-
-  /**
-   * At lower feature levels the state deletes a restored block's copies, so an undo needs the
-   * originals. Inventory comparison quarantines them.
-   */
-  private List<Long> omitRestoredReplicas(List<Long> replicaIds) {
-    StateSummary summary = runtime.getView().getSummary();
-    return summary.hasReversibleRestoreMillis()
-            && !FeatureLevel.of(summary).quarantinesRestoredCopies()
-        ? replicaIds.stream().filter(replicaId -> replicaId > summary.getRestoreFloor()).toList()
-        : replicaIds;
   }
 
   /** Removes the batch from the node's durable deletion queue. */

@@ -63,11 +63,14 @@ public final class Quarantine {
   }
 
   /**
-   * A restore restarts the retention, because the discarded history may have adopted the replica.
+   * Returns the time until the replica expires. After a restore it may be the only copy of
+   * confirmed bytes, so nothing expires until an operator's purge.
    */
-  public static long getAgeMillis(QuarantineRecord record, StateSummary summary) {
-    return summary.getElapsedMillis()
-        - Math.max(record.getStartMillis(), summary.getReversibleRestoreMillis());
+  public static long getRemainingMillis(
+      QuarantineRecord record, StateSummary summary, long retentionMillis) {
+    return summary.hasReversibleRestoreMillis()
+        ? Long.MAX_VALUE
+        : Math.max(0, retentionMillis - (summary.getElapsedMillis() - record.getStartMillis()));
   }
 
   /** A replica that is quarantined already keeps its start time. */
