@@ -13,6 +13,7 @@ public final class ClusterOptions {
   int metadataMemberCount = 3;
   int separateDataDiskCount;
   int maxShardCount = 1;
+  int rackCount;
   boolean continuationsDisabled;
   Settings settings =
       Settings.of(SimulatedDisk.SMALL_STORE_SETTINGS)
@@ -48,6 +49,12 @@ public final class ClusterOptions {
   /** Gives the storage nodes different numbers of shards, from 1 to {@code count}. */
   public ClusterOptions setMaxShardCount(int count) {
     maxShardCount = count;
+    return this;
+  }
+
+  /** Assigns the storage nodes to racks in turn. With 0, no rack is named. */
+  public ClusterOptions setRackCount(int count) {
+    rackCount = count;
     return this;
   }
 

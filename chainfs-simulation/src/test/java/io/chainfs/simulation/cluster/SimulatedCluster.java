@@ -56,10 +56,17 @@ public final class SimulatedCluster {
         memberNames.stream()
             .map(name -> startHost(new MetadataHost(simulation, name, logGroup, settings, meters)))
             .toList();
-    storageHosts =
-        createNames("storage", options.storageNodeCount).stream()
-            .map(name -> startHost(new StorageHost(simulation, name, options, settings, meters)))
-            .toList();
+    List<StorageHost> hosts = new ArrayList<>();
+    for (String name : createNames("storage", options.storageNodeCount)) {
+      Map<String, String> rack =
+          options.rackCount == 0
+              ? Map.of()
+              : Map.of("node.rack", "rack-" + hosts.size() % options.rackCount);
+      hosts.add(
+          startHost(
+              new StorageHost(simulation, name, options, settings.withOverrides(rack), meters)));
+    }
+    storageHosts = List.copyOf(hosts);
     defaultClient = startClient("client");
   }
 

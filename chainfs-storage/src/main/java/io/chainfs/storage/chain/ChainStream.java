@@ -326,6 +326,13 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     return memberMask;
   }
 
+  /** Returns whether this is the head of a chain whose members all have one rack. */
+  boolean isHeadOfSingleRackChain() {
+    String rack = pipeline.getMembers(0).getRack();
+    return memberIndex == 0
+        && pipeline.getMembersList().stream().allMatch(member -> member.getRack().equals(rack));
+  }
+
   /** A mask of 0 withdraws the request. */
   void requestReplacement(int memberMask) {
     leavingMemberMask = memberMask;

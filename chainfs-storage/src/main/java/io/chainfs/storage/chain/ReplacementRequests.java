@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Asks writers to replace this node while it is leaving, the next member behind a slow link, and
- * the members that the leader does not count. Only a few chains move at a time, because hundreds
- * would overload the nodes that receive them.
+ * Asks writers to replace this node while it is leaving, the next member behind a slow link, the
+ * members that the leader does not count, and the tail of a chain in one rack. Only a few chains
+ * move at a time, because hundreds would overload the nodes that receive them.
  */
 final class ReplacementRequests {
   /** Twice the chains of a node in production, which therefore all move at once. */
@@ -23,6 +23,7 @@ final class ReplacementRequests {
 
   private final EventLoop loop;
   private final int maxRequestCount;
+  private final RackMoves rackMoves;
   private final Set<ChainStream> waitingStreams = new LinkedHashSet<>();
   private final Map<ChainStream, Long> deadlineNanosByStream = new LinkedHashMap<>();
   private HeartbeatResponse decision = HeartbeatResponse.getDefaultInstance();
@@ -30,11 +31,13 @@ final class ReplacementRequests {
   ReplacementRequests(EventLoop loop, int shardCount) {
     maxRequestCount = Math.max(1, MAX_REQUEST_COUNT / shardCount);
     this.loop = loop;
+    rackMoves = new RackMoves(loop);
   }
 
   /** Applies the leader's decision, and repeats the requests whose writers may have failed. */
   void updateRequests(HeartbeatResponse newDecision, Iterable<ChainStream> streams) {
     decision = newDecision;
+    rackMoves.selectStreams(decision.getOtherRackAvailable(), streams);
     waitingStreams.removeIf(stream -> getMemberMask(stream) == 0);
     for (var entry : List.copyOf(deadlineNanosByStream.entrySet())) {
       ChainStream stream = entry.getKey();
@@ -44,11 +47,7 @@ final class ReplacementRequests {
         deadlineNanosByStream.remove(stream);
       }
     }
-    if (decision.getLeavePipelines()
-        || decision.getSlowPeerStorageIdsCount() > 0
-        || decision.getUncountedStorageIdsCount() > 0) {
-      streams.forEach(this::addStream);
-    }
+    streams.forEach(this::addStream);
   }
 
   void addStream(ChainStream stream) {
@@ -82,6 +81,7 @@ final class ReplacementRequests {
   private int getMemberMask(ChainStream stream) {
     return stream.findLeavingMembers(
             decision.getLeavePipelines(), decision.getSlowPeerStorageIdsList())
-        | stream.findMembers(decision.getUncountedStorageIdsList());
+        | stream.findMembers(decision.getUncountedStorageIdsList())
+        | rackMoves.findLeavingMembers(stream);
   }
 }

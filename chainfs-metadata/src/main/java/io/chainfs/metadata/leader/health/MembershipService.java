@@ -252,6 +252,7 @@ public final class MembershipService {
         .setIntervalMillis(node.samplesRequested ? intervalMillis / 2 : intervalMillis)
         .setReserveBytes(node.getReserveBytes(reservePercent))
         .addAllUncountedStorageIds(node.hasTraffic() ? listUncountedStorageIds() : List.of())
+        .setOtherRackAvailable(hasSpareInOtherRack(node))
         .setLeavePipelines(
             (node.isSlow() || node.isLeaving()) && registry.canFormChain(this::isSpare));
   }
@@ -291,6 +292,14 @@ public final class MembershipService {
             .map(Node::getStorageId)
             .toList()
         : List.of();
+  }
+
+  /** Nodes without a rack name are not known to share a rack. */
+  private boolean hasSpareInOtherRack(Node node) {
+    return registry.hasSeveralRacks()
+        && !node.getRack().isEmpty()
+        && registry.getNodes().stream()
+            .anyMatch(other -> !other.getRack().equals(node.getRack()) && isSpare(other));
   }
 
   /** A pending probe does not disqualify a node, because a drain ends as soon as none is spare. */
