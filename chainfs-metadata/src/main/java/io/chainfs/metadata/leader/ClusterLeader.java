@@ -81,8 +81,13 @@ final class ClusterLeader implements Leader {
     // It is the first listener, so the others see a node's liveness after the change.
     liveness = new LivenessMonitor(runtime, registry, settings);
     NodeClient nodeClient =
-        new NodeClient(runtime, registry, liveness::suspectNode, context::getMemberAddresses);
-    NodeSelector selector = new NodeSelector(runtime.getRandom(), registry);
+        new NodeClient(
+            runtime,
+            registry,
+            storageId ->
+                Optional.ofNullable(registry.findNode(storageId)).ifPresent(liveness::suspectNode),
+            context::getMemberAddresses);
+    NodeSelector<Node> selector = new NodeSelector<>(runtime.getRandom(), registry);
     LinkGraph graph = new LinkGraph(runtime, registry, liveness);
     planner = new ChainPlanner(runtime, registry, liveness, graph, selector, settings);
     suspicions =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
+import io.chainfs.metadata.leader.node.NodeView.Liveness;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
@@ -73,7 +74,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
   @Override
   public void onNodeAdded(Node node) {
     if (node.record.hasUnreachableSinceMillis()) {
-      node.liveness = Node.Liveness.UNREACHABLE;
+      node.liveness = Liveness.UNREACHABLE;
       node.unreachableReason = "the previous leader could not reach it";
       node.unreachableSinceMillis =
           runtime.getTimeMillis()
@@ -88,11 +89,11 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
   public void onNodeRegistered(Node node) {
     if (!node.record.getReplaced()) {
       // A node that exits after each registration must not postpone its probe for ever.
-      if (node.liveness != Node.Liveness.STARTING) {
+      if (node.liveness != Liveness.STARTING) {
         extendDeadline(node, getIdleIntervalMillis());
       }
       if (node.isReachable()) {
-        node.liveness = Node.Liveness.STARTING;
+        node.liveness = Liveness.STARTING;
       }
       node.awaitingFirstHeartbeat = true;
       node.livenessKnown = true;
@@ -106,7 +107,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
     if (node.record.getReplaced()) {
       node.unreachableSinceMillis = runtime.getTimeMillis() - node.getUnreachableMillis();
       node.unreachableReason = "another storage ID has registered at this address";
-      node.liveness = Node.Liveness.DEAD;
+      node.liveness = Liveness.DEAD;
       node.livenessKnown = true;
     }
   }
@@ -116,7 +117,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
     boolean first = node.awaitingFirstHeartbeat;
     node.awaitingFirstHeartbeat = false;
     if (node.isReachable()) {
-      node.liveness = Node.Liveness.SERVING;
+      node.liveness = Liveness.SERVING;
       node.livenessKnown = true;
     } else if (first) {
       endOutage(node);
@@ -154,12 +155,12 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
         probeNode(node);
       }
       updateMaintenance(node);
-      if (node.liveness == Node.Liveness.UNREACHABLE
+      if (node.liveness == Liveness.UNREACHABLE
           && node.livenessKnown
           && !node.inMaintenance
           && node.getUnreachableMillis() >= repairDelayMillis) {
         logger.warn("Node {} is dead: unreachable for {} ms", node, node.getUnreachableMillis());
-        changeLiveness(node, Node.Liveness.DEAD, LeaderEvent.NODE_DEAD);
+        changeLiveness(node, Liveness.DEAD, LeaderEvent.NODE_DEAD);
       }
     }
     if (!committing) {
@@ -221,7 +222,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
     } else if (silentMillis > HEARTBEAT_TIMEOUT_MILLIS) {
       startOutage(node, "it answers probes, but has sent no heartbeat for " + silentMillis + " ms");
     } else if (node.isReachable()) {
-      node.liveness = Node.Liveness.SERVING;
+      node.liveness = Liveness.SERVING;
     } else if (node.hasSentHeartbeat() && !node.awaitingFirstHeartbeat) {
       endOutage(node);
     }
@@ -238,7 +239,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
       node.unreachableReason = reason;
       node.outageHeartbeatDeadlineMillis = Long.MIN_VALUE;
       logger.warn("Node {} is unreachable: {}", node, reason);
-      changeLiveness(node, Node.Liveness.UNREACHABLE, LeaderEvent.NODE_UNREACHABLE);
+      changeLiveness(node, Liveness.UNREACHABLE, LeaderEvent.NODE_UNREACHABLE);
     }
   }
 
@@ -246,10 +247,10 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
     node.returnMillis = runtime.getTimeMillis();
     node.previousOutageMillis = node.inMaintenance ? 0 : node.getUnreachableMillis();
     logger.info("Node {} is reachable again after {} ms", node, node.getUnreachableMillis());
-    changeLiveness(node, Node.Liveness.SERVING, LeaderEvent.NODE_RETURNED);
+    changeLiveness(node, Liveness.SERVING, LeaderEvent.NODE_RETURNED);
   }
 
-  private void changeLiveness(Node node, Node.Liveness liveness, LeaderEvent event) {
+  private void changeLiveness(Node node, Liveness liveness, LeaderEvent event) {
     node.liveness = liveness;
     runtime.countEvent(event);
     registry.notifyListeners(listener -> listener.onNodeUpdated(node));

@@ -1,10 +1,9 @@
 package io.chainfs.metadata.leader.health;
 
+import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.RecordDirectoriesCommand;
-import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.state.node.NodeSuccession;
-import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.NodeLoad;
 import java.util.LinkedHashMap;
@@ -12,18 +11,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /** What the leader knows about one storage node: its durable record and its soft state. */
-public final class Node {
-  /** The outcome of heartbeats and probes. */
-  enum Liveness {
-
-    /** Registered while reachable, but it serves only once it has applied the response. */
-    STARTING,
-    SERVING,
-    UNREACHABLE,
-    /** Unreachable for longer than the repair delay, or replaced. */
-    DEAD
-  }
-
+public final class Node implements NodeView {
   private static final long RESPONSE_MILLIS = 250;
   private static final double READMISSION_MILLIS = 10_000;
 
@@ -37,7 +25,6 @@ public final class Node {
   NodeLoad load = NodeLoad.getDefaultInstance();
   Liveness liveness = Liveness.SERVING;
 
-  /** False until this leader has heard from or probed the node. */
   boolean livenessKnown;
 
   String unreachableReason = "";
@@ -67,7 +54,6 @@ public final class Node {
   /** The latest queue delay, or what remains of an earlier one. */
   long queueMicros;
 
-  /** The node may have lost replicas that no inventory comparison has found yet. */
   boolean comparisonPending;
 
   /** Grows whenever an inventory comparison must start again. */
@@ -105,89 +91,59 @@ public final class Node {
     heartbeatMillis = clockMillis.getAsLong();
   }
 
-  public long getStorageId() {
-    return record.getStorageId();
-  }
-
-  public String getAddress() {
-    return record.getAddress();
-  }
-
-  public String getHost() {
-    return record.getHost();
-  }
-
-  public String getRack() {
-    return record.getRack();
-  }
-
+  @Override
   public NodeRecord getRecord() {
     return record;
   }
 
+  @Override
   public NodeLoad getLoad() {
     return load;
   }
 
+  @Override
+  public Liveness getLiveness() {
+    return liveness;
+  }
+
+  @Override
+  public boolean isLivenessKnown() {
+    return livenessKnown;
+  }
+
+  @Override
+  public boolean isDraining() {
+    return draining;
+  }
+
+  @Override
   public boolean hasSentHeartbeat() {
     return heartbeatReceived;
   }
 
-  public boolean isReachable() {
-    return liveness != Liveness.UNREACHABLE && liveness != Liveness.DEAD;
-  }
-
-  /** Returns whether the node still sends heartbeats although this leader cannot call it. */
+  @Override
   public boolean isRunningButUnreachable() {
     return !isReachable() && clockMillis.getAsLong() < outageHeartbeatDeadlineMillis;
   }
 
-  public boolean isDead() {
-    return liveness == Liveness.DEAD;
-  }
-
-  /** Returns whether the node is expected to accept requests. */
-  public boolean isServing() {
-    return liveness == Liveness.SERVING;
-  }
-
-  /** Returns whether the node serves and is not late with the answer to a probe. */
+  @Override
   public boolean isResponsive() {
     return isServing()
         && !(probing && clockMillis.getAsLong() - probeStartMillis > RESPONSE_MILLIS);
   }
 
+  @Override
   public boolean isProbing() {
     return probing;
-  }
-
-  /** Returns whether the durable record awaits the end of an inventory comparison. */
-  public boolean needsVerification() {
-    return record.getUnverified()
-        || record.getRestoredReplicaId() != 0
-        || record.getComparisonPending();
-  }
-
-  /**
-   * Returns false if an old disk or a restore makes it doubtful that the node holds the replica.
-   */
-  public boolean isVerified(ReplicaRecord replica) {
-    return !record.getUnverified() && replica.getReplicaId() > record.getRestoredReplicaId();
   }
 
   public long getComparisonId() {
     return comparisonId;
   }
 
+  @Override
   public boolean isComparisonPending() {
     return comparisonPending;
-  }
-
-  /**
-   * Returns whether this leader knows that an inventory comparison followed the last disk change.
-   */
-  public boolean isCompared() {
-    return heartbeatReceived && !comparisonPending;
   }
 
   /**
@@ -198,54 +154,14 @@ public final class Node {
     return inventoryRecorded ? finishedComparisonCount : 0;
   }
 
+  @Override
   public boolean isSlow() {
     return !slowReason.isEmpty();
   }
 
-  /** Such a node confirms replicas from memory, but may be unable to read them. */
-  public boolean hasHungDisk() {
-    return load.getSyncLatencyMicros() > Limits.HUNG_DISK_MICROS;
-  }
-
+  @Override
   public boolean isInMaintenance() {
     return inMaintenance;
-  }
-
-  /** Returns whether the node is draining, in maintenance or decommissioning. */
-  public boolean isLeaving() {
-    return draining || inMaintenance || record.getDecommissioning();
-  }
-
-  /** Returns whether readers should try other nodes first. */
-  public boolean isDegraded() {
-    return !isResponsive() || isSlow() || hasHungDisk() || draining || inMaintenance;
-  }
-
-  /** Returns whether the node is a first choice for new replicas. */
-  public boolean isHealthy() {
-    return isServing() && !probing && !isSlow() && !hasHungDisk() && !isLeaving();
-  }
-
-  /** A node that has not reported its load is presumed to have space. */
-  public boolean hasSpace(long byteCount) {
-    return !heartbeatReceived || load.getAvailableBytes() >= byteCount;
-  }
-
-  public long getReserveBytes(int reservePercent) {
-    return load.getCapacityBytes() / 100 * reservePercent;
-  }
-
-  public boolean isWritable(long byteCount) {
-    return isHealthy() && hasSpace(byteCount);
-  }
-
-  /** Returns whether the node can be the target of a repair, even if it is slow. */
-  public boolean acceptsCopy(long byteCount) {
-    return isResponsive()
-        && !hasHungDisk()
-        && !isLeaving()
-        && !record.getUnverified()
-        && hasSpace(byteCount);
   }
 
   /** Returns 0 for a reachable node. */
@@ -260,11 +176,12 @@ public final class Node {
     return clockMillis.getAsLong() - registrationMillis;
   }
 
-  /** Is below 1 while a readmitted node returns to its full share of new pipelines. */
+  @Override
   public double getAdmissionProbability() {
     return Math.min(1, (clockMillis.getAsLong() - readmissionMillis) / READMISSION_MILLIS);
   }
 
+  @Override
   public long estimateStreamCount() {
     return (long) load.getStreamCount() + recentPlacementCount;
   }

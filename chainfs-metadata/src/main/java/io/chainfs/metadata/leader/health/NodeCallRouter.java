@@ -1,6 +1,7 @@
 package io.chainfs.metadata.leader.health;
 
 import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.metadata.service.group.StorageCallRelay;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.transport.rpc.RpcClient;
@@ -14,8 +15,10 @@ import java.util.function.Supplier;
  */
 record NodeCallRouter(RpcClient rpcClient, Supplier<List<String>> memberAddresses) {
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callNode(
-      Node node, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    return node.isRunningButUnreachable() && StorageCallRelay.METHODS.contains(method)
+      NodeView node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return node.isRunningButUnreachable()
+            && StorageCallRelay.METHODS.contains(method)
+            && !memberAddresses.get().isEmpty()
         ? new StorageCallRelay(rpcClient)
             .callNode(memberAddresses.get(), node.getAddress(), method, request, timeout)
         : rpcClient.call(node.getAddress(), method, request, timeout);

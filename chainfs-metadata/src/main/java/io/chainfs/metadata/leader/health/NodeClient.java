@@ -1,6 +1,9 @@
 package io.chainfs.metadata.leader.health;
 
 import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.leader.node.NodeListener;
+import io.chainfs.metadata.leader.node.NodeSet;
+import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.protocol.ChainFsException;
@@ -21,14 +24,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
  * Sends commands to storage nodes. A call fails as soon as its node is found unreachable or reports
  * a hung disk, so a long timeout does not make the caller wait for a frozen node.
  */
-public final class NodeClient implements NodeRegistry.Listener {
+public final class NodeClient implements NodeListener<NodeView> {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_HISTORY_RETRY_COUNT = 3;
 
@@ -42,31 +45,34 @@ public final class NodeClient implements NodeRegistry.Listener {
 
   private final JobRuntime runtime;
   private final NodeCallRouter router;
-  private final Consumer<Node> suspicionHandler;
+  private final LongConsumer suspicionHandler;
 
   /** By storage ID and call number. */
   private final Map<Long, Map<Long, CompletableFuture<?>>> pendingCalls = new HashMap<>();
 
   private long callCount;
 
-  public NodeClient(JobRuntime runtime, NodeRegistry registry, Consumer<Node> suspicionHandler) {
-    this(runtime, registry, suspicionHandler, List::of);
+  public NodeClient(JobRuntime runtime, NodeSet<?> nodes, LongConsumer suspicionHandler) {
+    this(runtime, nodes, suspicionHandler, List::of);
   }
 
-  /** {@code memberAddresses} are the metadata members that may relay a call. */
+  /**
+   * @param suspicionHandler takes the storage ID of a node that has not answered
+   * @param memberAddresses the metadata members that may relay a call
+   */
   public NodeClient(
       JobRuntime runtime,
-      NodeRegistry registry,
-      Consumer<Node> suspicionHandler,
+      NodeSet<?> nodes,
+      LongConsumer suspicionHandler,
       Supplier<List<String>> memberAddresses) {
     router = new NodeCallRouter(runtime.getContext().getRpcClient(), memberAddresses);
     this.runtime = runtime;
     this.suspicionHandler = suspicionHandler;
-    registry.addListener(this);
+    nodes.addListener(this);
   }
 
   public CompletableFuture<ReplicaLength> fenceReplica(
-      Node node, FenceReplicaRequest.Builder request) {
+      NodeView node, FenceReplicaRequest.Builder request) {
     return callNode(
         node,
         StorageMethods.FENCE_REPLICA,
@@ -74,12 +80,12 @@ public final class NodeClient implements NodeRegistry.Listener {
         COMMAND_TIMEOUT);
   }
 
-  public CompletableFuture<Empty> copyReplica(Node node, CopyReplicaRequest.Builder request) {
+  public CompletableFuture<Empty> copyReplica(NodeView node, CopyReplicaRequest.Builder request) {
     return copyReplica(node, request, 1);
   }
 
   public CompletableFuture<Empty> copyReplica(
-      Node node, CopyReplicaRequest.Builder request, int timeoutFactor) {
+      NodeView node, CopyReplicaRequest.Builder request, int timeoutFactor) {
     Duration timeout = getCopyTimeout(request.getLength()).multipliedBy(timeoutFactor);
     return callNode(
         node,
@@ -94,7 +100,7 @@ public final class NodeClient implements NodeRegistry.Listener {
   }
 
   public CompletableFuture<ListReplicasResponse> listReplicas(
-      Node node, ListReplicasRequest.Builder request) {
+      NodeView node, ListReplicasRequest.Builder request) {
     return callNode(
         node,
         StorageMethods.LIST_REPLICAS,
@@ -103,12 +109,13 @@ public final class NodeClient implements NodeRegistry.Listener {
             request.getVerifiedSuffixBytes() / MIN_VERIFIED_BYTES_PER_SECOND));
   }
 
-  public CompletableFuture<Empty> updateReplicas(Node node, UpdateReplicasRequest.Builder request) {
+  public CompletableFuture<Empty> updateReplicas(
+      NodeView node, UpdateReplicasRequest.Builder request) {
     return sendUpdate(node, request, MAX_HISTORY_RETRY_COUNT);
   }
 
   @Override
-  public void onNodeUpdated(Node node) {
+  public void onNodeUpdated(NodeView node) {
     if (!node.isReachable()) {
       failCalls(node, "is unreachable");
     } else if (node.hasHungDisk()) {
@@ -117,12 +124,12 @@ public final class NodeClient implements NodeRegistry.Listener {
   }
 
   @Override
-  public void onNodeRegistered(Node node) {
+  public void onNodeRegistered(NodeView node) {
     failCalls(node, "has restarted");
   }
 
   @Override
-  public void onNodeRemoved(Node node) {
+  public void onNodeRemoved(NodeView node) {
     failCalls(node, "was removed");
   }
 
@@ -130,7 +137,7 @@ public final class NodeClient implements NodeRegistry.Listener {
    * A heartbeat response with a later log index may overtake the request, which is then refused.
    */
   private CompletableFuture<Empty> sendUpdate(
-      Node node, UpdateReplicasRequest.Builder request, int retryCount) {
+      NodeView node, UpdateReplicasRequest.Builder request, int retryCount) {
     return callNode(
             node,
             StorageMethods.UPDATE_REPLICAS,
@@ -144,7 +151,7 @@ public final class NodeClient implements NodeRegistry.Listener {
   }
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callNode(
-      Node node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+      NodeView node, RpcMethod<Q, R> method, Q request, Duration timeout) {
     // Such a node may belong to the running group whose backup this state was restored from.
     if (NodeTable.needsRegistration(node.getRecord())) {
       return CompletableFuture.failedFuture(
@@ -166,14 +173,14 @@ public final class NodeClient implements NodeRegistry.Listener {
           if (calls.remove(callNumber) != null
               && (error.getCode() == ErrorCode.UNAVAILABLE
                   || error.getCode() == ErrorCode.TIMEOUT)) {
-            suspicionHandler.accept(node);
+            suspicionHandler.accept(node.getStorageId());
           }
           result.completeExceptionally(error);
         });
     return result;
   }
 
-  private void failCalls(Node node, String reason) {
+  private void failCalls(NodeView node, String reason) {
     Map<Long, CompletableFuture<?>> calls = pendingCalls.remove(node.getStorageId());
     if (calls != null) {
       ChainFsException error = new ChainFsException(ErrorCode.UNAVAILABLE, node + " " + reason);
@@ -182,7 +189,7 @@ public final class NodeClient implements NodeRegistry.Listener {
     }
   }
 
-  private Authority createAuthority(Node node) {
+  private Authority createAuthority(NodeView node) {
     return runtime.getContext().createAuthority(node.getStorageId());
   }
 }

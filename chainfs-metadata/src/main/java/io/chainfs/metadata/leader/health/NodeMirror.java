@@ -2,6 +2,7 @@ package io.chainfs.metadata.leader.health;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.metadata.leader.node.NodeListener;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.service.context.ManagementContext;
@@ -37,15 +38,15 @@ public final class NodeMirror implements NodeRegistry.Listener {
   }
 
   /** Called on the management loop. */
-  public void suspectNode(Node copy) {
-    updateOriginal(copy, liveness::suspectNode);
+  public void suspectNode(long storageId) {
+    updateOriginal(storageId, liveness::suspectNode);
   }
 
   /** Called on the management loop when an inventory comparison has ended. */
   public void finishComparison(Node copy) {
     long comparisonId = copy.comparisonId;
     updateOriginal(
-        copy,
+        copy.getStorageId(),
         node -> {
           if (node.comparisonId == comparisonId) {
             node.comparisonPending = false;
@@ -61,7 +62,7 @@ public final class NodeMirror implements NodeRegistry.Listener {
         || !NodeCommands.recordsPendingComparisons(runtime.getView().getSummary())) {
       requireComparison(node);
     }
-    forwardEvent(node, NodeRegistry.Listener::onNodeAdded);
+    forwardEvent(node, NodeListener::onNodeAdded);
   }
 
   @Override
@@ -73,23 +74,23 @@ public final class NodeMirror implements NodeRegistry.Listener {
   @Override
   public void onNodeRegistered(Node node) {
     requireComparison(node);
-    forwardEvent(node, NodeRegistry.Listener::onNodeRegistered);
+    forwardEvent(node, NodeListener::onNodeRegistered);
   }
 
   @Override
   public void onNodeUpdated(Node node) {
-    forwardEvent(node, NodeRegistry.Listener::onNodeUpdated);
+    forwardEvent(node, NodeListener::onNodeUpdated);
   }
 
   @Override
   public void onProbeChanged(Node node) {
-    forwardEvent(node, NodeRegistry.Listener::onProbeChanged);
+    forwardEvent(node, NodeListener::onProbeChanged);
   }
 
   @Override
   public void onDisksChanged(Node node) {
     requireComparison(node);
-    forwardEvent(node, NodeRegistry.Listener::onDisksChanged);
+    forwardEvent(node, NodeListener::onDisksChanged);
   }
 
   @Override
@@ -103,7 +104,7 @@ public final class NodeMirror implements NodeRegistry.Listener {
     node.comparisonPending = runtime.getView().getReplicaCount(node.getStorageId()) > 0;
   }
 
-  private void forwardEvent(Node node, BiConsumer<NodeRegistry.Listener, Node> event) {
+  private void forwardEvent(Node node, BiConsumer<NodeListener<? super Node>, Node> event) {
     // The probe of a removed node may still end.
     if (node.equals(source.findNode(node.getStorageId()))) {
       Node state = node.createCopy();
@@ -120,8 +121,7 @@ public final class NodeMirror implements NodeRegistry.Listener {
     runtime.submitToManagement(() -> states.forEach(copies::storeCopy));
   }
 
-  private void updateOriginal(Node copy, Consumer<Node> update) {
-    long storageId = copy.getStorageId();
+  private void updateOriginal(long storageId, Consumer<Node> update) {
     management.executeOnServingLoop(
         () -> {
           Node node = source.findNode(storageId);

@@ -1,14 +1,12 @@
 package io.chainfs.metadata.leader.health;
 
-import static java.util.Objects.requireNonNull;
-
+import io.chainfs.metadata.leader.node.NodeListener;
+import io.chainfs.metadata.leader.node.NodeSet;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.NodeRecord;
-import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.NodeInfo;
-import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.NodeState;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,36 +20,15 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The storage nodes, in step with their durable records. */
-public final class NodeRegistry {
-  /** Receives changes of the nodes that exist when it is added, and of later ones. */
-  public interface Listener {
-    default void onNodeAdded(Node node) {}
-
-    default void onNodeRemoved(Node node) {}
-
-    /** A new process of the node has registered with this leader. */
-    default void onNodeRegistered(Node node) {}
-
-    /** The node's record changed, or it became unreachable, dead or reachable. */
-    default void onNodeUpdated(Node node) {}
-
-    /** A probe of the node has started or ended. */
-    default void onProbeChanged(Node node) {}
-
-    default void onLoadReported(NodeLoad load) {}
-
-    /** A disk has failed or has returned. */
-    default void onDisksChanged(Node node) {}
-
-    /** The node has open replicas of these blocks, and no stream writes to them. */
-    default void onIdleOpenBlocks(Node node, List<Long> blockIds) {}
-  }
+public final class NodeRegistry implements NodeSet<Node> {
+  /** A listener on the serving loop. */
+  public interface Listener extends NodeListener<Node> {}
 
   private final JobRuntime runtime;
   private final Map<Long, Node> nodesByStorageId = new HashMap<>();
   private final List<Node> nodes = new ArrayList<>();
   private final Map<String, Integer> nodeCountsByRack = new HashMap<>();
-  private final List<Listener> listeners = new ArrayList<>();
+  private final List<NodeListener<? super Node>> listeners = new ArrayList<>();
   private final long defaultBlockSize;
   final HeartbeatIntervals heartbeatIntervals;
   private boolean threeRacksUsable;
@@ -63,41 +40,30 @@ public final class NodeRegistry {
     records.forEach(this::addNode);
   }
 
-  /** Calls {@link Listener#onNodeAdded} for the existing nodes. */
-  public void addListener(Listener listener) {
+  @Override
+  public void addListener(NodeListener<? super Node> listener) {
     listeners.add(listener);
     nodes.forEach(listener::onNodeAdded);
   }
 
+  @Override
   public @Nullable Node findNode(long storageId) {
     return nodesByStorageId.get(storageId);
   }
 
-  /** The replica must come from a current block record, which keeps its node from removal. */
-  public Node getNode(ReplicaRecord replica) {
-    return requireNonNull(findNode(replica.getStorageId()));
-  }
-
-  /** Returns a live view with random access. */
+  @Override
   public List<Node> getNodes() {
     return Collections.unmodifiableList(nodes);
   }
 
+  @Override
   public boolean hasSeveralRacks() {
     return nodeCountsByRack.size() > 1;
   }
 
-  /**
-   * Returns whether chains on three racks can use three quarters of the nodes evenly. Otherwise the
-   * small racks would be overloaded.
-   */
+  @Override
   public boolean canSpanThreeRacks() {
     return threeRacksUsable;
-  }
-
-  /** Returns whether this leader has heard from or probed every node. */
-  public boolean isLivenessKnown() {
-    return nodes.stream().allMatch(node -> node.livenessKnown);
   }
 
   /** Returns the time before which a sample of a node with traffic is outdated. */
@@ -228,7 +194,7 @@ public final class NodeRegistry {
         : "";
   }
 
-  void notifyListeners(Consumer<Listener> notification) {
+  void notifyListeners(Consumer<NodeListener<? super Node>> notification) {
     listeners.forEach(notification);
   }
 

@@ -1,5 +1,7 @@
 package io.chainfs.metadata.leader.health;
 
+import io.chainfs.metadata.leader.node.NodeSet;
+import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.RecordInventoryCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
@@ -22,29 +24,29 @@ import java.util.concurrent.CompletableFuture;
 public final class ReplicaCheck {
   private static final int MAX_PAGE_SIZE = 32;
 
-  private final NodeRegistry registry;
+  private final NodeSet<?> nodes;
   private final NodeClient nodeClient;
   private final long verifiedSuffixBytes;
-  private final Map<Node, NodeQuery> queries = new LinkedHashMap<>();
+  private final Map<Long, NodeQuery> queries = new LinkedHashMap<>();
   private final Set<Long> confirmedReplicaIds = new HashSet<>();
 
-  public ReplicaCheck(NodeRegistry registry, NodeClient nodeClient) {
-    this(registry, nodeClient, 0);
+  public ReplicaCheck(NodeSet<?> nodes, NodeClient nodeClient) {
+    this(nodes, nodeClient, 0);
   }
 
   /**
    * A node reads up to {@code verifiedSuffixBytes} at the end of a replica before it confirms it.
    */
-  public ReplicaCheck(NodeRegistry registry, NodeClient nodeClient, long verifiedSuffixBytes) {
+  public ReplicaCheck(NodeSet<?> nodes, NodeClient nodeClient, long verifiedSuffixBytes) {
     this.verifiedSuffixBytes = verifiedSuffixBytes;
-    this.registry = registry;
+    this.nodes = nodes;
     this.nodeClient = nodeClient;
   }
 
   /** Must precede {@link #queryNodes}. */
   public void addReplica(BlockRecord block, ReplicaRecord replica) {
     queries
-        .computeIfAbsent(registry.getNode(replica), NodeQuery::new)
+        .computeIfAbsent(replica.getStorageId(), unused -> new NodeQuery(nodes.getNode(replica)))
         .remainingBlocks
         .put(replica.getReplicaId(), block);
   }
@@ -65,8 +67,8 @@ public final class ReplicaCheck {
   }
 
   /** Returns whether the node has refused the connection or does not serve. */
-  public boolean isUnavailable(Node node) {
-    NodeQuery query = queries.get(node);
+  public boolean isUnavailable(NodeView node) {
+    NodeQuery query = queries.get(node.getStorageId());
     return query != null && query.unavailable;
   }
 
@@ -80,7 +82,7 @@ public final class ReplicaCheck {
   }
 
   private final class NodeQuery {
-    private final Node node;
+    private final NodeView node;
     private final RecordInventoryCommand.Builder losses = RecordInventoryCommand.newBuilder();
 
     /** By replica ID. */
@@ -89,7 +91,7 @@ public final class ReplicaCheck {
     private boolean unavailable;
     private boolean hasUnverifiedReplica;
 
-    NodeQuery(Node node) {
+    NodeQuery(NodeView node) {
       this.node = node;
       losses.setStorageId(node.getStorageId()).setBootId(node.getRecord().getBootId());
     }

@@ -82,7 +82,7 @@ public final class ChainPlanner {
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
-  private final NodeSelector selector;
+  private final NodeSelector<Node> selector;
   private final LinkGraph graph;
   private final HashRings rings;
   private final ReplacementSelector replacements;
@@ -94,7 +94,7 @@ public final class ChainPlanner {
       NodeRegistry registry,
       LivenessMonitor liveness,
       LinkGraph graph,
-      NodeSelector selector,
+      NodeSelector<Node> selector,
       Settings settings) {
     this.runtime = runtime;
     this.registry = registry;

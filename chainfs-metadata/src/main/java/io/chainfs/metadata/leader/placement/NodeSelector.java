@@ -2,8 +2,8 @@ package io.chainfs.metadata.leader.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeSet;
+import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.NodeLoad;
 import java.util.List;
@@ -12,10 +12,10 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Samples nodes under the host and rack rules, in constant time while most nodes are eligible. */
-public final class NodeSelector {
+public final class NodeSelector<N extends NodeView> {
   /** A strategy that picks one of the nodes that match a filter. */
-  interface NodeFinder {
-    @Nullable Node findNode(Predicate<Node> filter);
+  interface NodeFinder<N extends NodeView> {
+    @Nullable N findNode(Predicate<N> filter);
   }
 
   private static final int SAMPLE_COUNT = 16;
@@ -29,9 +29,9 @@ public final class NodeSelector {
   private static final double UNADMITTED_COST = 1e9;
 
   private final RandomGenerator random;
-  private final NodeRegistry registry;
+  private final NodeSet<N> registry;
 
-  public NodeSelector(RandomGenerator random, NodeRegistry registry) {
+  public NodeSelector(RandomGenerator random, NodeSet<N> registry) {
     this.random = random;
     this.registry = registry;
   }
@@ -40,8 +40,8 @@ public final class NodeSelector {
    * Narrows {@code eligible} to the nodes that may join {@code members}: those on other hosts and,
    * if any of them is, in other racks. Two members may share a rack if the racks are too uneven.
    */
-  public Predicate<Node> applyTopology(List<Node> members, Predicate<Node> eligible) {
-    Predicate<Node> onOtherHost = node -> !sharesHost(members, node) && eligible.test(node);
+  public Predicate<N> applyTopology(List<? extends NodeView> members, Predicate<N> eligible) {
+    Predicate<N> onOtherHost = node -> !sharesHost(members, node) && eligible.test(node);
     if (members.isEmpty() || !registry.hasSeveralRacks()) {
       return onOtherHost;
     }
@@ -50,37 +50,37 @@ public final class NodeSelector {
         registry.canSpanThreeRacks()
             || (members.size() > 1
                 && members.stream().allMatch(node -> node.getRack().equals(rack)));
-    Predicate<Node> inOtherRack = node -> !sharesRack(members, node) && onOtherHost.test(node);
+    Predicate<N> inOtherRack = node -> !sharesRack(members, node) && onOtherHost.test(node);
     return needsOtherRack && findRandomNode(inOtherRack) != null ? inOtherRack : onOtherHost;
   }
 
   /** Returns null only if no node matches. */
-  public @Nullable Node findRandomNode(Predicate<Node> filter) {
-    List<Node> nodes = registry.getNodes();
+  public @Nullable N findRandomNode(Predicate<N> filter) {
+    List<N> nodes = registry.getNodes();
     for (int sample = 0; sample < Math.min(SAMPLE_COUNT, nodes.size()); sample++) {
-      Node node = nodes.get(random.nextInt(nodes.size()));
+      N node = nodes.get(random.nextInt(nodes.size()));
       if (filter.test(node)) {
         return node;
       }
     }
-    List<Node> matches = nodes.stream().filter(filter).toList();
+    List<N> matches = nodes.stream().filter(filter).toList();
     return matches.isEmpty() ? null : matches.get(random.nextInt(matches.size()));
   }
 
   /** Returns the less loaded of two random matches. */
-  public @Nullable Node findLightlyLoadedNode(Predicate<Node> filter) {
-    Node first = findRandomNode(filter);
+  public @Nullable N findLightlyLoadedNode(Predicate<N> filter) {
+    N first = findRandomNode(filter);
     if (first == null) {
       return null;
     }
-    Node second = requireNonNull(findRandomNode(filter));
+    N second = requireNonNull(findRandomNode(filter));
     return estimateCost(first) <= estimateCost(second) ? first : second;
   }
 
   /** Appends eligible nodes until the chain is complete or none is left. */
-  void extendChain(List<Node> chain, Predicate<Node> eligible, NodeFinder finder) {
+  void extendChain(List<N> chain, Predicate<N> eligible, NodeFinder<N> finder) {
     while (chain.size() < Limits.REPLICA_COUNT) {
-      Node node = finder.findNode(applyTopology(chain, eligible));
+      N node = finder.findNode(applyTopology(chain, eligible));
       if (node == null) {
         return;
       }
@@ -88,7 +88,7 @@ public final class NodeSelector {
     }
   }
 
-  double estimateCost(Node node) {
+  double estimateCost(N node) {
     if (node.getAdmissionProbability() < 1
         && random.nextDouble() >= node.getAdmissionProbability()) {
       return UNADMITTED_COST;
@@ -102,8 +102,8 @@ public final class NodeSelector {
         * (1 + FULL_NODE_PENALTY * fullFraction * fullFraction);
   }
 
-  static boolean sharesRack(List<Node> members, Node node) {
-    for (Node member : members) {
+  static boolean sharesRack(List<? extends NodeView> members, NodeView node) {
+    for (NodeView member : members) {
       if (member.getRack().equals(node.getRack())) {
         return true;
       }
@@ -111,8 +111,8 @@ public final class NodeSelector {
     return false;
   }
 
-  public static boolean sharesHost(List<Node> members, Node node) {
-    for (Node member : members) {
+  public static boolean sharesHost(List<? extends NodeView> members, NodeView node) {
+    for (NodeView member : members) {
       if (member.getHost().equals(node.getHost())) {
         return true;
       }

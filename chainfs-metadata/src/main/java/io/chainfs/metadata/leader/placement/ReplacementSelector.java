@@ -35,10 +35,10 @@ final class ReplacementSelector {
   private static final long RECOVERY_COPY_MILLIS = 200;
 
   private final NodeRegistry registry;
-  private final NodeSelector selector;
+  private final NodeSelector<Node> selector;
   private final HashRings rings;
 
-  ReplacementSelector(NodeRegistry registry, NodeSelector selector, HashRings rings) {
+  ReplacementSelector(NodeRegistry registry, NodeSelector<Node> selector, HashRings rings) {
     this.registry = registry;
     this.selector = selector;
     this.rings = rings;
@@ -87,7 +87,8 @@ final class ReplacementSelector {
   void extendChain(
       List<Node> chain, Predicate<Node> eligible, List<Node> suspects, Preference preference) {
     List<Node> failedRacks = listSuspectsOfFailedRacks(suspects);
-    NodeSelector.NodeFinder finder = filter -> chooseNode(chain, filter, suspects, preference);
+    NodeSelector.NodeFinder<Node> finder =
+        filter -> chooseNode(chain, filter, suspects, preference);
     if (!failedRacks.isEmpty()) {
       selector.extendChain(
           chain, eligible.and(node -> !NodeSelector.sharesRack(failedRacks, node)), finder);

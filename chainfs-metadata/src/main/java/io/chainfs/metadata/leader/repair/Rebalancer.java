@@ -30,7 +30,7 @@ final class Rebalancer {
 
   private final JobRuntime runtime;
   private final NodeRegistry registry;
-  private final NodeSelector selector;
+  private final NodeSelector<Node> selector;
   private final BlockCopier copier;
   private final RepairScheduler repairs;
   private final double threshold;
@@ -52,7 +52,7 @@ final class Rebalancer {
   Rebalancer(
       JobRuntime runtime,
       NodeRegistry registry,
-      NodeSelector selector,
+      NodeSelector<Node> selector,
       BlockCopier copier,
       RepairScheduler repairs,
       Settings settings) {

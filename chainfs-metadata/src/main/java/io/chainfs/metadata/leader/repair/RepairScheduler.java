@@ -69,7 +69,7 @@ final class RepairScheduler {
 
   private final JobRuntime runtime;
   private final NodeRegistry registry;
-  private final NodeSelector selector;
+  private final NodeSelector<Node> selector;
   private final BlockUpdateBatcher batcher;
   private final BlockCopier copier;
   private final BlockConfirmer confirmer;
@@ -95,7 +95,7 @@ final class RepairScheduler {
   RepairScheduler(
       JobRuntime runtime,
       NodeRegistry registry,
-      NodeSelector selector,
+      NodeSelector<Node> selector,
       BlockUpdateBatcher batcher,
       BlockCopier copier,
       BlockConfirmer confirmer) {

@@ -1,6 +1,7 @@
 package io.chainfs.metadata.leader.repair;
 
 import io.chainfs.config.Settings;
+import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeMirror;
 import io.chainfs.metadata.leader.health.NodeRegistry;
@@ -16,7 +17,7 @@ final class ReplicationJobs {
   ReplicationJobs(JobRuntime runtime, NodeMirror mirror, Settings settings) {
     NodeRegistry registry = mirror.getCopies();
     NodeClient nodeClient = new NodeClient(runtime, registry, mirror::suspectNode);
-    NodeSelector selector = new NodeSelector(runtime.getRandom(), registry);
+    NodeSelector<Node> selector = new NodeSelector<>(runtime.getRandom(), registry);
     updateSender = new ReplicaUpdateSender(runtime, registry, nodeClient);
     BlockUpdateBatcher batcher = new BlockUpdateBatcher(runtime, registry);
     BlockConfirmer confirmer = new BlockConfirmer(runtime, registry, nodeClient, batcher);
