@@ -1,5 +1,7 @@
 package io.chainfs.cli.certs;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.cli.support.PrivateDirectories;
 import io.chainfs.protocol.Role;
 import io.chainfs.transport.netty.TlsContext;
@@ -19,6 +21,9 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -43,7 +48,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 public final class CertificateAuthority {
   static final String KEY_FILE = "ca-key.pem";
 
-  /** Keeps a replaced certificate, so that it can still be revoked. */
+  /** Keeps a replaced certificate, so that it can be revoked. Older ones get a prefix. */
   private static final String PREVIOUS_CERTIFICATE_FILE = "previous-certificate.pem";
 
   /**
@@ -88,7 +93,10 @@ public final class CertificateAuthority {
       Files.createFile(keyFile);
       PemFiles.writeKey(keyFile, keys.getPrivate());
       PemFiles.writeCertificate(certificateFile, certificate);
-      return new CertificateAuthority(directory, certificate, keys.getPrivate());
+      CertificateAuthority authority =
+          new CertificateAuthority(directory, certificate, keys.getPrivate());
+      authority.revokeCertificates(List.of());
+      return authority;
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot create a CA: " + e.getMessage(), e);
     }
@@ -129,16 +137,20 @@ public final class CertificateAuthority {
       PemFiles.writeCertificate(tlsDirectory.resolve(TlsContext.CA_FILE), certificate);
       Path revocationFile = directory.resolve(TlsContext.REVOCATION_FILE);
       if (Files.exists(revocationFile)) {
-        PemFiles.writeRevocationList(
-            tlsDirectory.resolve(TlsContext.REVOCATION_FILE),
-            PemFiles.readObject(revocationFile, X509CRLHolder.class));
+        copyRevocationList(PemFiles.readObject(revocationFile, X509CRLHolder.class), tlsDirectory);
+      }
+      Path previousFile = tlsDirectory.resolve(PREVIOUS_CERTIFICATE_FILE);
+      if (Files.exists(previousFile)) {
+        BigInteger serialNumber =
+            PemFiles.readObject(previousFile, X509CertificateHolder.class).getSerialNumber();
+        Files.move(
+            previousFile,
+            tlsDirectory.resolve("%x-%s".formatted(serialNumber, PREVIOUS_CERTIFICATE_FILE)),
+            StandardCopyOption.REPLACE_EXISTING);
       }
       Path certificateFile = tlsDirectory.resolve(TlsContext.CERTIFICATE_FILE);
       if (Files.exists(certificateFile)) {
-        Files.copy(
-            certificateFile,
-            tlsDirectory.resolve(PREVIOUS_CERTIFICATE_FILE),
-            StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(certificateFile, previousFile);
       }
       PemFiles.writeKey(tlsDirectory.resolve(TlsContext.KEY_FILE), keys.getPrivate());
       PemFiles.writeCertificate(certificateFile, issued);
@@ -149,9 +161,34 @@ public final class CertificateAuthority {
   }
 
   /**
-   * Adds a certificate to the revocation list, copies the list into the directory of every issued
-   * identity, and returns the CA's own copy.
+   * Revokes the unexpired certificates of an identity that have a group which {@code request}
+   * lacks, and returns whether there are any.
    */
+  boolean revokeRemovedGroups(CertificateRequest request) throws IOException {
+    List<X509CertificateHolder> outdated =
+        listCertificates(getTlsDirectory(directory, request.role(), request.name())).stream()
+            .filter(issued -> issued.getNotAfter().toInstant().isAfter(Instant.now()))
+            .filter(
+                issued ->
+                    !Set.copyOf(request.groups())
+                        .containsAll(CertificateRequest.extractGroups(issued)))
+            .filter(issued -> issued.getIssuer().equals(certificate.getSubject()))
+            .toList();
+    Path listFile = directory.resolve(TlsContext.REVOCATION_FILE);
+    if (Files.exists(listFile)) {
+      X509CRLHolder list = PemFiles.readObject(listFile, X509CRLHolder.class);
+      outdated =
+          outdated.stream()
+              .filter(issued -> list.getRevokedCertificate(issued.getSerialNumber()) == null)
+              .toList();
+    }
+    if (!outdated.isEmpty()) {
+      revokeCertificates(outdated);
+    }
+    return !outdated.isEmpty();
+  }
+
+  /** Like {@link #revokeCertificates}, for the certificate in a PEM file. */
   public Path revokeCertificate(Path certificateFile) throws IOException {
     X509CertificateHolder revoked =
         PemFiles.readObject(certificateFile, X509CertificateHolder.class);
@@ -160,6 +197,20 @@ public final class CertificateAuthority {
           "%s is not a node, admin or user certificate of the CA in %s"
               .formatted(certificateFile, directory));
     }
+    return revokeCertificates(List.of(revoked));
+  }
+
+  /** Returns the revocation list's file. A CA of release 0.4.0 or earlier may not have one yet. */
+  Path requireRevocationList() throws IOException {
+    Path listFile = directory.resolve(TlsContext.REVOCATION_FILE);
+    return Files.exists(listFile) ? listFile : revokeCertificates(List.of());
+  }
+
+  /**
+   * Adds certificates to the revocation list, copies the list into the directory of every issued
+   * identity, and returns the CA's own copy.
+   */
+  private Path revokeCertificates(List<X509CertificateHolder> certificates) throws IOException {
     Path listFile = directory.resolve(TlsContext.REVOCATION_FILE);
     // Without the lock, one of two concurrent revocations would be lost.
     try (FileChannel lockFile =
@@ -175,8 +226,10 @@ public final class CertificateAuthority {
       if (previous != null) {
         builder.addCRL(previous);
       }
-      if (previous == null || previous.getRevokedCertificate(revoked.getSerialNumber()) == null) {
-        builder.addCRLEntry(revoked.getSerialNumber(), now, CRLReason.unspecified);
+      for (X509CertificateHolder revoked : certificates) {
+        if (previous == null || previous.getRevokedCertificate(revoked.getSerialNumber()) == null) {
+          builder.addCRLEntry(revoked.getSerialNumber(), now, CRLReason.unspecified);
+        }
       }
       X509CRLHolder list =
           builder.build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(key));
@@ -184,13 +237,37 @@ public final class CertificateAuthority {
       try (Stream<Path> paths = Files.walk(directory.toRealPath(), 3)) {
         for (Path issued :
             paths.filter(path -> path.endsWith(TlsContext.CERTIFICATE_FILE)).toList()) {
-          PemFiles.writeRevocationList(issued.resolveSibling(TlsContext.REVOCATION_FILE), list);
+          copyRevocationList(list, requireNonNull(issued.getParent()));
         }
       }
       return listFile;
     } catch (OperatorCreationException e) {
       throw new IOException("cannot sign the revocation list: " + e.getMessage(), e);
     }
+  }
+
+  /** Omits an empty list, so that a directory without one can trust a second CA as it is. */
+  private static void copyRevocationList(X509CRLHolder list, Path tlsDirectory) throws IOException {
+    if (!list.getRevokedCertificates().isEmpty()) {
+      PemFiles.writeRevocationList(tlsDirectory.resolve(TlsContext.REVOCATION_FILE), list);
+    }
+  }
+
+  /** Returns the current and the replaced certificates of an identity. */
+  private static List<X509CertificateHolder> listCertificates(Path tlsDirectory)
+      throws IOException {
+    if (Files.notExists(tlsDirectory)) {
+      return List.of();
+    }
+    Set<X509CertificateHolder> certificates = new HashSet<>();
+    try (Stream<Path> paths = Files.list(tlsDirectory)) {
+      for (Path file : paths.toList()) {
+        if (file.toString().endsWith(TlsContext.CERTIFICATE_FILE)) {
+          certificates.add(PemFiles.readObject(file, X509CertificateHolder.class));
+        }
+      }
+    }
+    return List.copyOf(certificates);
   }
 
   private X509CertificateHolder signRequest(

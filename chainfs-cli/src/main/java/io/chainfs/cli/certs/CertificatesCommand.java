@@ -37,6 +37,8 @@ public final class CertificatesCommand {
       Setting.ofDuration("--validity", "730d", "The lifetime of a certificate.")
           .withRange("1s", "36500d");
 
+  @Spec CommandSpec command;
+
   static final class DirectoryOption {
     @Option(
         names = {"-d", "--directory"},
@@ -86,15 +88,14 @@ public final class CertificatesCommand {
       List<String> values =
           extractor.apply(PemFiles.readObject(certificateFile, X509CertificateHolder.class));
       if (!values.isEmpty()) {
-        command
-            .commandLine()
-            .getErr()
-            .println(
-                TerminalText.escape(
-                    "chainfs: keeping %s %s; %1$s '' removes them"
-                        .formatted(option, String.join(",", values))));
+        printNotice(
+            "keeping %s %s; %1$s '' removes them".formatted(option, String.join(",", values)));
       }
       return values;
+    }
+
+    private void printNotice(String message) {
+      command.commandLine().getErr().println(TerminalText.escape("chainfs: " + message));
     }
 
     void issueCertificate(Role role, List<String> groups, List<String> hosts) throws IOException {
@@ -105,7 +106,13 @@ public final class CertificatesCommand {
       if (!force && Files.exists(tlsDirectory)) {
         throw new IOException(tlsDirectory + " already exists; --force replaces its files");
       }
-      CertificateAuthority.open(directory.path).issueCertificate(request);
+      CertificateAuthority authority = CertificateAuthority.open(directory.path);
+      if (authority.revokeRemovedGroups(request)) {
+        printNotice(
+            "revoked the certificates with a removed group; copy %s to every server and gateway"
+                .formatted(authority.requireRevocationList()));
+      }
+      authority.issueCertificate(request);
       String property = TransportSettings.TLS_DIRECTORY + "=" + tlsDirectory;
       output.printReport(
           Map.of("tls_directory", tlsDirectory.toString()),
@@ -201,5 +208,14 @@ public final class CertificatesCommand {
     output.printReport(
         Map.of("revocation_list", listFile),
         writer -> writer.println(TerminalText.escape(listFile)));
+  }
+
+  @Command(
+      name = "crl",
+      description = "Print the CA's revocation list, even if it is empty.",
+      footer = "  chainfs certs crl -d ~/new-ca >> /etc/chainfs/tls/crl.pem")
+  void printRevocationList(@Mixin DirectoryOption directory) throws IOException {
+    Path listFile = CertificateAuthority.open(directory.path).requireRevocationList();
+    command.commandLine().getOut().append(Files.readString(listFile)).flush();
   }
 }

@@ -1,6 +1,8 @@
 package io.chainfs.cli.certs;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.cli.support.ErrorReporter;
 import io.chainfs.protocol.Role;
@@ -14,9 +16,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,6 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class CertificatesCommandTest {
+  private final StringWriter standardOutput = new StringWriter();
   private final StringWriter errorOutput = new StringWriter();
   @TempDir private static Path directory;
 
@@ -99,6 +104,40 @@ class CertificatesCommandTest {
   }
 
   @Test
+  void removalOfAGroupRevokesEveryCertificateThatHasIt() throws Exception {
+    List<X509Certificate> certificates = new ArrayList<>();
+    for (String groups : List.of("logs", "logs,staff", "logs,staff", "logs,staff", "logs")) {
+      assertThat(errorOutput.toString()).doesNotContain("revoked");
+      assertThat(runCommand("user demoted --force --group " + groups)).isZero();
+      certificates.add(readCertificate("user/demoted/certificate.pem"));
+    }
+
+    X509CRLHolder list = PemFiles.readObject(directory.resolve("crl.pem"), X509CRLHolder.class);
+    assertThat(certificates)
+        .map(certificate -> list.getRevokedCertificate(certificate.getSerialNumber()) != null)
+        .containsExactly(false, true, true, true, false);
+    assertThat(errorOutput.toString()).contains("revoked", "crl.pem to every server");
+  }
+
+  @Test
+  void startRefusesAListThatOmitsATrustedAuthority(@TempDir Path otherDirectory) throws Exception {
+    assertThat(runCommand("node two-authorities")).isZero();
+    CertificateAuthority other = CertificateAuthority.create(otherDirectory, Duration.ofDays(1));
+    Files.delete(otherDirectory.resolve("crl.pem"));
+    Path identity = directory.resolve("node/two-authorities");
+    Files.write(
+        identity.resolve("ca.pem"), Files.readAllBytes(otherDirectory.resolve("ca.pem")), APPEND);
+    Files.write(identity.resolve("crl.pem"), Files.readAllBytes(other.requireRevocationList()));
+
+    assertThatThrownBy(() -> TlsContext.createForJdkServer(identity))
+        .hasMessageContainingAll("lacks the list of the trusted CA", "certs crl");
+
+    assertThat(runCommand("crl")).isZero();
+    Files.writeString(identity.resolve("crl.pem"), standardOutput.toString(), APPEND);
+    TlsContext.createForJdkServer(identity).close();
+  }
+
+  @Test
   void nodeCertificateNamesItsHostsAndExpiresWithTheAuthority() throws Exception {
     assertThat(runCommand("node storage-0.example.com --host 192.0.2.1")).isZero();
 
@@ -127,9 +166,10 @@ class CertificatesCommandTest {
   }
 
   private int runCommand(String arguments) {
+    standardOutput.getBuffer().setLength(0);
     return new CommandLine(new CertificatesCommand())
         .setExecutionExceptionHandler(new ErrorReporter())
-        .setOut(new PrintWriter(new StringWriter()))
+        .setOut(new PrintWriter(standardOutput))
         .setErr(new PrintWriter(errorOutput))
         .execute(
             Stream.concat(Stream.of(arguments.split(" ")), Stream.of("-d", directory.toString()))

@@ -203,6 +203,7 @@ class RevocationIT extends SecureClusterTestBase {
     String firstCa = Files.readString(caFile);
     try {
       Files.writeString(caFile, firstCa + Files.readString(user.resolve(TlsContext.CA_FILE)));
+      Files.writeString(listFile, firstList + secondList);
       reloadServer(admin, node);
 
       Files.writeString(listFile, secondList);

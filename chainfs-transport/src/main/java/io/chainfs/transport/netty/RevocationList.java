@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SignatureException;
 import java.security.cert.CRL;
+import java.security.cert.CRLException;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
@@ -83,13 +84,15 @@ final class RevocationList extends PKIXCertPathChecker {
     return certificateIds.contains(certificateId);
   }
 
-  /**
-   * Returns whether other CAs' CRLs have displaced the one of {@code authority} in {@code
-   * previous}.
-   */
-  boolean displacesList(RevocationList previous, X509Certificate authority) {
-    X500Principal issuer = authority.getSubjectX500Principal();
-    return previous.issuers.contains(issuer) && !issuers.isEmpty() && !issuers.contains(issuer);
+  /** A list that omits a trusted CA may have overwritten that CA's revocations. */
+  void checkComplete(List<X509Certificate> authorities) throws CRLException {
+    for (X509Certificate authority : authorities) {
+      if (!issuers.isEmpty() && !issuers.contains(authority.getSubjectX500Principal())) {
+        throw new CRLException(
+            "%s lacks the list of the trusted CA '%s'; concatenate the lists of all CAs, each of which 'chainfs certs crl -d CA_DIRECTORY' prints"
+                .formatted(TlsContext.REVOCATION_FILE, authority.getSubjectX500Principal()));
+      }
+    }
   }
 
   int getRevokedCount() {

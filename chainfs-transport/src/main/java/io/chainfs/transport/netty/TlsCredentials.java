@@ -78,6 +78,7 @@ record TlsCredentials(
       List<X509Certificate> authorities = readCertificates(ca);
       RevocationList revocations =
           new RevocationList(directory.resolve(TlsContext.REVOCATION_FILE), authorities);
+      revocations.checkComplete(authorities);
       if (revocations.isRevoked(RevocationList.getCertificateId(ownCertificate))) {
         throw new CertificateException(TlsContext.CERTIFICATE_FILE + " is revoked");
       }

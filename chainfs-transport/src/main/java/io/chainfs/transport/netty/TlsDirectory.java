@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -47,14 +46,6 @@ final class TlsDirectory {
           "the files in %s=%s do not complete a handshake with each other: %s"
               .formatted(TransportSettings.TLS_DIRECTORY, path, error.getMessage()),
           error);
-    }
-    for (X509Certificate authority : loaded.authorities()) {
-      if (loaded.revocations().displacesList(credentials.revocations(), authority)) {
-        throw new ConfigurationException(
-            "%s lacks the revocations of the trusted CA '%s'; concatenate the lists of all CAs"
-                .formatted(
-                    path.resolve(TlsContext.REVOCATION_FILE), authority.getSubjectX500Principal()));
-      }
     }
     credentials = loaded;
     loadedVersions = versions;
