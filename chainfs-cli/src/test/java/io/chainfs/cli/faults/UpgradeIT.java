@@ -53,7 +53,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Opens the killed cluster and the backup that {@code create-upgrade-fixture} got from a release.
  */
 @ParameterizedClass
-@ValueSource(ints = {1, 2, 3})
+@ValueSource(ints = {1, 2, 3, 4})
 @Timeout(300)
 class UpgradeIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
