@@ -26,6 +26,10 @@ public interface Network {
 
   ByteBufAllocator getAllocator();
 
+  default HostCache getHostCache() {
+    return HostCache.NONE;
+  }
+
   /**
    * Starts to connect to {@code host:port}, or to an address from {@link
    * io.chainfs.protocol.Shards}, and returns at once. Frames may be sent immediately. A failure is

@@ -46,6 +46,7 @@ final class CopySources {
       Duration minTimeout) {
     ResponseTiming timing = getTiming(source, trafficClass, request.getBlockId());
     timing.recordRequest();
+    network.getHostCache().recordHint(source);
     long timeoutNanos = Math.max(minTimeout.toNanos(), timing.getStallNanos());
     return rpc.callWithInactivityTimeout(
             Shards.getShardAddress(source, request.getBlockId()),

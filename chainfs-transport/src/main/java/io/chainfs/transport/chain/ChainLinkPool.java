@@ -112,6 +112,7 @@ public final class ChainLinkPool {
   }
 
   private Peer getPeer(ReplicaLocation location, String address, boolean bulk) {
+    network.getHostCache().recordHint(location);
     Peer peer =
         peers.computeIfAbsent(
             new Key(location.getStorageId(), address, bulk), key -> new Peer(location, key));

@@ -7,6 +7,7 @@ import io.chainfs.protocol.VersionRange;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.HostCache;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.RefusalFrames;
@@ -75,6 +76,11 @@ final class NettyNetwork implements Network {
   }
 
   @Override
+  public HostCache getHostCache() {
+    return HostResolver.PROCESS_RESOLVER;
+  }
+
+  @Override
   public Connection connect(String address, TrafficClass trafficClass, ConnectionHandler handler) {
     NettyConnection connection = new NettyConnection(eventLoop, unused -> handler);
     connection.setWireVersion(wireVersions.min());
@@ -125,7 +131,8 @@ final class NettyNetwork implements Network {
                       tls == null ? null : tls.createClientHandler(getAllocator(), closeOnRenewal));
                 }));
     try {
-      connector.connect(Addresses.parse(Shards.parseNodeAddress(address)));
+      connector.connect(
+          HostResolver.PROCESS_RESOLVER.resolveAddress(Shards.parseNodeAddress(address)));
     } catch (ChainFsException e) {
       connection.close(e);
     }

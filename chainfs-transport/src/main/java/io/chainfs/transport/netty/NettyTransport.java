@@ -19,11 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,8 +37,6 @@ public final class NettyTransport implements AutoCloseable {
 
   private static final Duration BUFFER_TRIM_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_HANDSHAKE_LOOP_COUNT = 4;
-  private static final int RESOLVER_THREAD_COUNT = 4;
-  private static final int RESOLVER_IDLE_SECONDS = 10;
 
   static {
     if (System.getProperty("io.netty.leakDetection.level") == null) {
@@ -71,7 +65,6 @@ public final class NettyTransport implements AutoCloseable {
       Math.min(
           MAX_HANDSHAKE_LOOP_COUNT, Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
 
-  private final ThreadPoolExecutor resolverExecutor;
   private final Map<Path, TlsContext> tlsContexts = new ConcurrentHashMap<>();
 
   private NettyTransport(
@@ -101,16 +94,6 @@ public final class NettyTransport implements AutoCloseable {
     probeLoopFactory = createLoopFactory(threadName + "-probe", uncaughtErrorHandler);
     handshakeLoopFactory = createLoopFactory(threadName + "-handshake", uncaughtErrorHandler);
     backgroundLoop = createLoopFactory(threadName + "-background", uncaughtErrorHandler).get();
-    resolverExecutor =
-        new ThreadPoolExecutor(
-            RESOLVER_THREAD_COUNT,
-            RESOLVER_THREAD_COUNT,
-            RESOLVER_IDLE_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(threadName + "-resolver", /* daemon= */ true),
-            new ThreadPoolExecutor.DiscardPolicy());
-    resolverExecutor.allowCoreThreadTimeOut(true);
   }
 
   /**
@@ -211,7 +194,6 @@ public final class NettyTransport implements AutoCloseable {
   /** Closes all sockets and waits for the threads to end, unless one of them is the caller. */
   @Override
   public void close() {
-    resolverExecutor.shutdownNow();
     tlsContexts.values().forEach(TlsContext::close);
     List<NettyEventLoop> allLoops =
         Stream.of(loops.values(), dedicatedLoops, handshakeLoops.values(), List.of(backgroundLoop))
@@ -238,10 +220,6 @@ public final class NettyTransport implements AutoCloseable {
     return handshakeLoops.computeIfAbsent(
         Math.floorMod(nextHandshakeLoopIndex.getAndIncrement(), handshakeLoopCount),
         index -> handshakeLoopFactory.get());
-  }
-
-  Executor getResolverExecutor() {
-    return resolverExecutor;
   }
 
   /** Returns the subject that new connections with {@code settings} present, if they use TLS. */

@@ -25,7 +25,7 @@ public record ReloadHandler(
   @Override
   public CompletableFuture<ReloadResponse> handle(PeerIdentity peer, Empty request) {
     return CompletableFuture.completedFuture(peer)
-        .thenComposeAsync(this::reloadFiles, transport.getResolverExecutor())
+        .thenComposeAsync(this::reloadFiles, task -> new Thread(task, "chainfs-reload").start())
         .whenCompleteAsync((response, error) -> {}, loop);
   }
 

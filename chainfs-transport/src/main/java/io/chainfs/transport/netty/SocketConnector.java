@@ -8,8 +8,12 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +25,15 @@ final class SocketConnector {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final Duration ATTEMPT_DELAY = Duration.ofMillis(100);
 
+  /** Lets a working name service answer before the leader's hint is used. */
+  private static final Duration HINT_DELAY = Duration.ofMillis(20);
+
   private final NettyTransport transport;
   private final NettyEventLoop loop;
   private final CompletableFuture<Channel> result = new CompletableFuture<>();
   private final Queue<InetSocketAddress> remainingAddresses = new ArrayDeque<>(1);
+  private final Set<InetSocketAddress> addedAddresses = new HashSet<>();
+  private final Map<Channel, InetSocketAddress> addressesByChannel = new HashMap<>();
   private final List<Channel> pendingChannels = new ArrayList<>(1);
 
   SocketConnector(NettyTransport transport, NettyEventLoop loop) {
@@ -38,27 +47,53 @@ final class SocketConnector {
     return result;
   }
 
-  void connect(InetSocketAddress address) {
-    if (!address.isUnresolved()) {
-      connectToAny(List.of(address));
-      return;
+  /** Starts with the known addresses. Only a host without any waits for its lookup. */
+  void connect(HostResolver.Resolution resolution) {
+    if (resolution.hinted()) {
+      loop.schedule(HINT_DELAY, () -> useKnownAddresses(resolution));
+    } else {
+      useKnownAddresses(resolution);
     }
-    transport
-        .getResolverExecutor()
-        .execute(
-            () -> {
-              try {
-                List<InetSocketAddress> addresses = Addresses.resolve(address);
-                loop.tryExecute(() -> connectToAny(addresses));
-              } catch (ChainFsException e) {
-                loop.tryExecute(() -> result.completeExceptionally(e));
+    resolution
+        .lookup()
+        .whenComplete(
+            (addresses, error) ->
+                loop.tryExecute(
+                    () -> {
+                      if (error == null) {
+                        applyLookup(addresses);
+                      } else if (resolution.addresses().isEmpty()) {
+                        result.completeExceptionally(error);
+                      } else {
+                        useKnownAddresses(resolution);
+                      }
+                    }));
+  }
+
+  private void useKnownAddresses(HostResolver.Resolution resolution) {
+    if (addedAddresses.isEmpty()) {
+      addAddresses(resolution.addresses());
+    }
+  }
+
+  /** Another node may have received an outdated address, and would keep the connection open. */
+  private void applyLookup(List<InetSocketAddress> addresses) {
+    remainingAddresses.retainAll(addresses);
+    addAddresses(addresses);
+    Map.copyOf(addressesByChannel)
+        .forEach(
+            (channel, address) -> {
+              if (!addresses.contains(address)) {
+                channel.close();
               }
             });
   }
 
-  void connectToAny(List<InetSocketAddress> addresses) {
-    remainingAddresses.addAll(addresses);
-    startAttempt();
+  private void addAddresses(List<InetSocketAddress> addresses) {
+    List<InetSocketAddress> newAddresses = addresses.stream().filter(addedAddresses::add).toList();
+    if (remainingAddresses.addAll(newAddresses)) {
+      startAttempt();
+    }
   }
 
   private void startAttempt() {
@@ -80,9 +115,9 @@ final class SocketConnector {
         .setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     pendingChannels.add(channel);
     loop.register(channel);
-    channel
-        .connect(remainingAddresses.remove())
-        .addListener(future -> finishAttempt(channel, future.cause()));
+    InetSocketAddress address = remainingAddresses.remove();
+    addressesByChannel.put(channel, address);
+    channel.connect(address).addListener(future -> finishAttempt(channel, future.cause()));
     if (!remainingAddresses.isEmpty()) {
       loop.schedule(ATTEMPT_DELAY, this::startAttempt);
     }

@@ -3,6 +3,7 @@ package io.chainfs.transport.relay;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.HostCache;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TrafficClass;
 import io.netty.buffer.ByteBufAllocator;
@@ -26,6 +27,11 @@ public record RelayNetwork(Network network, Network bulkNetwork) implements Netw
   @Override
   public ByteBufAllocator getAllocator() {
     return network.getAllocator();
+  }
+
+  @Override
+  public HostCache getHostCache() {
+    return network.getHostCache();
   }
 
   @Override

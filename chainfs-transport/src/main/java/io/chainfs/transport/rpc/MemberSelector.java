@@ -2,6 +2,7 @@ package io.chainfs.transport.rpc;
 
 import io.chainfs.config.ConfigurationException;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.HostCache;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ final class MemberSelector {
   private static final Duration EXCLUSION_TIME = Duration.ofSeconds(5);
 
   private final EventLoop eventLoop;
+  private final HostCache hostCache;
   private List<String> addresses;
   private List<String> leaderMembers = List.of();
   private String target;
@@ -28,7 +30,7 @@ final class MemberSelector {
   private String unreachableAddress = "";
   private long unreachableNanos;
 
-  MemberSelector(EventLoop eventLoop, List<String> seedAddresses) {
+  MemberSelector(EventLoop eventLoop, HostCache hostCache, List<String> seedAddresses) {
     if (seedAddresses.isEmpty()) {
       throw new ConfigurationException(
           "metadata.addresses is empty; expected at least one host:port");
@@ -36,6 +38,8 @@ final class MemberSelector {
     this.eventLoop = eventLoop;
     addresses = seedAddresses.stream().distinct().toList();
     target = addresses.get(0);
+    this.hostCache = hostCache;
+    resolveMembers();
   }
 
   List<String> getAddresses() {
@@ -58,7 +62,13 @@ final class MemberSelector {
               .distinct()
               .limit(MAX_ADDRESSES)
               .toList();
+      resolveMembers();
     }
+  }
+
+  /** A change of the leader must need no lookup. */
+  private void resolveMembers() {
+    addresses.forEach(hostCache::findIpAddress);
   }
 
   /** Forgets the removed members, whose addresses may serve another group later. */

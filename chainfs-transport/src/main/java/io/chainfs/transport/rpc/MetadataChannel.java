@@ -108,7 +108,7 @@ public final class MetadataChannel {
     this.eventLoop = eventLoop;
     this.rpcClient = rpcClient;
 
-    this.members = new MemberSelector(eventLoop, addresses);
+    this.members = new MemberSelector(eventLoop, rpcClient.getHostCache(), addresses);
     // Another channel of the same client has reached the cluster, so the addresses are right.
     contacted = pinnedNetwork != null && pinnedNetwork.isPinned();
   }

@@ -9,6 +9,7 @@ import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.HostCache;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TrafficClass;
 import io.netty.buffer.ByteBufAllocator;
@@ -52,6 +53,11 @@ public final class PinnedNetwork implements Network {
   @Override
   public ByteBufAllocator getAllocator() {
     return network.getAllocator();
+  }
+
+  @Override
+  public HostCache getHostCache() {
+    return network.getHostCache();
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.HostCache;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TrafficClass;
 import io.netty.buffer.ByteBuf;
@@ -30,6 +31,10 @@ public final class RpcClient {
 
   public RpcClient(Network network) {
     this.network = network;
+  }
+
+  public HostCache getHostCache() {
+    return network.getHostCache();
   }
 
   /** Fails with the server's error, {@code UNAVAILABLE}, {@code TIMEOUT} or {@code OVERLOADED}. */

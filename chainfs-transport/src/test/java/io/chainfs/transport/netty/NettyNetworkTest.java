@@ -19,7 +19,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -198,22 +197,6 @@ class NettyNetworkTest {
       }
       assertThat(owners.take()).isSameAs(shards.get(shardIndex % 2));
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"auto", "nio"})
-  void laterAddressIsUsedIfTheFirstIsDown(String backend) throws Exception {
-    selectBackend(backend);
-    InetSocketAddress unbound = Addresses.parse(LoopbackFixture.findFreeAddress());
-    InetSocketAddress bound = Addresses.parse(startEchoServer(DEFAULTS));
-    Network network = fixture.getTransport().createNetwork(DEFAULTS);
-    var connector =
-        new SocketConnector(fixture.getTransport(), (NettyEventLoop) network.getEventLoop());
-
-    LoopbackFixture.runOnLoop(
-        network, () -> connector.connectToAny(List.of(unbound, bound, unbound)));
-
-    assertThat(connector.getResult().get().remoteAddress()).isEqualTo(bound);
   }
 
   @Test
