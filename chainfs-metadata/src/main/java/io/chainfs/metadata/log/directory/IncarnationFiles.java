@@ -63,6 +63,15 @@ public record IncarnationFiles(Path root) {
     return 0;
   }
 
+  /** Deletes the closed segments that end before {@code startIndex}, oldest first. */
+  public void deleteSegmentsBefore(long startIndex) throws IOException {
+    for (SegmentFile segment : SegmentFile.listSegments(getLogDirectory())) {
+      if (segment.endIndex() < startIndex) {
+        Files.deleteIfExists(segment.file());
+      }
+    }
+  }
+
   /** Returns the size of the last configuration that is readable despite damage, or 0. */
   public int findVoterCount() throws IOException {
     NavigableMap<Long, Integer> countsByIndex = new TreeMap<>(Map.of(0L, 0));

@@ -2,10 +2,10 @@ package io.chainfs.metadata.log.directory;
 
 import io.chainfs.metadata.kv.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ public final class LogDirectorySyncer {
   private final Consumer<Throwable> fatalErrorHandler;
   private @Nullable Path syncedOpenSegment;
   private @Nullable IOException failure;
-  private long syncedTerm = -1;
+  private @Nullable RaftStorageMetadata syncedVote;
 
   public LogDirectorySyncer(
       Path logDirectory, SyncFunction syncFunction, Consumer<Throwable> fatalErrorHandler) {
@@ -39,9 +39,6 @@ public final class LogDirectorySyncer {
     }
     try {
       syncFunction.sync(logDirectory);
-    } catch (ClosedByInterruptException e) {
-      // Ratis interrupts the remaining vote requests when an election is decided.
-      throw e;
     } catch (IOException e) {
       failure = new IOException("sync of " + logDirectory + " failed: " + e.getMessage(), e);
       fatalErrorHandler.accept(failure);
@@ -49,10 +46,11 @@ public final class LogDirectorySyncer {
     }
   }
 
-  public synchronized void syncIfTermChanged(long term) throws IOException {
-    if (term != syncedTerm) {
+  /** {@code vote} is the content that the vote file had before this call. */
+  public synchronized void syncIfVoteChanged(RaftStorageMetadata vote) throws IOException {
+    if (!vote.equals(syncedVote)) {
       sync();
-      syncedTerm = term;
+      syncedVote = vote;
     }
   }
 

@@ -278,9 +278,12 @@ final class MemberLifecycle {
       synchronized (node) {
         throwStoreFailure();
         if (!node.getInfo().isAlive()) {
-          // Ratis stops when a member that its configuration omits misses the leader.
+          // Ratis stops a leader that has removed itself.
           if (node.isInNewestConfiguration()) {
-            throw new IOException("the Raft server stopped after an internal error");
+            // Ratis ignores a failed truncation, and then fails an assertion in the next append.
+            throw new IOException(
+                "the Raft server stopped after an internal error, or because it could not truncate its log in "
+                    + directory.getFiles(node.getIdentity()).getLogDirectory());
           }
 
           node.restartServer(() -> {});
@@ -304,7 +307,7 @@ final class MemberLifecycle {
           requestPromotion(node);
         }
         announceMember(node);
-        node.superviseElections();
+        node.enableElections();
         elections.advanceRound();
         maintenance.runOnce();
       }

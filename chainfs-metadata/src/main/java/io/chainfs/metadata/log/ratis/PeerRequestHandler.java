@@ -1,7 +1,6 @@
 package io.chainfs.metadata.log.ratis;
 
 import io.chainfs.metadata.kv.CorruptStateException;
-import io.chainfs.metadata.log.directory.LogDirectorySyncer;
 import io.chainfs.metadata.log.snapshot.Snapshot;
 import io.chainfs.metadata.log.snapshot.SnapshotReceiver;
 import io.chainfs.metadata.message.SnapshotChunk;
@@ -20,7 +19,6 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 /** Passes peers' requests to Ratis, and makes each reply durable. Handles one request at a time. */
 public final class PeerRequestHandler {
   private final RaftNode node;
-  private final LogDirectorySyncer directorySyncer;
   private final SnapshotReceiver snapshotReceiver;
   private final Consumer<Throwable> fatalErrorHandler;
   private long lastLeaderTerm;
@@ -28,22 +26,19 @@ public final class PeerRequestHandler {
   private volatile boolean appending;
   private volatile long lastAppendNanos = System.nanoTime();
 
-  PeerRequestHandler(
-      RaftNode node, LogDirectorySyncer directorySyncer, Consumer<Throwable> fatalErrorHandler) {
+  PeerRequestHandler(RaftNode node, Consumer<Throwable> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
     this.node = node;
-    this.directorySyncer = directorySyncer;
     snapshotReceiver = new SnapshotReceiver(node.getSnapshots());
   }
 
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     node.getGate().checkCandidate(request);
-    node.getElectionExtender().checkPreVote(request);
+    node.getElections().checkPreVote(request);
     RequestVoteReplyProto reply =
         node.getElectionControl()
             .requestVote(request, getSilenceNanos() < node.getElectionTimeoutNanos());
     if (!request.getPreVote()) {
-      directorySyncer.sync();
       node.recordAcknowledgment(reply.getTerm(), 0);
     }
     return reply;
@@ -111,7 +106,7 @@ public final class PeerRequestHandler {
   public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)
       throws IOException {
     node.getGate().checkLeader(request.getLeaderLastEntry().getTerm());
-    return node.getServer().startLeaderElection(request);
+    return node.getElections().acceptTransfer(request);
   }
 
   /**

@@ -41,7 +41,6 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.ElectionControl;
-import org.apache.ratis.server.impl.OutsiderElection;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -54,17 +53,16 @@ import org.slf4j.LoggerFactory;
 public final class RaftNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
 
-  /** Lets the members of the newest configuration stand for election first. */
-  private static final int OUTSIDER_DELAY_ELECTION_TIMEOUTS = 4;
-
   /** A running server. Installing a snapshot replaces it. */
   private record Instance(
       RaftServer server,
       RaftServer.Division division,
       RaftStateMachine stateMachine,
+      ElectionRunner elections,
       AcknowledgmentFile acknowledgments) {
     void close() throws IOException {
       try (acknowledgments) {
+        elections.close();
         server.close();
       }
     }
@@ -78,7 +76,6 @@ public final class RaftNode implements AutoCloseable {
   private final LogDirectorySyncer directorySyncer;
   private final VoteGate gate = new VoteGate();
   private final RaftTransport transport;
-  private final ElectionExtender electionExtender;
 
   private final ClientId clientId = ClientId.randomId();
   private volatile Instance instance;
@@ -96,13 +93,9 @@ public final class RaftNode implements AutoCloseable {
             files.getLogDirectory(), context.syncFunction(), context.fatalErrorHandler());
     transport =
         new RaftTransport(
-            context.peerClient(),
-            gate,
-            term -> recordAcknowledgment(term, 0),
-            context.directory().getStore()::reportFailure);
-    electionExtender = new ElectionExtender(transport, getElectionTimeoutNanos());
+            context.peerClient(), gate, context.directory().getStore()::reportFailure);
     instance = startInstance();
-    requestHandler = new PeerRequestHandler(this, directorySyncer, context.fatalErrorHandler());
+    requestHandler = new PeerRequestHandler(this, context.fatalErrorHandler());
   }
 
   private Instance startInstance() throws IOException {
@@ -148,9 +141,10 @@ public final class RaftNode implements AutoCloseable {
     try {
       RaftServer.Division division = server.getDivision(IncarnationFiles.GROUP_ID);
       stateMachine.setCommittedIndexSource(() -> division.getRaftLog().getLastCommittedIndex());
-      new ElectionControl(division).setPaused(true);
+      ElectionRunner elections =
+          new ElectionRunner(this, division, transport, context.fatalErrorHandler());
       server.start();
-      return new Instance(server, division, stateMachine, acknowledgments);
+      return new Instance(server, division, stateMachine, elections, acknowledgments);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw new IOException(
@@ -185,10 +179,9 @@ public final class RaftNode implements AutoCloseable {
     return instance.acknowledgments();
   }
 
-  /** Makes {@code term} durable, and records that the entries up to {@code index} are. */
+  /** Makes the vote durable, and records that {@code term} and the log up to {@code index} are. */
   void recordAcknowledgment(long term, long index) throws IOException {
-    getElectionControl().storeTerm(term);
-    directorySyncer.syncIfTermChanged(term);
+    directorySyncer.syncIfVoteChanged(getElectionControl().storeVote());
     getAcknowledgments().advanceTo(term, index);
   }
 
@@ -200,8 +193,8 @@ public final class RaftNode implements AutoCloseable {
     return new ElectionControl(instance.division());
   }
 
-  ElectionExtender getElectionExtender() {
-    return electionExtender;
+  ElectionRunner getElections() {
+    return instance.elections();
   }
 
   RaftServer getServer() {
@@ -318,50 +311,34 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /**
-   * Keeps the member able to stand for election. It starts none before the first call, so a sole
-   * member appends nothing before its witness check. May block for two election timeouts.
+   * Lets the current server stand for election. It does not before this call, so a sole member
+   * appends nothing before its witness check.
    */
-  public void superviseElections() throws IOException, InterruptedException {
-    ElectionControl control = getElectionControl();
-    control.updateConfiguration(requestHandler::isAppending);
-    // Ratis would stop instead of running the election of an outsider.
-    control.setPaused(!isInNewestConfiguration());
-    control.startElectionTimer();
-    if (electionExtender.advanceElection(instance.division())) {
-      return;
-    }
-    control.recoverElection();
-    if (getInfo().isCandidate()
-        && requestHandler.getSilenceNanos()
-            >= OUTSIDER_DELAY_ELECTION_TIMEOUTS * getElectionTimeoutNanos()) {
-      try {
-        new OutsiderElection(instance.division(), transport::sendVoteRequest)
-            .run()
-            .ifPresent(term -> electionExtender.extendElection(instance.division(), term));
-      } catch (ChainFsException e) {
-        LOG.debug("The gate refused the candidacy: {}", e.getMessage());
-      }
-    }
+  public void enableElections() {
+    getElections().start();
   }
 
-  /** Starts an election without a pre-vote, as if the leader had transferred its role. */
+  /** Replaces a silent leader without a pre-vote, as if it had transferred its role. */
   public void startElection() throws IOException {
-    RaftPeerId leaderId = getInfo().getLeaderId();
-    if (leaderId == null) {
-      return;
+    // The lock excludes an append that would change the log during the vote.
+    synchronized (instance.division()) {
+      RaftPeerId leaderId = getInfo().getLeaderId();
+      if (leaderId == null || !isLeaderSilent()) {
+        return;
+      }
+      getElections()
+          .acceptTransfer(
+              StartLeaderElectionRequestProto.newBuilder()
+                  .setServerRequest(
+                      RaftRpcRequestProto.newBuilder()
+                          .setRequestorId(leaderId.toByteString())
+                          .setReplyId(getServer().getId().toByteString())
+                          .setRaftGroupId(
+                              RaftGroupIdProto.newBuilder()
+                                  .setId(IncarnationFiles.GROUP_ID.toByteString())))
+                  .setLeaderLastEntry(getLastPosition().toProto())
+                  .build());
     }
-    getServer()
-        .startLeaderElection(
-            StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(
-                    RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(leaderId.toByteString())
-                        .setReplyId(getServer().getId().toByteString())
-                        .setRaftGroupId(
-                            RaftGroupIdProto.newBuilder()
-                                .setId(IncarnationFiles.GROUP_ID.toByteString())))
-                .setLeaderLastEntry(getLastPosition().toProto())
-                .build());
   }
 
   public long getLastIndex() {
@@ -513,7 +490,18 @@ public final class RaftNode implements AutoCloseable {
     long purgeIndex = Math.min(unusedIndex, Math.min(retainedIndex, requiredIndex - 1));
     // The file that holds the configuration must be durable before its entry is purged.
     directorySyncer.sync();
-    instance.division().getRaftLog().purge(purgeIndex);
+    CompletableFuture<Long> purge = instance.division().getRaftLog().purge(purgeIndex);
+    long startIndex = instance.division().getRaftLog().getStartIndex();
+    purge.thenRun(() -> completePurge(startIndex));
+  }
+
+  /** Ratis ignores a failed deletion, and would keep the segment until its next start. */
+  private void completePurge(long startIndex) {
+    try {
+      files.deleteSegmentsBefore(startIndex);
+    } catch (IOException e) {
+      context.fatalErrorHandler().accept(e);
+    }
   }
 
   @Override

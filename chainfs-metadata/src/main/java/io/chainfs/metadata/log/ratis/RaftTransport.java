@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -53,34 +52,16 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(30);
 
-  /** A vote takes several syncs. */
-  private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(30);
-
-  /** A request, other than a pre-vote, for which the current round of Ratis waits. */
-  record PendingVote(RaftPeerId voterId, long term, long startNanos) {}
-
-  /** Makes the member's vote for itself durable. */
-  interface TermRecorder {
-    void recordTerm(long term) throws IOException;
-  }
-
   private final PeerClient peerClient;
   private final VoteGate gate;
-  private final TermRecorder termRecorder;
   private final Consumer<IOException> corruptionHandler;
   private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
-  private final Set<PendingVote> pendingVotes = ConcurrentHashMap.newKeySet();
   private @Nullable OldMajorityBarrier barrier;
 
-  RaftTransport(
-      PeerClient peerClient,
-      VoteGate gate,
-      TermRecorder termRecorder,
-      Consumer<IOException> corruptionHandler) {
+  RaftTransport(PeerClient peerClient, VoteGate gate, Consumer<IOException> corruptionHandler) {
     this.peerClient = peerClient;
     this.gate = gate;
-    this.termRecorder = termRecorder;
     this.corruptionHandler = corruptionHandler;
   }
 
@@ -112,46 +93,20 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    PendingVote vote =
-        new PendingVote(
-            RaftPeerId.valueOf(request.getServerRequest().getReplyId()),
-            request.getCandidateTerm(),
-            System.nanoTime());
-    if (!request.getPreVote()) {
-      pendingVotes.add(vote);
-    }
-    try {
-      return Tasks.await(sendVoteRequest(request));
-    } finally {
-      pendingVotes.remove(vote);
-    }
+    throw new IOException("votes are requested by ElectionRunner, not by Ratis");
   }
 
-  List<PendingVote> getPendingVotes(long term) {
-    return pendingVotes.stream().filter(vote -> vote.term() == term).toList();
-  }
-
-  CompletableFuture<RequestVoteReplyProto> sendVoteRequest(RequestVoteRequestProto request)
-      throws IOException {
-    gate.checkCandidate(request);
-    if (!request.getPreVote()) {
-      termRecorder.recordTerm(request.getCandidateTerm());
-    }
-    // Ratis would close a removed member, which is indistinguishable from an internal failure.
-    return send(
-            RaftMethods.REQUEST_VOTE,
-            request.getServerRequest(),
-            request.toByteArray(),
-            request.getPreVote() ? REQUEST_TIMEOUT : VOTE_TIMEOUT)
+  /** Fails without a call if the member's gate refuses its own candidacy. */
+  CompletableFuture<RequestVoteReplyProto> sendVoteRequest(RequestVoteRequestProto request) {
+    return Tasks.startCall(
+            Runnable::run,
+            () -> {
+              gate.checkCandidate(request);
+              return send(
+                  RaftMethods.REQUEST_VOTE, request.getServerRequest(), request.toByteArray());
+            })
         .thenCompose(
-            reply ->
-                Tasks.submit(
-                    Runnable::run,
-                    () ->
-                        RequestVoteReplyProto.newBuilder()
-                            .mergeFrom(reply)
-                            .setShouldShutdown(false)
-                            .build()));
+            reply -> Tasks.submit(Runnable::run, () -> RequestVoteReplyProto.parseFrom(reply)));
   }
 
   @Override
@@ -162,11 +117,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   /** Returns the serialized reply. */
   CompletableFuture<byte[]> sendEntries(AppendEntriesRequestProto request) {
-    return send(
-        RaftMethods.APPEND_ENTRIES,
-        request.getServerRequest(),
-        request.toByteArray(),
-        REQUEST_TIMEOUT);
+    return send(RaftMethods.APPEND_ENTRIES, request.getServerRequest(), request.toByteArray());
   }
 
   @Override
@@ -188,11 +139,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       throws IOException {
     return StartLeaderElectionReplyProto.parseFrom(
         Tasks.await(
-            send(
-                RaftMethods.START_ELECTION,
-                request.getServerRequest(),
-                request.toByteArray(),
-                REQUEST_TIMEOUT)));
+            send(RaftMethods.START_ELECTION, request.getServerRequest(), request.toByteArray())));
   }
 
   CompletableFuture<RaftTerm> queryTerm(RaftPeerId peerId) {
@@ -201,10 +148,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   private CompletableFuture<byte[]> send(
-      RpcMethod<RaftMessage, RaftMessage> method,
-      RaftRpcRequestProto header,
-      byte[] payload,
-      Duration timeout) {
+      RpcMethod<RaftMessage, RaftMessage> method, RaftRpcRequestProto header, byte[] payload) {
     RaftPeerId recipientId = RaftPeerId.valueOf(header.getReplyId());
     RaftMessage message =
         RaftMessage.newBuilder()
@@ -212,7 +156,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
             .setPayload(UnsafeByteOperations.unsafeWrap(payload))
             .build();
 
-    return callUnlessStalled(recipientId, method, message, timeout)
+    return callUnlessStalled(recipientId, method, message, REQUEST_TIMEOUT)
         .thenApply(reply -> reply.getPayload().toByteArray());
   }
 

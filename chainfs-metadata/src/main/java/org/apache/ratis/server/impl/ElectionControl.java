@@ -3,7 +3,7 @@ package org.apache.ratis.server.impl;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.client.impl.ClientProtoUtils;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * of Ratis so that the compiler checks it against each new version. Thread-safe.
  */
 public final class ElectionControl {
-  private static final String ELECTION_THREAD_PATTERN =
-      ".*" + LeaderElection.class.getSimpleName() + "\\d+";
-
   private final RaftServerImpl server;
   private final ServerState state;
 
@@ -38,9 +35,18 @@ public final class ElectionControl {
     state = server.getState();
   }
 
-  /** While paused, a follower still becomes a candidate, but starts no election. */
-  public void setPaused(boolean paused) {
-    server.getRole().setLeaderElectionPause(paused);
+  /** A follower still becomes a candidate, but then needs an {@link ElectionRound}. */
+  public void disableRatisElections() {
+    server.getRole().setLeaderElectionPause(true);
+  }
+
+  public long getRandomElectionTimeoutNanos() {
+    return server.getRandomElectionTimeout().toLong(TimeUnit.NANOSECONDS);
+  }
+
+  /** Returns whether the configuration is joint or uncommitted. */
+  public boolean isConfigurationChanging() {
+    return state.getRaftConf().isTransitional() || !state.isConfCommitted();
   }
 
   /**
@@ -124,7 +130,7 @@ public final class ElectionControl {
    * @param appending whether a leader's request is changing the log
    */
   public void updateConfiguration(BooleanSupplier appending) throws IOException {
-    if (state.getRaftConf().isStable() && state.isConfCommitted()) {
+    if (!isConfigurationChanging()) {
       return;
     }
     synchronized (server) {
@@ -139,35 +145,16 @@ public final class ElectionControl {
     }
   }
 
-  /** Writes the vote file if its term is below {@code term}, because Ratis tries only once. */
-  public void storeTerm(long term) throws IOException {
-    if (state.getLog().loadMetadata().getTerm() < term) {
+  /** Returns the content of the vote file. Repeats a failed write, because Ratis tries once. */
+  public RaftStorageMetadata storeVote() throws IOException {
+    RaftStorageMetadata vote =
+        RaftStorageMetadata.valueOf(state.getCurrentTerm(), state.getVotedFor());
+    if (!vote.equals(state.getLog().loadMetadata())) {
       synchronized (server) {
         state.persistMetadata();
       }
     }
-  }
-
-  /**
-   * Repeats a write of the vote file that failed, and restarts the election thread that such a
-   * failure or a pause has ended.
-   */
-  public void recoverElection() throws IOException {
-    RaftStorageMetadata vote =
-        RaftStorageMetadata.valueOf(state.getCurrentTerm(), state.getVotedFor());
-    if (!server.getInfo().isCandidate() && vote.equals(state.getLog().loadMetadata())) {
-      return;
-    }
-    synchronized (server) {
-      // Only the election thread writes the file without this lock.
-      if (server.getInfo().isAlive() && !hasElectionThread()) {
-        state.persistMetadata();
-        if (server.getInfo().isCandidate()) {
-          server.getRole().shutdownLeaderElection();
-          server.getRole().startLeaderElection(server, false);
-        }
-      }
-    }
+    return state.getLog().loadMetadata();
   }
 
   private @Nullable LogEntryProto findEffectiveConfiguration() throws IOException {
@@ -213,20 +200,11 @@ public final class ElectionControl {
 
   private boolean tryCastVote(RaftPeerId candidateId, long term) throws IOException {
     RaftPeerId votedFor = state.getVotedFor();
-    // A candidate's thread raises the term before it records its own vote.
-    if (!server.getInfo().isFollower()
-        || term != state.getCurrentTerm()
-        || (votedFor != null && !votedFor.equals(candidateId))) {
+    if (term != state.getCurrentTerm() || (votedFor != null && !votedFor.equals(candidateId))) {
       return false;
     }
     state.grantVote(candidateId);
     state.persistMetadata();
     return true;
-  }
-
-  boolean hasElectionThread() {
-    Thread[] threads = new Thread[2 * server.getThreadGroup().activeCount()];
-    return Arrays.stream(threads, 0, server.getThreadGroup().enumerate(threads))
-        .anyMatch(thread -> thread.getName().matches(ELECTION_THREAD_PATTERN));
   }
 }

@@ -91,6 +91,50 @@ class DiskErrorTest extends GroupTestBase {
     startAndCommit(List.of(member));
   }
 
+  @Test
+  void failedTruncationStopsTheMemberBeforeItAcknowledges() throws IOException {
+    group.start(3);
+    TestMember deposed = group.awaitLeader();
+    group.isolate(deposed);
+    deposed.commit("divergent").handle((index, error) -> true).join();
+    group.commitValues(1);
+    Path segment = deposed.findFiles("log_inprogress_").get(0);
+    Path original = replaceWithDirectory(segment);
+
+    group.heal();
+
+    assertThat(awaitFailure(deposed)).hasMessageContaining(segment.getParent().toString());
+    assertThat(deposed.findFiles("member-")).hasSize(1);
+    FileUtils.deleteFully(segment);
+    Files.move(original, segment);
+    String memberDirectory = deposed.findFiles("member-").get(0).toString();
+    startAndCommit(List.of(deposed));
+    assertThat(memberDirectory).endsWith(deposed.getStatus().getMemberId());
+    assertThat(deposed.readValues()).doesNotContain("divergent");
+  }
+
+  @Test
+  void failedPurgeStopsTheMember() throws IOException {
+    group.setSetting("metadata.snapshot.log.size", "16KiB");
+    TestMember member = group.start(1).get(0);
+    member.stop();
+    // A new term closes the segment.
+    startAndCommit(List.of(member));
+    Path segment =
+        member.findFiles("log_").stream()
+            .filter(file -> !file.toString().contains("log_inprogress_"))
+            .findFirst()
+            .orElseThrow();
+    replaceWithDirectory(segment);
+
+    // The log retains twice as many entries as can be pending.
+    for (int count = 0; count < 2000 && !member.hasFailed(); count++) {
+      member.commit("value-" + count).handle((index, error) -> true).join();
+    }
+
+    assertThat(awaitFailure(member)).hasMessageContaining(segment.toString());
+  }
+
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "2, true"})
   void damagedMemberOfAShrunkGroupStops(int memberCount, boolean peerRunning) throws IOException {
@@ -113,6 +157,13 @@ class DiskErrorTest extends GroupTestBase {
     awaitCondition().until(() -> member.hasFailed() || hasMemberId(member));
     assertThat(member.takeFailure()).isInstanceOf(CorruptStateException.class);
     assertThat(member.findFiles("member-")).hasSize(1);
+  }
+
+  /** Makes opening and deleting {@code file} fail, also for root. Returns the moved file. */
+  private Path replaceWithDirectory(Path file) throws IOException {
+    Path original = Files.move(file, directory.resolve("original"));
+    Files.createDirectories(file.resolve("child"));
+    return original;
   }
 
   private static boolean hasMemberId(TestMember member) {

@@ -2,7 +2,6 @@ package io.chainfs.metadata.log.member;
 
 import static io.chainfs.metadata.log.member.TestGroup.awaitCondition;
 
-import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -55,9 +54,8 @@ class SlowVoterTest extends GroupTestBase {
     group.assertLeaderHasAcknowledgedValues();
   }
 
-  /** Each vote exceeds the vote timeout of 30 s, and the voter cannot become a candidate itself. */
+  /** The vote outlasts several requests, and the voter cannot become a candidate itself. */
   @Test
-  @ExpectedFailure("election by a voter that exceeds the vote timeout")
   void candidateIsElectedAlthoughAVoteExceedsTheVoteTimeout() throws IOException {
     group.start(3);
     TestMember leader = group.awaitLeader();

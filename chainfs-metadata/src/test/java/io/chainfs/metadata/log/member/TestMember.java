@@ -223,6 +223,10 @@ final class TestMember {
     service.corruptNextWrite();
   }
 
+  RaftNode getNode() {
+    return ((RatisLog) member.getLog()).getNode();
+  }
+
   Path getDirectory() {
     return directory;
   }
@@ -234,7 +238,7 @@ final class TestMember {
   /** Blocks the syncs of the log directory, and the periodic work as if it wrote a snapshot. */
   void blockDisk(CompletableFuture<Void> recovery) {
     diskRecovery = recovery;
-    RaftNode node = ((RatisLog) member.getLog()).getNode();
+    RaftNode node = getNode();
     new Thread(
             () -> {
               synchronized (node) {
@@ -258,7 +262,7 @@ final class TestMember {
 
   /** Makes the next sync of the log include its directory, and therefore the sync delay. */
   void forceDirectorySync() {
-    ((RatisLog) member.getLog()).getNode().getDirectorySyncer().invalidateSegment();
+    getNode().getDirectorySyncer().invalidateSegment();
   }
 
   void wipeDisk() throws IOException {
@@ -313,7 +317,7 @@ final class TestMember {
 
   /** Unlike {@link #isLeader}, does not require a commit in the new term. */
   boolean isRaftLeader() {
-    RaftNode node = ((RatisLog) member.getLog()).getNode();
+    RaftNode node = getNode();
     return node != null && node.getInfo().isLeader();
   }
 
