@@ -6,7 +6,6 @@ import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.MemberStatus;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.netty.LoopbackFixture;
 import io.chainfs.transport.rpc.RpcServer;
@@ -42,11 +41,10 @@ class MembersCommandTest {
   }
 
   @Test
-  @ExpectedFailure("role of the removed member")
   void removedMemberIsNoFollowerDuringAnElection() throws IOException {
     assertThat(listRoles())
         .as("role of the removed member")
-        .doesNotContainEntry(oldAddress, "follower");
+        .containsEntry(oldAddress, "unconfirmed");
   }
 
   @Test
@@ -61,7 +59,9 @@ class MembersCommandTest {
   void deposedLeaderHidesNoMember() throws IOException {
     oldMember.setLeader(true);
 
-    assertThat(listRoles()).containsOnlyKeys(oldAddress, keptAddress, newAddress);
+    assertThat(listRoles())
+        .containsOnlyKeys(oldAddress, keptAddress, newAddress)
+        .doesNotContainValue("leader");
   }
 
   private MemberStatus.Builder createStatus(String address, String secondAddress, long term) {

@@ -56,24 +56,27 @@ final class MembersCommand extends ClientCommand {
         MemberStatus status = admin.getMemberStatus(address, TIMEOUT);
         addresses.addAll(status.getMemberAddressesList());
         statuses.put(address, status);
-        members.put(
-            status.getAddress(),
-            new Member(
-                status.getAddress(),
-                getRole(status),
-                status.getTerm(),
-                status.getAppliedLogIndex(),
-                status.getStatusUrl(),
-                ""));
       } catch (UnavailableException e) {
         members.put(
             address, new Member(address, "unreachable", 0, 0, "", ErrorReporter.describeError(e)));
       }
     }
-    if (members.values().stream().noneMatch(member -> member.error().isEmpty())) {
+    if (statuses.isEmpty()) {
       markFailed();
     }
-    omitRemovedMembers(members, statuses);
+    Optional<MemberStatus> leader = findLeader(statuses.values());
+    for (MemberStatus status : statuses.values()) {
+      members.put(
+          status.getAddress(),
+          new Member(
+              status.getAddress(),
+              getRole(status, leader),
+              status.getTerm(),
+              status.getAppliedLogIndex(),
+              status.getStatusUrl(),
+              ""));
+    }
+    omitRemovedMembers(members, statuses, leader);
     Table table = new Table("ADDRESS", "ROLE", "TERM", "APPLIED_INDEX", "STATUS_PAGE", "ERROR");
     for (Member member : members.values()) {
       table.addRow(
@@ -92,8 +95,9 @@ final class MembersCommand extends ClientCommand {
    * the change. The keys of {@code statuses} are the queried addresses.
    */
   private static void omitRemovedMembers(
-      Map<String, Member> members, Map<String, MemberStatus> statuses) {
-    Optional<MemberStatus> leader = findLeader(statuses.values());
+      Map<String, Member> members,
+      Map<String, MemberStatus> statuses,
+      Optional<MemberStatus> leader) {
     Set<String> listedAddresses = new HashSet<>();
     for (MemberStatus status : leader.isPresent() ? Set.of(leader.get()) : statuses.values()) {
       listedAddresses.addAll(status.getMemberAddressesList());
@@ -105,7 +109,7 @@ final class MembersCommand extends ClientCommand {
         (address, status) -> {
           if (leader.isEmpty()
               || listedAddresses.contains(address)
-              || getRole(status).equals(NON_VOTER_ROLE)) {
+              || getRole(status, leader).equals(NON_VOTER_ROLE)) {
             listedAddresses.add(status.getAddress());
           }
         });
@@ -120,10 +124,14 @@ final class MembersCommand extends ClientCommand {
         .findFirst();
   }
 
-  private static String getRole(MemberStatus status) {
-    if (status.getLeader()) {
-      return "leader";
+  /** A voter cannot know that it was removed or deposed, so only a leader confirms its role. */
+  private static String getRole(MemberStatus status, Optional<MemberStatus> leader) {
+    if (!status.getVoting() && !status.getLeader()) {
+      return NON_VOTER_ROLE;
     }
-    return status.getVoting() ? "follower" : NON_VOTER_ROLE;
+    if (leader.isEmpty()) {
+      return "unconfirmed";
+    }
+    return status.getAddress().equals(leader.get().getAddress()) ? "leader" : "follower";
   }
 }
