@@ -10,6 +10,8 @@ import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.config.ConfigurationException;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.transport.EventLoop;
@@ -130,19 +132,24 @@ public final class ChainFsClient implements Closeable {
   /**
    * Starts a file that is created or replaced atomically, with the checks of {@link #create}. While
    * it is staged, a creation of {@code path} without overwrite is refused. Only the bytes beyond
-   * the length of the replaced file need quota, unless an older staged file also replaces it, or
-   * the cluster is at feature level 2.
+   * the length of the replaced file need quota, unless an older staged file also replaces it.
    */
   public StagedFile createStaged(String path, CreateOptions options) throws IOException {
     PathArguments.checkNewPath(path);
-    try {
-      return LeasedStagedFile.create(loop, client, path, options);
-    } catch (ChainFsException e) {
-      if (e.getCode() != ErrorCode.UNSUPPORTED_VERSION) {
-        throw e;
-      }
-      return RenamedStagedFile.create(this, path, options);
-    }
+    return LeasedStagedFile.create(loop, client, path, scope -> scope.createStaged(path, options));
+  }
+
+  /**
+   * Starts an atomic append to a closed file, which gains all bytes when they are published, or
+   * none. Meanwhile the file refuses other writers and edits with {@code LEASE_HELD}, and {@link
+   * #recoverLease} discards the append. The stream's lengths start at 0. Needs feature level 5.
+   *
+   * @throws ChainFsException with {@code PRECONDITION_FAILED} if {@code condition} is false
+   */
+  public StagedFile appendStaged(String path, AppendCondition condition) throws IOException {
+    PathArguments.checkEncoding(path);
+    return LeasedStagedFile.create(
+        loop, client, path, scope -> scope.appendStaged(path, condition));
   }
 
   /** Takes the lease of a closed file and continues it in a new block. */
@@ -173,6 +180,30 @@ public final class ChainFsClient implements Closeable {
             scope ->
                 new ResumableWriters(scope, metadataTimeout)
                     .openFile(path, Objects.toString(writerId, "")),
+            FileWriter::close));
+  }
+
+  /** Returns a number that orders {@link #takeOver} against the writers that open a file later. */
+  public long getLastStamp() throws IOException {
+    return getAdmin()
+        .callLeader(NamespaceMethods.GET_STATE_VERSION, Empty.getDefaultInstance())
+        .getLastStamp();
+  }
+
+  /**
+   * Like {@link #recoverLease} and then {@link #openResumable}, but fails with {@code
+   * PRECONDITION_FAILED} instead of fencing a writer that started after {@link #getLastStamp} had
+   * returned {@code maxStamp}. Needs feature level 5.
+   */
+  public ChainFsOutputStream takeOver(String path, @Nullable UUID writerId, long maxStamp)
+      throws IOException {
+    PathArguments.checkNewPath(path);
+    return new ChainFsOutputStream(
+        LoopCalls.callCancelable(
+            client,
+            scope ->
+                new ResumableWriters(scope, metadataTimeout)
+                    .takeOverFile(path, Objects.toString(writerId, ""), maxStamp),
             FileWriter::close));
   }
 

@@ -19,6 +19,7 @@ import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -223,6 +224,11 @@ public final class ChainFsInputStream extends InputStream {
   /** Returns the ID of the file, which the stream keeps reading after a rename. */
   public long getFileId() {
     return reader.getFile().getFileId();
+  }
+
+  /** Returns the time at which the file was last closed or edited. A flush does not change it. */
+  public Instant getModificationTime() {
+    return Instant.ofEpochMilli(reader.getFile().getModificationTimeMillis());
   }
 
   /** Returns a number that changes whenever the file is truncated. */

@@ -117,6 +117,18 @@ public final class ChainFsOutputStream extends OutputStream {
     return writer.getLength();
   }
 
+  public long getFileId() {
+    return writer.getHandle().getFileId();
+  }
+
+  /**
+   * Returns the offset from which all bytes are this writer's, including those that it wrote before
+   * a resume. It is 0 below feature level 5.
+   */
+  public long getWriterStartOffset() {
+    return writer.getWriterStartOffset();
+  }
+
   /** Flushes and releases the lease. A repeated call has the same outcome. */
   @Override
   public void close() throws IOException {

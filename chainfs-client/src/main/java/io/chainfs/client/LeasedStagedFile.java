@@ -28,11 +28,6 @@ final class LeasedStagedFile implements StagedFile {
     output = new ChainFsOutputStream(writer);
   }
 
-  static StagedFile create(EventLoop loop, AsyncClient client, String path, CreateOptions options)
-      throws IOException {
-    return create(loop, client, path, scope -> scope.createStaged(path, options));
-  }
-
   static StagedFile create(
       EventLoop loop,
       AsyncClient client,

@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A file that no reader sees until it is published. If its writer dies, it is freed when its lease
- * expires. Thread-safe.
+ * A file, or an addition to one, that no reader sees until it is published. If its writer dies, it
+ * is freed when its lease expires. Thread-safe.
  */
 public interface StagedFile extends Closeable {
   /** Returns the stream of the content. Closing it publishes nothing. */
@@ -23,7 +23,7 @@ public interface StagedFile extends Closeable {
   }
 
   /**
-   * Closes the stream and gives the file its path, atomically.
+   * Closes the stream, and atomically gives the file its path or appends it to its target.
    *
    * @param keepAttributes if false, a replacement has the mode, owner and group of a new file
    */

@@ -34,6 +34,7 @@ import io.chainfs.protocol.message.RestoreTrashRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.protocol.message.SetQuotaRequest;
 import io.chainfs.protocol.message.SetRetentionRequest;
+import io.chainfs.protocol.message.StateVersion;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.protocol.message.TruncateRequest;
 import io.chainfs.protocol.message.UsageInfo;
@@ -48,6 +49,17 @@ public final class NamespaceMethods {
   public static final RpcMethod<CreateRequest, OpenWriterResponse> CREATE_STAGED =
       new RpcMethod<>(
           140, "CreateStaged", Role.USER, CreateRequest.parser(), OpenWriterResponse.parser());
+
+  /**
+   * Creates a staged file that {@link #PUBLISH} moves to the end of a closed file. That file
+   * accepts no other writer meanwhile. Needs feature level 5.
+   */
+  public static final RpcMethod<AppendRequest, OpenWriterResponse> APPEND_STAGED =
+      new RpcMethod<>(
+          145, "AppendStaged", Role.USER, AppendRequest.parser(), OpenWriterResponse.parser());
+
+  public static final RpcMethod<Empty, StateVersion> GET_STATE_VERSION =
+      new RpcMethod<>(146, "GetStateVersion", Role.USER, Empty.parser(), StateVersion.parser());
 
   public static final RpcMethod<PublishRequest, Empty> PUBLISH =
       new RpcMethod<>(141, "Publish", Role.USER, PublishRequest.parser(), Empty.parser());

@@ -60,6 +60,9 @@ public final class MethodPolicies {
               NamespaceMethods.CREATE_STAGED, COMMAND, forSubtree(CreateRequest::getPath)),
           declareNamespaceMethod(
               NamespaceMethods.PUBLISH, COMMAND, forSubtree(PublishRequest::getPath)),
+          declareNamespaceMethod(
+              NamespaceMethods.APPEND_STAGED, COMMAND, forSubtree(AppendRequest::getPath)),
+          declareNamespaceMethod(NamespaceMethods.GET_STATE_VERSION, NONE, withoutPath()),
           declareNamespaceMethod(NamespaceMethods.DISCARD, NONE, withoutPath()),
           declareNamespaceMethod(
               NamespaceMethods.APPEND, COMMAND, forSubtree(AppendRequest::getPath)),

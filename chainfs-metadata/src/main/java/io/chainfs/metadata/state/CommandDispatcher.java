@@ -4,6 +4,7 @@ import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.block.ExtentCommands;
 import io.chainfs.metadata.state.block.VisibleLengths;
 import io.chainfs.metadata.state.deletion.Reclaimer;
@@ -12,6 +13,7 @@ import io.chainfs.metadata.state.deletion.TrashCommands;
 import io.chainfs.metadata.state.lease.RecoveryCommands;
 import io.chainfs.metadata.state.lease.WriterCommands;
 import io.chainfs.metadata.state.namespace.NamespaceCommands;
+import io.chainfs.metadata.state.namespace.StagedAppendCommands;
 import io.chainfs.metadata.state.node.NodeCommands;
 import io.chainfs.metadata.state.node.NodeSuccession;
 import io.chainfs.metadata.state.replica.ReplicaCommands;
@@ -28,6 +30,7 @@ final class CommandDispatcher {
   private final WriterCommands writers;
   private final NamespaceCommands namespace;
   private final ExtentCommands extents;
+  private final StagedAppendCommands stagedAppends;
   private final TrashCommands trash;
   private final RetentionCommands retention;
   private final RecoveryCommands recovery;
@@ -42,6 +45,7 @@ final class CommandDispatcher {
     trash = new TrashCommands(tables, reclaimer);
     namespace = new NamespaceCommands(tables, writers, trash, reclaimer);
     extents = new ExtentCommands(tables);
+    stagedAppends = new StagedAppendCommands(tables, writers, extents);
     retention = new RetentionCommands(tables, trash, reclaimer);
     recovery = new RecoveryCommands(tables, writers, reclaimer);
     nodes = new NodeCommands(tables, replicas);
@@ -100,7 +104,16 @@ final class CommandDispatcher {
     switch (command.getOperationCase()) {
       case CREATE -> result.setWriter(namespace.createFile(command, timeMillis));
       case CREATE_STAGED -> result.setWriter(namespace.createStagedFile(command, timeMillis));
-      case PUBLISH -> namespace.publishFile(caller, command.getPublish(), timeMillis);
+      case APPEND_STAGED -> result.setWriter(stagedAppends.startAppend(command));
+      case PUBLISH -> {
+        OpenFile file = tables.leases.requireStagedFile(caller, command.getPublish().getHandle());
+        Arguments.checkRange("openBlockCount", file.getBlockIdsCount(), 0, 0);
+        if (file.getStaging().getAppend()) {
+          stagedAppends.publishAppend(file, timeMillis);
+        } else {
+          namespace.publishFile(caller, file, command.getPublish(), timeMillis);
+        }
+      }
       case DISCARD -> namespace.discardFile(caller, command.getDiscard());
       case APPEND, RESUME -> result.setWriter(namespace.appendFile(command));
       case ALLOCATE_PIPELINE ->

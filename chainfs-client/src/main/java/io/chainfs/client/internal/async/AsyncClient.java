@@ -3,6 +3,7 @@ package io.chainfs.client.internal.async;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.MessageLite;
+import io.chainfs.client.AppendCondition;
 import io.chainfs.client.BlockLocation;
 import io.chainfs.client.ClientSettings;
 import io.chainfs.client.CreateOptions;
@@ -196,6 +197,14 @@ public final class AsyncClient {
     return mutate(
             NamespaceMethods.APPEND,
             call -> AppendRequest.newBuilder().setCall(call).setPath(path).build())
+        .thenCompose(writeSession::openWriter);
+  }
+
+  public CompletableFuture<FileWriter> appendStaged(String path, AppendCondition condition) {
+    AppendRequest.Builder request = AppendRequest.newBuilder().setPath(path);
+    Optional.ofNullable(condition.length()).ifPresent(request::setExpectedLength);
+    Optional.ofNullable(condition.fileId()).ifPresent(request::setExpectedFileId);
+    return mutate(NamespaceMethods.APPEND_STAGED, call -> request.setCall(call).build())
         .thenCompose(writeSession::openWriter);
   }
 

@@ -24,7 +24,17 @@ public record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
 
   /** Appends to a closed file, or creates an absent one. */
   public CompletableFuture<FileWriter> openFile(String path, String writerId) {
-    return openFile(path, writerId, 1);
+    return openFile(createRequest(path, writerId), 1);
+  }
+
+  /** Both steps are conditional on {@code maxStamp}, because a writer can come between them. */
+  public CompletableFuture<FileWriter> takeOverFile(String path, String writerId, long maxStamp) {
+    return handleError(
+            recoverLease(RecoverLeaseRequest.newBuilder().setPath(path).setMaxStamp(maxStamp)),
+            ErrorCode.FILE_NOT_FOUND,
+            1,
+            () -> completedFuture(null))
+        .thenCompose(closed -> openFile(createRequest(path, writerId).setMaxStamp(maxStamp), 1));
   }
 
   /** Checks {@code offset} first, because a refused resume must not fence anyone. */
@@ -51,55 +61,54 @@ public record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
    */
   private CompletableFuture<?> checkWriterId(String path, String writerId, long offset) {
     return handleError(
-        appendFile(NamespaceMethods.RESUME, path, writerId, offset).thenCompose(FileWriter::close),
+        appendFile(NamespaceMethods.RESUME, createRequest(path, writerId).setMinLength(offset))
+            .thenCompose(FileWriter::close),
         ErrorCode.LEASE_HELD,
         1,
         () -> completedFuture(null));
   }
 
-  private CompletableFuture<FileWriter> openFile(String path, String writerId, int attempt) {
+  private CompletableFuture<FileWriter> openFile(AppendRequest.Builder request, int attempt) {
     return handleError(
-        appendFile(NamespaceMethods.APPEND, path, writerId, /* minLength= */ 0),
+        appendFile(NamespaceMethods.APPEND, request),
         ErrorCode.FILE_NOT_FOUND,
         attempt,
         () ->
             handleError(
-                createFile(path, writerId),
+                createFile(request.getPath(), request.getWriterId()),
                 ErrorCode.FILE_ALREADY_EXISTS,
                 attempt,
-                () -> openFile(path, writerId, attempt + 1)));
+                () -> openFile(request, attempt + 1)));
   }
 
   /** Only a cluster that checks {@code resuming_writer_id} answers a resume with LEASE_HELD. */
   private CompletableFuture<FileWriter> resumeFile(String path, String writerId, int attempt) {
     return handleError(
-        appendFile(NamespaceMethods.RESUME, path, writerId, /* minLength= */ 0),
+        appendFile(NamespaceMethods.RESUME, createRequest(path, writerId)),
         ErrorCode.LEASE_HELD,
         attempt,
         () ->
-            recoverLease(path, writerId)
+            recoverLease(
+                    RecoverLeaseRequest.newBuilder().setPath(path).setResumingWriterId(writerId))
                 .thenCompose(closed -> resumeFile(path, writerId, attempt + 1)));
   }
 
-  private CompletableFuture<Void> recoverLease(String path, String writerId) {
+  private CompletableFuture<Void> recoverLease(RecoverLeaseRequest.Builder request) {
     return client
-        .recoverLease(
-            RecoverLeaseRequest.newBuilder().setPath(path).setResumingWriterId(writerId),
-            recoveryTimeout)
+        .recoverLease(request, recoveryTimeout)
         .thenCompose(
             status ->
                 status.closed()
                     ? completedFuture(null)
-                    : failedFuture(status.createTimeoutError(path, recoveryTimeout)));
+                    : failedFuture(status.createTimeoutError(request.getPath(), recoveryTimeout)));
+  }
+
+  private static AppendRequest.Builder createRequest(String path, String writerId) {
+    return AppendRequest.newBuilder().setPath(path).setWriterId(writerId);
   }
 
   private CompletableFuture<FileWriter> appendFile(
-      RpcMethod<AppendRequest, OpenWriterResponse> method,
-      String path,
-      String writerId,
-      long minLength) {
-    AppendRequest.Builder request =
-        AppendRequest.newBuilder().setPath(path).setWriterId(writerId).setMinLength(minLength);
+      RpcMethod<AppendRequest, OpenWriterResponse> method, AppendRequest.Builder request) {
     return client
         .mutate(method, call -> request.setCall(call).build())
         .thenCompose(client.getWriteSession()::openWriter);

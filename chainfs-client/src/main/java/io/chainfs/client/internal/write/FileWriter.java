@@ -49,6 +49,7 @@ public final class FileWriter {
 
   private final EventLoop loop;
   private final long maxStalledSeconds;
+  private final long writerStartOffset;
   private final WakeupQueue wakeups;
   private final AtomicInteger sessionLoad;
   private final WriteBuffer buffer;
@@ -97,6 +98,7 @@ public final class FileWriter {
     loop = context.loop();
     maxStalledSeconds = context.options().writeTimeout().toSeconds() + TIMEOUT_MARGIN_SECONDS;
     length = file.getFile().getSealedLength();
+    writerStartOffset = file.getWriterStartOffset();
     classifier = new RateClassifier(loop);
     meter = new FlushMeter(context.statistics(), loop.nanoTime());
     sendLength = length;
@@ -289,6 +291,10 @@ public final class FileWriter {
   /** Completes when the lease needs no further renewal. */
   CompletableFuture<?> whenLeaseEnds() {
     return blocks.getResult().thenCompose(finalLength -> leaseRelease);
+  }
+
+  public long getWriterStartOffset() {
+    return writerStartOffset;
   }
 
   public WriterHandle getHandle() {

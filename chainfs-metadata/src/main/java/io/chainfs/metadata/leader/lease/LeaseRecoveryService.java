@@ -219,6 +219,9 @@ public final class LeaseRecoveryService {
                 StartRecoveryCommand.newBuilder()
                     .setPath(request.getPath())
                     .setResumingWriterId(request.getResumingWriterId()));
+    if (request.hasMaxStamp()) {
+      command.getStartRecoveryBuilder().setMaxStamp(request.getMaxStamp());
+    }
     return runtime
         .propose(command, RequestClass.RECOVERY)
         .thenCompose(

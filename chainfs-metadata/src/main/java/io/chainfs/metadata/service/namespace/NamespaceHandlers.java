@@ -11,6 +11,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.CreateCommand;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.context.LeadershipContext;
@@ -39,6 +40,7 @@ import io.chainfs.protocol.message.PurgeTrashRequest;
 import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.protocol.message.StateVersion;
 import io.chainfs.transport.PeerIdentity;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +102,11 @@ public final class NamespaceHandlers {
         NamespaceMethods.APPEND,
         (peer, request) ->
             openWriter(createCommand(peer, request.getCall()).setAppend(planAppend(request))));
+    context.register(
+        NamespaceMethods.APPEND_STAGED,
+        (peer, request) ->
+            openWriter(
+                createCommand(peer, request.getCall()).setAppendStaged(planAppend(request))));
     context.register(
         NamespaceMethods.RESUME,
         (peer, request) ->
@@ -182,7 +189,21 @@ public final class NamespaceHandlers {
             context
                 .awaitReadBarrier(RequestClass.BULK)
                 .thenCompose(confirmed -> runQuery(reader::listDirectory, peer, request)));
+    context.register(
+        NamespaceMethods.GET_STATE_VERSION,
+        (peer, request) ->
+            context
+                .awaitReadBarrier(RequestClass.RECOVERY)
+                .thenApply(confirmed -> getStateVersion()));
     context.register(NamespaceMethods.LOCATE_BLOCKS, this::locateBlocks);
+  }
+
+  private StateVersion getStateVersion() {
+    StateSummary summary = state.getSummary();
+    return StateVersion.newBuilder()
+        .setFeatureLevel(summary.getFormatVersion())
+        .setLastStamp(summary.getLastStamp())
+        .build();
   }
 
   private CompletableFuture<LocateBlocksResponse> locateBlocks(
@@ -243,7 +264,17 @@ public final class NamespaceHandlers {
   }
 
   private AppendCommand.Builder planAppend(AppendRequest request) {
-    return AppendCommand.newBuilder()
+    AppendCommand.Builder append = AppendCommand.newBuilder();
+    if (request.hasMaxStamp()) {
+      append.setMaxStamp(request.getMaxStamp());
+    }
+    if (request.hasExpectedLength()) {
+      append.setExpectedLength(request.getExpectedLength());
+    }
+    if (request.hasExpectedFileId()) {
+      append.setExpectedFileId(request.getExpectedFileId());
+    }
+    return append
         .setWriterId(request.getWriterId())
         .setMinLength(request.getMinLength())
         .setPath(request.getPath())

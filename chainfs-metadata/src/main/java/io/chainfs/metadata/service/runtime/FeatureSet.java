@@ -2,6 +2,7 @@ package io.chainfs.metadata.service.runtime;
 
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.VersionRange;
 import java.util.Map;
 
@@ -33,7 +34,9 @@ public record FeatureSet(VersionRange levels, Map<Command.OperationCase, Integer
               Command.OperationCase.DISCARD,
               3,
               Command.OperationCase.DECLARE_LOST,
-              4));
+              4,
+              Command.OperationCase.APPEND_STAGED,
+              5));
 
   /** A new cluster starts at the highest level, and an existing one keeps its own. */
   public int getLevel(StateSummary summary) {
@@ -43,6 +46,9 @@ public record FeatureSet(VersionRange levels, Map<Command.OperationCase, Integer
   }
 
   public int getRequiredLevel(Command command) {
+    if (command.getStartRecovery().hasMaxStamp() || command.getAppend().hasMaxStamp()) {
+      return FeatureLevel.LEVEL_5.getNumber();
+    }
     return commandLevels.getOrDefault(command.getOperationCase(), levels.min());
   }
 }

@@ -70,9 +70,18 @@ public final class ExtentCommands {
     storeFile(target, file, timeMillis);
   }
 
+  /** Moves the extents of {@code source}, which has no entry anymore, to the end of a file. */
+  public void appendExtents(Inode source, ResolvedPath target, long timeMillis) {
+    storeFile(
+        target, tables.fileBlocks.moveExtents(source, target.getLastEntry().inode()), timeMillis);
+  }
+
   private void storeFile(ResolvedPath resolved, Inode file, long timeMillis) {
     namespace.updateInode(
         resolved.getLastEntry(),
-        tables.counters.recordModification(file.toBuilder().clearWriterId(), timeMillis).build());
+        tables
+            .counters
+            .recordModification(file.toBuilder().clearWriterId().clearWriterOrigin(), timeMillis)
+            .build());
   }
 }

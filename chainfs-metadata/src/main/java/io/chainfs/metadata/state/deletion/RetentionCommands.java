@@ -47,7 +47,7 @@ public final class RetentionCommands {
     long slewedMillis = Math.min(timeMillis, tables.counters.advanceSlewedTime(timeMillis));
     for (long fileId : command.getFileIdsList()) {
       ResolvedPath resolved = tables.namespace.findPath(fileId);
-      if (resolved == null || resolved.isInTrash() || tables.leases.isOpen(fileId)) {
+      if (resolved == null || resolved.isInTrash() || tables.leases.findWriter(fileId) != null) {
         continue;
       }
       Inode file = resolved.getLastEntry().inode();

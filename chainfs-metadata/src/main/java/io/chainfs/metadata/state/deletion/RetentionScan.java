@@ -42,7 +42,7 @@ public final class RetentionScan {
             return false;
           }
           if (isOldEnough(child.inode(), rule, timeByMaxAge, minUnrecordedAgeMillis)
-              && !tables.leases.isOpen(child.getFileId())) {
+              && tables.leases.findWriter(child.getFileId()) == null) {
             fileIds.add(child.getFileId());
           }
           return child.isDirectory() && tables.retention.findRule(child.getFileId()) == null;

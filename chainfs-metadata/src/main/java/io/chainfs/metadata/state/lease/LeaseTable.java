@@ -20,6 +20,7 @@ import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,7 +36,10 @@ import org.jspecify.annotations.Nullable;
 public final class LeaseTable {
   static final int MAX_OPEN_FILES = 1_000_000;
 
-  /** The deepest existing directory above a staged file's destination, and the relative path. */
+  /**
+   * The deepest existing directory above a staged file's destination, and the relative path. For a
+   * staged append, the target file and an empty path.
+   */
   private record Destination(long directoryId, String name) {
     Destination(Staging staging) {
       this(staging.getDirectoryId(), staging.getName());
@@ -79,6 +83,12 @@ public final class LeaseTable {
 
   public boolean isOpen(long fileId) {
     return files.containsKey(fileId);
+  }
+
+  /** Returns the lease that excludes other writers: the file's own, or that of a staged append. */
+  public @Nullable OpenFile findWriter(long fileId) {
+    Set<Long> appendIds = stagedFileIds.get(new Destination(fileId, ""));
+    return files.get(appendIds == null ? fileId : appendIds.iterator().next());
   }
 
   OpenFile requireOpenFile(long fileId) throws ChainFsException {
@@ -135,7 +145,7 @@ public final class LeaseTable {
     if (resolved == null) {
       return null;
     }
-    return staging == null
+    return staging == null || staging.getAppend()
         ? resolved.path()
         : new FilePath(
             Stream.concat(
@@ -216,7 +226,7 @@ public final class LeaseTable {
   }
 
   public void checkClosed(ResolvedPath resolved) throws ChainFsException {
-    OpenFile file = files.get(resolved.requireFile().getFileId());
+    OpenFile file = findWriter(resolved.requireFile().getFileId());
     if (file != null) {
       throw new ChainFsException(
           LEASE_HELD,
@@ -224,6 +234,20 @@ public final class LeaseTable {
               ? "another writer (user=%s) holds the lease: %s"
                   .formatted(file.getUser(), resolved.path())
               : "lease recovery has not finished: " + resolved.path());
+    }
+  }
+
+  /** Refuses a takeover that would fence a writer who opened the path after {@code maxStamp}. */
+  public void checkNoLaterWriter(ResolvedPath resolved, long maxStamp) throws ChainFsException {
+    Inode inode = resolved.exists() ? resolved.getLastEntry().inode() : Inode.getDefaultInstance();
+    if (inode.getWriterOrigin().getStamp() > maxStamp
+        || Stream.concat(
+                Stream.ofNullable(findWriter(inode.getFileId())),
+                listStagedFiles(resolved).stream())
+            .anyMatch(file -> file.getLeaseEpoch() > maxStamp)) {
+      throw new ChainFsException(
+          ErrorCode.PRECONDITION_FAILED,
+          "another writer has opened " + resolved.path() + " after maxStamp=" + maxStamp);
     }
   }
 

@@ -47,6 +47,9 @@ public final class RecoveryCommands {
     if (command.hasPath()) {
       // A staged file's destination need not exist.
       ResolvedPath resolved = tables.namespace.resolvePath(caller, command.getPath());
+      if (command.hasMaxStamp()) {
+        tables.leases.checkNoLaterWriter(resolved, command.getMaxStamp());
+      }
       if (!resolved.exists() && releaseStagedFiles(caller, command, resolved)) {
         return CommandResult.getDefaultInstance();
       }
@@ -224,7 +227,11 @@ public final class RecoveryCommands {
     }
     ResolvedPath resolved = tables.namespace.resolvePath(caller, command.getPath());
     Inode inode = resolved.requireFile().inode();
-    OpenFile file = tables.leases.getFiles().get(inode.getFileId());
+    // A staged append is another writer, which a resume does not fence.
+    OpenFile file =
+        command.getResumingWriterId().isEmpty()
+            ? tables.leases.findWriter(inode.getFileId())
+            : tables.leases.getFiles().get(inode.getFileId());
     if (file == null || !Permissions.mayUseLease(caller, file)) {
       Permissions.checkAccess(caller, inode, Permissions.WRITE, resolved.path());
     }

@@ -83,6 +83,10 @@ public final class WriterCommands {
                     .setLeaseEpoch(file.getLeaseEpoch()))
             .setFile(Namespace.createFileInfo(path.toString(), inode, true))
             .setNextBlockIndex(inode.getSealedBlockCount());
+    if (tables.counters.getFeatureLevel().recordsWriterOrigins()) {
+      response.setWriterStartOffset(
+          inode.hasWriterOrigin() ? inode.getWriterOrigin().getOffset() : inode.getSealedLength());
+    }
     if (tables.nodes.isValidChain(storageIds)) {
       try {
         response.setPipeline(
@@ -112,6 +116,13 @@ public final class WriterCommands {
       Arguments.checkRange("ackedLength", request.getAckedLength(), 0, 0);
       Arguments.checkLimit(
           "open block count", open.blocks().size() + 1L, Limits.MAX_OPEN_BLOCKS_PER_FILE);
+      if (file.getStaging().getAppend()) {
+        // One log entry moves all its blocks.
+        Arguments.checkLimit(
+            "the block count of an atomic append",
+            open.getNextIndex() + 1L,
+            Limits.MAX_EDITED_BLOCKS);
+      }
       return addNextBlock(file, open, command);
     }
     BlockRecord block = open.requireBlock(request.getBlockIndex());

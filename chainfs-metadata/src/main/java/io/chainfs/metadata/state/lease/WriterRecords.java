@@ -2,6 +2,8 @@ package io.chainfs.metadata.state.lease;
 
 import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
 
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.WriterOrigin;
 import io.chainfs.metadata.state.Arguments;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Namespace;
@@ -47,9 +49,27 @@ public final class WriterRecords {
     storeWriterId(entry, "");
   }
 
-  public void storeWriterId(DirectoryEntry entry, String writerId) {
-    if (!entry.inode().getWriterId().equals(writerId)) {
-      namespace.updateInode(entry, entry.inode().toBuilder().setWriterId(writerId).build());
+  /** Returns the stored inode. */
+  public Inode storeWriterId(DirectoryEntry entry, String writerId) {
+    Inode file = assignWriter(entry.inode(), writerId);
+    if (!file.equals(entry.inode())) {
+      namespace.updateInode(entry, file);
     }
+    return file;
+  }
+
+  /** Returns {@code file} with that writer. The file's current writer keeps its origin. */
+  public Inode assignWriter(Inode file, String writerId) {
+    if (file.hasWriterOrigin() && file.getWriterId().equals(writerId)) {
+      return file;
+    }
+    Inode.Builder assigned = file.toBuilder().setWriterId(writerId).clearWriterOrigin();
+    if (!writerId.isEmpty() && counters.getFeatureLevel().recordsWriterOrigins()) {
+      assigned.setWriterOrigin(
+          WriterOrigin.newBuilder()
+              .setStamp(counters.issueStamp())
+              .setOffset(file.getSealedLength()));
+    }
+    return assigned.build();
   }
 }

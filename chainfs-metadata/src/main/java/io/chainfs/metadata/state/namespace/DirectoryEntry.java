@@ -6,6 +6,10 @@ import io.chainfs.metadata.state.store.Table;
 
 /** An inode with the parent and name under which it is stored. */
 public record DirectoryEntry(long parentId, String name, Inode inode) {
+  static DirectoryEntry createStaged(Inode file) {
+    return new DirectoryEntry(Namespace.NO_PARENT_ID, ".staged-" + file.getFileId(), file);
+  }
+
   public static Key createKey(long parentId, String name) {
     return Table.DIRECTORY_ENTRIES.createKey(parentId).append(name);
   }

@@ -90,8 +90,7 @@ public final class NamespaceCommands {
     List<String> names = resolved.path().names();
     int nameCount = defersParents ? Math.max(1, countMissingEntries(resolved)) : 1;
     Inode file = createFileInode(command.getCaller(), parent, create.getRequest(), timeMillis);
-    namespace.addEntry(
-        new DirectoryEntry(Namespace.NO_PARENT_ID, ".staged-" + file.getFileId(), file));
+    namespace.addEntry(DirectoryEntry.createStaged(file));
     Staging staging =
         Staging.newBuilder()
             .setDirectoryId(parent.getFileId())
@@ -109,10 +108,8 @@ public final class NamespaceCommands {
   }
 
   /** Repeats the checks of the creation, because the destination may have changed since. */
-  public void publishFile(Caller caller, PublishRequest request, long timeMillis)
+  public void publishFile(Caller caller, OpenFile file, PublishRequest request, long timeMillis)
       throws ChainFsException {
-    OpenFile file = tables.leases.requireStagedFile(caller, request.getHandle());
-    Arguments.checkRange("openBlockCount", file.getBlockIdsCount(), 0, 0);
     Staging staging = file.getStaging();
     ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
     if (!tables.leases.listStagedFiles(resolved).contains(file)) {
@@ -168,12 +165,15 @@ public final class NamespaceCommands {
           "offset=%d exceeds length=%d of %s"
               .formatted(append.getMinLength(), file.getSealedLength(), resolved.path()));
     }
+    if (append.hasMaxStamp()) {
+      tables.leases.checkNoLaterWriter(resolved, append.getMaxStamp());
+    }
     tables.leases.checkCapacity();
-    tables.writerRecords.storeWriterId(resolved.getLastEntry(), writerId);
+    Inode stored = tables.writerRecords.storeWriterId(resolved.getLastEntry(), writerId);
     return writers.grantLease(
         command,
         resolved.path(),
-        resolved.getLastEntry().inode(),
+        stored,
         null,
         append.getStorageIdsList(),
         append.getFirstBlockCapacity());
@@ -389,10 +389,11 @@ public final class NamespaceCommands {
       Caller caller, DirectoryEntry parent, CreateRequest request, long timeMillis)
       throws ChainFsException {
     Inode file =
-        createInode(caller, parent, getFileMode(request), timeMillis)
-            .setWriterId(tables.writerRecords.acceptWriterId(request.getWriterId()))
-            .setBlockSize(request.getBlockSize())
-            .build();
+        tables.writerRecords.assignWriter(
+            createInode(caller, parent, getFileMode(request), timeMillis)
+                .setBlockSize(request.getBlockSize())
+                .build(),
+            tables.writerRecords.acceptWriterId(request.getWriterId()));
     tables.counters.addInodeCount(file, 1);
     return file;
   }

@@ -158,6 +158,11 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_4);
   }
 
+  /** An inode records when and where its resumable writer started. */
+  public boolean recordsWriterOrigins() {
+    return isAtLeast(LEVEL_5);
+  }
+
   public boolean recordsHistoryIds() {
     return isAtLeast(LEVEL_4);
   }
