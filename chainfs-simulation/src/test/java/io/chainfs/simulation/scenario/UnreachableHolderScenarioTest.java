@@ -6,7 +6,6 @@ import io.chainfs.protocol.StorageMethods;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.replica.Replica;
-import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,7 +78,6 @@ class UnreachableHolderScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("lease recovery beside an invalid member")
   void leaseRecoveryEndsBesideAnUnreachableInvalidMember() {
     assertLeaseRecoveryEndsBesideAnInvalidMember(/* partitioned= */ true);
   }

@@ -14,6 +14,7 @@ import io.chainfs.protocol.message.CopyReplicaRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FenceReplicaRequest;
+import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
 import io.chainfs.protocol.message.ReplicaLength;
@@ -69,6 +70,12 @@ public final class NodeClient implements NodeListener<NodeView> {
     this.runtime = runtime;
     this.suspicionHandler = suspicionHandler;
     nodes.addListener(this);
+  }
+
+  /** Unlike a command, a failed query raises no suspicion. */
+  public CompletableFuture<ReplicaLength> queryLength(
+      Node node, GetReplicaLengthRequest request, Duration timeout) {
+    return router.callNode(node, StorageMethods.GET_REPLICA_LENGTH, request, timeout);
   }
 
   public CompletableFuture<ReplicaLength> fenceReplica(

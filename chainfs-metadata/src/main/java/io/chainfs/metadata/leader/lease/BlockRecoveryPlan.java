@@ -1,13 +1,15 @@
 package io.chainfs.metadata.leader.lease;
 
 import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.lease.FenceEvidence.Member;
+import io.chainfs.metadata.leader.lease.FenceEvidence.Status;
+import io.chainfs.metadata.leader.lease.LengthRule.Decided;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.AddRecoveryTargetsCommand;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.message.RecordInventoryCommand;
 import io.chainfs.metadata.message.RecoveredBlock;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
@@ -19,7 +21,6 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -29,21 +30,21 @@ import org.jspecify.annotations.Nullable;
 final class BlockRecoveryPlan {
   private final RecoveryContext context;
   private final LeaderRuntime runtime;
-  private final BlockFence fence;
+  private final FenceCollector fence;
   private final BlockRecord block;
   private final long recoveryStamp;
-  private final List<BlockFence.FencedReplica> answers;
+  private final Decided decision;
   private final long length;
   private final long minSafeLength;
-  private final long sourceStamp;
-  private final boolean usesDamagedSuccessor;
+
   private final List<ReplicaLocation> sources;
   private final List<Node> members;
   private final List<Node> copyingNodes = new ArrayList<>();
 
   private BlockRecoveryPlan(
       RecoveryContext context,
-      BlockFence fence,
+      FenceCollector fence,
+      Decided decision,
       long recoveryStamp,
       List<Node> suspects,
       long length,
@@ -54,22 +55,16 @@ final class BlockRecoveryPlan {
     runtime = context.runtime();
     this.fence = fence;
     this.length = length;
-    minSafeLength = Collections.min(fence.listSafeLengths());
+    minSafeLength = Collections.min(decision.lengths());
     block = fence.getBlock();
-    answers = fence.listAnswers();
-    sourceStamp = fence.usesDamagedMembers() ? block.getStamp() : 0;
-    usesDamagedSuccessor = fence.usesDamagedSuccessor();
-    // A shorter member can supply the ranges that it holds if the longest one has a corrupt chunk.
+    this.decision = decision;
     sources =
-        fence.usesDamagedMembers()
-            ? fence.listDamagedSources().stream().map(runtime.getView()::getLocation).toList()
-            : answers.stream()
-                .filter(answer -> !answer.provisional())
-                .sorted(Comparator.comparingLong(BlockFence.FencedReplica::length).reversed())
-                .map(answer -> context.runtime().getView().getLocation(answer.replica()))
-                .toList();
+        decision.sources().stream()
+            .map(fence::getReplica)
+            .map(runtime.getView()::getLocation)
+            .toList();
     List<Node> completeHolders = listCompleteHolders();
-    List<Node> excludedNodes = new ArrayList<>(fence.listUnansweredNodes());
+    List<Node> excludedNodes = new ArrayList<>(fence.listUnfencedNodes());
     if (reachability != null) {
       context.registry().getNodes().stream()
           .filter(node -> !reachability.isReached(node, completeHolders))
@@ -95,26 +90,29 @@ final class BlockRecoveryPlan {
    */
   static BlockRecoveryPlan create(
       RecoveryContext context,
-      BlockFence fence,
+      FenceCollector fence,
+      Decided decision,
       long recoveryStamp,
       List<Node> suspects,
       boolean shortest,
       PeerProber.@Nullable Reachability reachability)
       throws ChainFsException {
-    List<Long> safeLengths = fence.listSafeLengths();
+    List<Long> safeLengths = decision.lengths();
     List<Long> lengths = shortest ? List.of(Collections.min(safeLengths)) : safeLengths;
     for (long length : reachability == null ? List.<Long>of() : lengths) {
       try {
-        return new BlockRecoveryPlan(context, fence, recoveryStamp, suspects, length, reachability);
+        return new BlockRecoveryPlan(
+            context, fence, decision, recoveryStamp, suspects, length, reachability);
       } catch (ChainFsException e) {
         // A shorter length has more holders. The probes are only a sample, and may be outdated.
       }
     }
-    return new BlockRecoveryPlan(context, fence, recoveryStamp, suspects, lengths.get(0), null);
+    return new BlockRecoveryPlan(
+        context, fence, decision, recoveryStamp, suspects, lengths.get(0), null);
   }
 
   List<Node> listHolders() {
-    return answers.stream().map(BlockFence.FencedReplica::node).distinct().toList();
+    return decision.answers().stream().map(fence::getNode).toList();
   }
 
   /** Returns the members that have to copy bytes. */
@@ -130,7 +128,7 @@ final class BlockRecoveryPlan {
 
   /** Returns whether {@code node} holds every flushed byte, and so copies only unflushed ones. */
   boolean holdsSafeLength(Node node) {
-    BlockFence.FencedReplica answer = findAnswer(node);
+    Member answer = findAnswer(node);
     return answer != null && answer.length() >= minSafeLength;
   }
 
@@ -141,7 +139,7 @@ final class BlockRecoveryPlan {
             .planner()
             .hasUnsuspectedNode(
                 new ChainPlanner.Constraints(
-                    fence.listUnansweredNodes(), members, suspects, this::hasSpace),
+                    fence.listUnfencedNodes(), members, suspects, this::hasSpace),
                 members.stream().filter(node -> !copyingNodes.contains(node)).toList());
   }
 
@@ -163,9 +161,9 @@ final class BlockRecoveryPlan {
   }
 
   private List<Node> listCompleteHolders() {
-    return answers.stream()
-        .filter(answer -> answer.length() >= length && !answer.provisional())
-        .map(BlockFence.FencedReplica::node)
+    return decision.answers().stream()
+        .filter(answer -> answer.length() >= length)
+        .map(fence::getNode)
         .toList();
   }
 
@@ -176,7 +174,7 @@ final class BlockRecoveryPlan {
 
   /** Records the replacements and runs the copies. Reports each node on which a copy fails. */
   CompletableFuture<RecoveredBlock> replicateBlock(Consumer<Node> failureListener) {
-    if (answers.stream().allMatch(BlockFence.FencedReplica::restarted)) {
+    if (!decision.isCertain()) {
       runtime.countEvent(LeaderEvent.LEASE_RECOVERY_FROM_RESTARTED);
     }
     List<Long> targetStorageIds =
@@ -184,7 +182,7 @@ final class BlockRecoveryPlan {
     if (targetStorageIds.isEmpty()) {
       return copyReplicas(block, failureListener);
     }
-    answers.stream().filter(this::needsReplacement).forEach(this::invalidateReplica);
+
     AddRecoveryTargetsCommand.Builder command =
         AddRecoveryTargetsCommand.newBuilder()
             .setFileId(block.getFileId())
@@ -202,10 +200,11 @@ final class BlockRecoveryPlan {
         RecoveredBlock.newBuilder().setBlockId(block.getBlockId()).setLength(length);
     List<CompletableFuture<?>> copies = new ArrayList<>();
     for (Node node : members) {
-      BlockFence.FencedReplica answer = findAnswer(node);
+      Member answer = findAnswer(node);
       long replicaId =
-          (answer == null ? getCopyTarget(blockWithTargets, node) : answer.replica())
-              .getReplicaId();
+          answer == null
+              ? getCopyTarget(blockWithTargets, node).getReplicaId()
+              : answer.replicaId();
       recovered.addReplicaIds(replicaId);
       if (answer == null || answer.length() < length) {
         runtime.countEvent(
@@ -218,7 +217,7 @@ final class BlockRecoveryPlan {
     return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
         .thenCompose(
             copied ->
-                fence.hasReturnedMember(answers)
+                fence.hasReturnedMember(decision)
                     ? CompletableFuture.failedFuture(
                         new ChainFsException(
                             ErrorCode.STALE_REPLICA,
@@ -235,20 +234,12 @@ final class BlockRecoveryPlan {
             .setReplicaId(replicaId)
             .setStamp(recoveryStamp)
             .setLength(length)
-            .setSourceStamp(sourceStamp)
+            .setSourceStamp(decision.usesDamagedMembers() ? block.getStamp() : 0)
             .addAllSources(sources);
     copyingNodes.add(node);
     return context
         .nodeClient()
         .copyReplica(node, request)
-        .exceptionallyCompose(
-            error ->
-                CompletableFuture.failedFuture(
-                    usesDamagedSuccessor
-                            && ChainFsException.from(error).getCode() == ErrorCode.CHECKSUM_MISMATCH
-                            && ChainFsException.from(error).isFromResponse()
-                        ? fence.recordUnreadableLength(length, ChainFsException.from(error))
-                        : error))
         .whenComplete(
             (copied, error) -> {
               copyingNodes.remove(node);
@@ -258,35 +249,12 @@ final class BlockRecoveryPlan {
             });
   }
 
-  private BlockFence.@Nullable FencedReplica findAnswer(Node node) {
-    return answers.stream()
-        .filter(
-            answer ->
-                answer.isCommitted() && !needsReplacement(answer) && answer.node().equals(node))
+  /** Returns the fenced member on {@code node}, whose replica stays in the block. */
+  private @Nullable Member findAnswer(Node node) {
+    return decision.answers().stream()
+        .filter(answer -> answer.status() == Status.INTACT && fence.getNode(answer).equals(node))
         .findFirst()
         .orElse(null);
-  }
-
-  /** A member of a restored block is never truncated, because an undo may need any byte. */
-  private boolean needsReplacement(BlockFence.FencedReplica answer) {
-    return isSealedShort(answer) || (fence.isRestored() && answer.length() > length);
-  }
-
-  /** Such a member, which another history has sealed, cannot be extended. */
-  private boolean isSealedShort(BlockFence.FencedReplica answer) {
-    return answer.sealed() && answer.length() < length;
-  }
-
-  /** Lets the member's node take a copy target. The replica itself enters the quarantine. */
-  private void invalidateReplica(BlockFence.FencedReplica answer) {
-    runtime.propose(
-        Command.newBuilder()
-            .setRecordInventory(
-                RecordInventoryCommand.newBuilder()
-                    .setStorageId(answer.node().getStorageId())
-                    .setBootId(answer.node().getRecord().getBootId())
-                    .addDamagedReplicaIds(answer.replica().getReplicaId())),
-        RequestClass.RECOVERY);
   }
 
   private static ReplicaRecord getCopyTarget(BlockRecord block, Node node) {

@@ -1,5 +1,8 @@
 package io.chainfs.metadata.leader.lease;
 
+import io.chainfs.metadata.leader.lease.FenceEvidence.Status;
+import io.chainfs.metadata.leader.lease.LengthRule.Decided;
+import io.chainfs.metadata.leader.lease.LengthRule.Waiting;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
@@ -16,7 +19,6 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.protocol.message.ReplicaLength;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -107,7 +109,8 @@ public final class LengthService {
     }
     Map<Long, ReplicaLength> answersByReplicaId = new HashMap<>();
     return CompletableFuture.allOf(
-            queries.listPossibleHolders(block).stream()
+            block.getReplicasList().stream()
+                .filter(queries::mayHoldFlushedBytes)
                 .map(replica -> collectAnswer(block, replica, answersByReplicaId))
                 .toArray(CompletableFuture<?>[]::new))
         .thenCompose(answered -> checkAnswers(block, length, answersByReplicaId));
@@ -129,30 +132,45 @@ public final class LengthService {
     if (block == null || block.getSealed() || block.getStamp() != queriedBlock.getStamp()) {
       return refuseAnswer(blockId, length);
     }
-    List<ReplicaLength> answers =
-        answersByReplicaId.values().stream().filter(answer -> !answer.getLost()).toList();
-    if (answers.stream()
-        .anyMatch(answer -> !answer.getRestarted() && answer.getLength() <= length)) {
-      return CompletableFuture.completedFuture(null);
-    }
-    if (answers.isEmpty() || answers.stream().anyMatch(answer -> answer.getLength() > length)) {
+    FenceEvidence evidence =
+        new FenceEvidence(
+            block.getReplicasList().stream()
+                .filter(
+                    replica ->
+                        answersByReplicaId.containsKey(replica.getReplicaId())
+                            || queries.mayHoldFlushedBytes(replica))
+                .map(replica -> assessMember(block, replica.getReplicaId(), answersByReplicaId))
+                .toList(),
+            /* graceElapsed= */ true);
+    if (evidence.listMembers(Status.INTACT).isEmpty()) {
       return refuseAnswer(blockId, length);
     }
-    if (answersByReplicaId.values().stream()
-        .anyMatch(answer -> answer.getDamagedReplica().getLength() > length)) {
+    LengthRule.Decision decision = LengthRule.decide(evidence);
+    if (decision instanceof Waiting waiting) {
+      runtime.countEvent(LeaderEvent.LENGTH_UNDECIDED);
       return refuseAnswer(
-          "a damaged member of blockId=%d exceeds length=%d, so the block needs a rebuild by its writer or a lease recovery"
-              .formatted(blockId, length));
+          MemberQueries.describeWait(
+              block,
+              waiting,
+              member -> queries.describeMember(Blocks.getReplica(block, member.replicaId()))));
     }
-    List<ReplicaRecord> awaitedMembers =
-        queries.listPossibleHolders(block).stream()
-            .filter(replica -> !answersByReplicaId.containsKey(replica.getReplicaId()))
-            .toList();
-    if (awaitedMembers.isEmpty()) {
+    Decided decided = (Decided) decision;
+    if (length >= decided.flushBound()) {
       return CompletableFuture.completedFuture(null);
     }
-    runtime.countEvent(LeaderEvent.LENGTH_UNDECIDED);
-    return refuseAnswer(queries.describeWait(block, awaitedMembers));
+    return decided.usesDamagedMembers()
+        ? refuseAnswer(
+            "a damaged member of blockId=%d exceeds length=%d, so the block needs a rebuild by its writer or a lease recovery"
+                .formatted(blockId, length))
+        : refuseAnswer(blockId, length);
+  }
+
+  private static FenceEvidence.Member assessMember(
+      BlockRecord block, long replicaId, Map<Long, ReplicaLength> answersByReplicaId) {
+    ReplicaLength answer = answersByReplicaId.get(replicaId);
+    return answer == null
+        ? FenceEvidence.Member.withoutLength(replicaId, Status.SILENT)
+        : FenceEvidence.Member.fromAnswer(replicaId, answer, block.getLength());
   }
 
   private static CompletableFuture<Void> refuseAnswer(long blockId, long length) {

@@ -40,7 +40,7 @@ final class RecoveryAttempt {
   private final Set<Node> suspects;
   private final CompletableFuture<Void> fenced;
   private final long startMillis;
-  private final List<BlockFence> fences = new ArrayList<>();
+  private final List<FenceCollector> fences = new ArrayList<>();
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private Supplier<String> pendingReason = () -> "fencing the replicas";
   private boolean planned;
@@ -82,7 +82,7 @@ final class RecoveryAttempt {
           if (isCurrent()) {
             for (long blockId : file.getBlockIdsList()) {
               fences.add(
-                  new BlockFence(
+                  new FenceCollector(
                       context,
                       requireNonNull(runtime.getView().getBlock(blockId)),
                       file.getRecoveryStamp(),
@@ -123,7 +123,7 @@ final class RecoveryAttempt {
       long elapsedMillis = runtime.getTimeMillis() - startMillis;
       long delayMillis =
           Math.max(
-              BlockFence.GRACE_MILLIS - elapsedMillis,
+              FenceCollector.GRACE_MILLIS - elapsedMillis,
               Math.max(MIN_POLL_MILLIS, elapsedMillis / 10));
       runtime.schedule(
           Duration.ofMillis(Math.min(delayMillis, MAX_POLL_INTERVAL.toMillis())), this::pollFences);
@@ -134,12 +134,12 @@ final class RecoveryAttempt {
     if (planned || !isCurrent()) {
       return;
     }
-    fences.forEach(BlockFence::fenceMembers);
-    if (fences.stream().allMatch(BlockFence::isChainStopped)) {
+    fences.forEach(FenceCollector::callMembers);
+    if (fences.stream().allMatch(FenceCollector::isChainStopped)) {
       fenced.complete(null);
     }
     List<BlockRecoveryPlan> plans = new ArrayList<>();
-    for (BlockFence fence : fences) {
+    for (FenceCollector fence : fences) {
       BlockRecoveryPlan plan = planBlock(fence);
       if (plan == null) {
         return;
@@ -155,7 +155,7 @@ final class RecoveryAttempt {
     pendingReason = () -> "copying the last blocks to three nodes";
     fences
         .subList(0, plans.size())
-        .forEach(fence -> fence.listUnansweredNodes().forEach(context.liveness()::suspectNode));
+        .forEach(fence -> fence.listUnfencedNodes().forEach(context.liveness()::suspectNode));
     runtime.handleResult(
         executePlans(plans), closed -> result.complete(null), result::completeExceptionally);
     boolean copying = plans.stream().anyMatch(plan -> !plan.listTargets().isEmpty());
@@ -243,10 +243,12 @@ final class RecoveryAttempt {
         result::completeExceptionally);
   }
 
-  private @Nullable BlockRecoveryPlan planBlock(BlockFence fence) {
-    if (!fence.isDecided()) {
-      pendingReason = fence::describeWait;
-      if (fence.awaitsConfirmation()) {
+  private @Nullable BlockRecoveryPlan planBlock(FenceCollector fence) {
+    LengthRule.Decision decision = fence.decideLength();
+    if (decision instanceof LengthRule.Waiting waiting) {
+      String reason = fence.describeWait(waiting);
+      pendingReason = () -> reason;
+      if (waiting.reason() == LengthRule.Reason.UNCERTAIN) {
         runtime.countEvent(LeaderEvent.LENGTH_UNDECIDED);
       }
       return null;
@@ -255,6 +257,7 @@ final class RecoveryAttempt {
       return BlockRecoveryPlan.create(
           context,
           fence,
+          (LengthRule.Decided) decision,
           file.getRecoveryStamp(),
           List.copyOf(suspects),
           /* shortest= */ abandonedCopyCount > 0,
