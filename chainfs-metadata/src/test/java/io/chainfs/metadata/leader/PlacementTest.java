@@ -3,6 +3,7 @@ package io.chainfs.metadata.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Spares;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
@@ -63,6 +64,29 @@ class PlacementTest {
     assertThat(placeChains(cluster, 700))
         .filteredOn(chain -> chain.contains(cluster.nodes.get(20)))
         .hasSizeLessThan(130);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unreachable", "dead", "full", "maintenance"})
+  void lastWritableNodeOfARackReceivesNoExtraShare(String state) {
+    LeaderFixture cluster = new LeaderFixture(0);
+    cluster.addNodes(9, node -> node.rack = "rack-" + node.storageId % 3);
+    for (FakeStorageNode node : List.of(cluster.nodes.get(3), cluster.nodes.get(6))) {
+      switch (state) {
+        case "full" -> node.capacityBytes = 1;
+        case "maintenance" ->
+            cluster.call(AdminMethods.SET_MAINTENANCE, LeaderFixture.createMaintenance(node));
+        default -> node.process.crash();
+      }
+    }
+    cluster.runForSeconds(state.equals("dead") ? 60 : 5);
+
+    assertThat(placeChains(cluster, 700))
+        .allSatisfy(
+            chain ->
+                assertThat(chain.stream().map(node -> node.rack).distinct()).hasSizeGreaterThan(1))
+        .filteredOn(chain -> chain.contains(cluster.nodes.get(0)))
+        .hasSizeLessThan(400);
   }
 
   @ParameterizedTest
@@ -272,6 +296,26 @@ class PlacementTest {
 
       assertThat(replaceMembers(cluster, writer, List.of(head, spare)))
           .noneMatch(node -> node.rack.equals(head.rack));
+    }
+  }
+
+  @Test
+  void replacementKeepsASecondRackAlthoughAllOthersHaveTwoSuspects() {
+    LeaderFixture cluster = new LeaderFixture(0);
+    cluster.addNodes(9, node -> node.rack = "rack-" + node.storageId % 3);
+    for (OpenWriterResponse writer : openLogs(cluster, 20)) {
+      List<FakeStorageNode> members = cluster.getMembers(writer.getPipeline());
+      List<FakeStorageNode> suspects = new ArrayList<>(members.subList(1, 3));
+      for (FakeStorageNode member : members.subList(1, 3)) {
+        cluster.nodes.stream()
+            .filter(node -> node.rack.equals(member.rack) && !node.equals(member))
+            .findFirst()
+            .ifPresent(suspects::add);
+      }
+
+      assertThat(replaceMembers(cluster, writer, suspects))
+          .doesNotContainAnyElementsOf(suspects)
+          .anyMatch(node -> !node.rack.equals(members.get(0).rack));
     }
   }
 

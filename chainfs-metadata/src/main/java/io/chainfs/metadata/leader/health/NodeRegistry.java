@@ -6,6 +6,7 @@ import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.NodeWarnings;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeState;
 import java.time.Instant;
@@ -31,7 +32,8 @@ public final class NodeRegistry implements NodeSet<Node> {
   private final List<NodeListener<? super Node>> listeners = new ArrayList<>();
   private final long defaultBlockSize;
   final HeartbeatIntervals heartbeatIntervals;
-  private boolean threeRacksUsable;
+  private boolean racksBalanced;
+  private long rackBalanceExpiryMillis = Long.MIN_VALUE;
 
   public NodeRegistry(JobRuntime runtime, Collection<NodeRecord> records) {
     this.runtime = runtime;
@@ -63,7 +65,11 @@ public final class NodeRegistry implements NodeSet<Node> {
 
   @Override
   public boolean canSpanThreeRacks() {
-    return threeRacksUsable;
+    if (runtime.getTimeMillis() >= rackBalanceExpiryMillis) {
+      rackBalanceExpiryMillis = runtime.getTimeMillis() + JobRuntime.TICK_INTERVAL.toMillis();
+      racksBalanced = areRacksBalanced();
+    }
+    return racksBalanced;
   }
 
   /** Returns the time before which a sample of a node with traffic is outdated. */
@@ -132,6 +138,9 @@ public final class NodeRegistry implements NodeSet<Node> {
             .setHeartbeatAgeMillis(
                 !node.hasSentHeartbeat() ? -1 : runtime.getTimeMillis() - node.heartbeatMillis)
             .setLoad(node.load.toBuilder().clearLinks());
+    if (!node.isReachable()) {
+      info.getLoadBuilder().clearStreamCount();
+    }
     boolean decommissioning = node.record.getDecommissioning();
     long replicaCount = runtime.getView().getReplicaCount(node.getStorageId());
     if (!node.hasSentHeartbeat()) {
@@ -152,9 +161,6 @@ public final class NodeRegistry implements NodeSet<Node> {
                       node.isReachable()
                           ? node.load.getStreamCount() + " streams remain"
                           : "unreachable"));
-      if (!node.isReachable()) {
-        info.getLoadBuilder().clearStreamCount();
-      }
     } else if (!node.isReachable()) {
       info.setState(node.isDead() ? NodeState.NODE_DEAD : NodeState.NODE_UNREACHABLE)
           .setStateReason(node.unreachableReason);
@@ -173,7 +179,7 @@ public final class NodeRegistry implements NodeSet<Node> {
       info.setState(NodeState.NODE_FULL)
           .setStateReason("at the limit of open replicas for its storage.cache.size");
     }
-    return info.build();
+    return info.setStateReason(NodeWarnings.describeNode(info)).build();
   }
 
   /** The undo of a restore needs them. Returns an empty string if there are none. */
@@ -251,16 +257,28 @@ public final class NodeRegistry implements NodeSet<Node> {
   private void addRackCount(NodeRecord record, int increment) {
     nodeCountsByRack.merge(record.getRack(), increment, Integer::sum);
     nodeCountsByRack.remove(record.getRack(), 0);
+    rackBalanceExpiryMillis = Long.MIN_VALUE;
+  }
+
+  /** Counts only the nodes that take new blocks, because those share the load of their rack. */
+  private boolean areRacksBalanced() {
+    Map<String, Integer> counts = new HashMap<>();
+    for (Node node : nodes) {
+      if (node.acceptsCopy(defaultBlockSize) && !node.isSlow()) {
+        counts.merge(node.getRack(), 1, Integer::sum);
+      }
+    }
     int nodeCount = 0;
     int largestCount = 0;
     int secondCount = 0;
-    for (int count : nodeCountsByRack.values()) {
+    for (int count : counts.values()) {
       nodeCount += count;
       secondCount = Math.max(secondCount, Math.min(largestCount, count));
       largestCount = Math.max(largestCount, count);
     }
-    threeRacksUsable =
-        2 * largestCount <= nodeCount && 4 * (largestCount + secondCount) <= 3 * nodeCount;
+    return counts.size() >= Limits.REPLICA_COUNT
+        && 2 * largestCount <= nodeCount
+        && 4 * (largestCount + secondCount) <= 3 * nodeCount;
   }
 
   public int getIdleHeartbeatMillis() {

@@ -3,6 +3,7 @@ package io.chainfs.metadata.leader.placement;
 import io.chainfs.metadata.leader.health.LinkGraph;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -91,14 +92,23 @@ final class ReplacementSelector {
         filter -> chooseNode(chain, filter, suspects, preference);
     if (!failedRacks.isEmpty()) {
       selector.extendChain(
-          chain, eligible.and(node -> !NodeSelector.sharesRack(failedRacks, node)), finder);
+          chain,
+          eligible.and(
+              node -> !NodeSelector.sharesRack(failedRacks, node) && !fillsOneRack(chain, node)),
+          finder);
     }
     selector.extendChain(chain, eligible, finder);
   }
 
+  /** A second rack outranks a guess that the racks have failed. */
+  private static boolean fillsOneRack(List<Node> chain, Node node) {
+    return chain.size() == Limits.REPLICA_COUNT - 1
+        && chain.stream().allMatch(member -> member.getRack().equals(node.getRack()));
+  }
+
   /** Two suspected hosts in one rack suggest that its other nodes will not answer either. */
   private List<Node> listSuspectsOfFailedRacks(List<Node> suspects) {
-    if (suspects.size() < 2 || !registry.canSpanThreeRacks()) {
+    if (suspects.size() < 2 || !registry.hasSeveralRacks()) {
       return List.of();
     }
     return suspects.stream()
