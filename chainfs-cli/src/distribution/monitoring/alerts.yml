@@ -134,6 +134,26 @@ groups:
         annotations:
           summary: The p99 of flushes exceeds 100 ms on a storage node.
           description: chainfs admin open-files lists the slowest writers and their chains.
+      - alert: ChainFsDiskFailed
+        expr: |
+          chainfs_storage_failed_disks > 0
+          or max without (alertname, alertstate, severity) (ALERTS{alertname="ChainFsDiskFailed"})
+            and on (job, instance) instance:chainfs_down
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A storage node runs without one of its data directories.
+          description: The node's log names the directory. Mount or replace its disk.
+      - alert: ChainFsClockOffset
+        expr: |
+          abs(chainfs_storage_clock_offset_seconds) > 30
+          or max without (alertname, alertstate, severity) (ALERTS{alertname="ChainFsClockOffset"})
+            and on (job, instance) instance:chainfs_down
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock of a storage node differs from the leader's by over 30 s. At an hour, block tokens fail.
+          description: Synchronize the node's clock, or the leader's if all nodes report an offset.
       - alert: ChainFsDiskLosesData
         expr: |
           sum by (cluster) (increase(chainfs_leader_events_total{event=~"replica_damaged|node_old_disk"}[1h])) > 0

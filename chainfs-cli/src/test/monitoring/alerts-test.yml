@@ -149,6 +149,32 @@ tests:
       - {expr: 'count(ALERTS{alertname="ChainFsSlowFlushes", alertstate="firing"})', eval_time: 112m, exp_samples: [{value: 1}]}
       - {expr: 'count(ALERTS{alertname="ChainFsSlowFlushes", alertstate="firing"})', eval_time: 299m, exp_samples: [{value: 1}]}
       - {expr: ALERTS, eval_time: 302m, exp_samples: []}
+  - name: DiskFailed
+    interval: 1m
+    input_series:
+      - *member_up
+      - *node_up
+      - *leader
+      - *no_missing_blocks
+      - {series: 'chainfs_storage_failed_disks{job="chainfs-storage",instance="s",cluster="c"}', values: '0+0x99 1+0x99 stale _x99 0+0x99'}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 99m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="ChainFsDiskFailed", alertstate="firing"})', eval_time: 103m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="ChainFsDiskFailed", alertstate="firing"})', eval_time: 299m, exp_samples: [{value: 1}]}
+      - {expr: ALERTS, eval_time: 302m, exp_samples: []}
+  - name: ClockOffset
+    interval: 1m
+    input_series:
+      - *member_up
+      - *node_up
+      - *leader
+      - *no_missing_blocks
+      - {series: 'chainfs_storage_clock_offset_seconds{job="chainfs-storage",instance="s",cluster="c"}', values: '0+0x99 -7200+0x99 stale _x99 0+0x99'}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 99m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="ChainFsClockOffset", alertstate="firing"})', eval_time: 103m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="ChainFsClockOffset", alertstate="firing"})', eval_time: 299m, exp_samples: [{value: 1}]}
+      - {expr: ALERTS, eval_time: 302m, exp_samples: []}
   - name: DiskLosesData
     interval: 1m
     input_series:

@@ -1,10 +1,10 @@
 package io.chainfs.cli.admin;
 
 import io.chainfs.cli.client.ClientCommand;
-import io.chainfs.cli.support.MessageSerializer;
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.cli.support.Table;
 import io.chainfs.config.Units;
+import io.chainfs.protocol.NodeWarnings;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeLoad;
 import java.io.IOException;
@@ -51,7 +51,7 @@ final class NodesCommand extends ClientCommand {
           node.getAddress(),
           node.getHost(),
           node.getRack().isEmpty() ? "-" : node.getRack(),
-          MessageSerializer.formatEnumName(node.getState().name()),
+          NodeWarnings.formatState(node),
           reported ? Units.formatSize(load.getUsedBytes()) : "-",
           reported ? Units.formatSize(load.getAvailableBytes()) : "-",
           load.getReplicaCount(),

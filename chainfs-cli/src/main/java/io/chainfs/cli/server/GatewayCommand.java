@@ -7,6 +7,7 @@ import io.chainfs.config.Setting;
 import io.chainfs.config.Settings;
 import io.chainfs.gateway.GatewayServer;
 import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.netty.Addresses;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -41,6 +42,7 @@ public final class GatewayCommand extends ClientCommand {
 
   @Override
   protected void runCommand() throws IOException {
+    Addresses.disableJvmCache();
     Settings settings =
         loadSettings()
             .withOverrides(Map.of(TransportSettings.INSECURE.key(), Boolean.toString(insecure)));

@@ -6,6 +6,7 @@ import io.chainfs.config.Setting;
 import io.chainfs.config.Settings;
 import io.chainfs.config.TerminalText;
 import io.chainfs.transport.TransportSettings;
+import io.chainfs.transport.netty.Addresses;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -60,6 +61,7 @@ abstract class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Addresses.disableJvmCache();
     if (insecure) {
       overrides.put(TransportSettings.INSECURE.key(), "true");
     }

@@ -2,7 +2,7 @@ package io.chainfs.metadata.status;
 
 import static java.util.stream.Collectors.joining;
 
-import io.chainfs.metadata.leader.runtime.LeaderMetrics;
+import io.chainfs.protocol.NodeWarnings;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.NodeState;
@@ -80,7 +80,7 @@ record Health(List<String> outages, List<String> warnings) {
       addCount(
           warnings,
           report.getNodesList().stream().filter(node -> node.getState() == state).count(),
-          LeaderMetrics.formatState(state) + " storage node");
+          NodeWarnings.formatState(state) + " storage node");
     }
     addCount(
         warnings,

@@ -1,7 +1,7 @@
 package io.chainfs.metadata.status;
 
 import io.chainfs.config.Units;
-import io.chainfs.metadata.leader.runtime.LeaderMetrics;
+import io.chainfs.protocol.NodeWarnings;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.NodeState;
@@ -37,7 +37,7 @@ final class NodeSection {
         .collect(Collectors.groupingBy(NodeInfo::getState, TreeMap::new, Collectors.counting()))
         .forEach(
             (state, count) -> {
-              String name = LeaderMetrics.formatState(state);
+              String name = NodeWarnings.formatState(state);
               html.appendMarkup(
                   "<span><span class=\"node {}\"></span> {} {}</span>", name, count, name);
             });
@@ -64,7 +64,7 @@ final class NodeSection {
   private static void appendRack(HtmlWriter html, String rack, List<NodeInfo> nodes) {
     html.appendMarkup("<div><div class=\"muted\">{}</div><div class=\"grid\">", rack);
     for (NodeInfo node : nodes) {
-      String state = LeaderMetrics.formatState(node.getState());
+      String state = NodeWarnings.formatState(node);
       NodeLoad load = node.getLoad();
       html.appendMarkup(
           "<span class=\"node {}\" title=\"{} {}: {}, {} streams, {} used, {} available\"></span>\n",
@@ -92,7 +92,7 @@ final class NodeSection {
                         node.getHost(),
                         node.getAddress(),
                         node.getRack(),
-                        LeaderMetrics.formatState(node.getState()),
+                        NodeWarnings.formatState(node),
                         formatLoad(node, Integer.toString(node.getLoad().getStreamCount())),
                         formatLoad(node, Units.formatSize(node.getLoad().getUsedBytes())),
                         formatLoad(node, Units.formatSize(node.getLoad().getCapacityBytes()))))
@@ -117,7 +117,7 @@ final class NodeSection {
                         node.getHost(),
                         node.getAddress(),
                         node.getRack(),
-                        LeaderMetrics.formatState(node.getState()),
+                        NodeWarnings.formatState(node),
                         node.getHeartbeatAgeMillis() < 0
                             ? "before the election"
                             : node.getHeartbeatAgeMillis() / 1000 + " s ago",

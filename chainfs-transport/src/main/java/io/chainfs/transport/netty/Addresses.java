@@ -8,6 +8,7 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.security.Security;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,6 +50,15 @@ public final class Addresses {
               .formatted(address, TransportSettings.TLS_DIRECTORY, TransportSettings.INSECURE));
     }
     return resolved;
+  }
+
+  /**
+   * Lets a server see a peer's new address at once. The transport keeps the results of lookups
+   * itself. It has an effect only before the JVM's first lookup.
+   */
+  public static void disableJvmCache() {
+    Security.setProperty("networkaddress.cache.ttl", "0");
+    Security.setProperty("networkaddress.cache.negative.ttl", "0");
   }
 
   /** Blocks while it looks up a host name. */

@@ -80,6 +80,8 @@ public final class MembershipService {
           request.getWitnessedLogTerm(),
           request.getJournalLost());
     }
+    // The node may have returned with another IP address.
+    runtime.getHostCache().refreshHost(request.getAddress());
     // A later leadership would accept these nodes as witnesses, although they know no other log.
     CompletableFuture<Void> confirmation =
         registry.findNode(storageId) == null || request.getJournalLost()
@@ -210,6 +212,10 @@ public final class MembershipService {
       return liveness.checkReady(node).thenCompose(ready -> requireRegistration(request));
     }
     HeartbeatResponse.Builder response = applyHeartbeat(node, request);
+    if (request.getRequestsProbe()) {
+      // Only the node needs the outcome, for its readiness.
+      liveness.checkReady(node);
+    }
     return recordDamage(request)
         .thenApply(
             recorded ->
@@ -250,6 +256,7 @@ public final class MembershipService {
     liveness.recordHeartbeat(node, intervalMillis);
     return response
         .setIntervalMillis(node.samplesRequested ? intervalMillis / 2 : intervalMillis)
+        .setTimeMillis(context.getEventLoop().currentTimeMillis())
         .setReserveBytes(node.getReserveBytes(reservePercent))
         .addAllUncountedStorageIds(node.hasTraffic() ? listUncountedStorageIds() : List.of())
         .setOtherRackAvailable(hasSpareInOtherRack(node))

@@ -18,6 +18,7 @@ import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
 import io.chainfs.protocol.message.ReplicaLength;
+import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
 import java.time.Duration;
 import java.util.HashMap;
@@ -94,10 +95,11 @@ public final class NodeClient implements NodeListener<NodeView> {
   public CompletableFuture<Empty> copyReplica(
       NodeView node, CopyReplicaRequest.Builder request, int timeoutFactor) {
     Duration timeout = getCopyTimeout(request.getLength()).multipliedBy(timeoutFactor);
+    List<ReplicaLocation> sources = runtime.getHostCache().addHints(request.getSourcesList());
     return callNode(
         node,
         StorageMethods.COPY_REPLICA,
-        request.setAuthority(createAuthority(node)).build(),
+        request.clearSources().addAllSources(sources).setAuthority(createAuthority(node)).build(),
         timeout);
   }
 

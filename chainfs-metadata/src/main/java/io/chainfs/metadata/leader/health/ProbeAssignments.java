@@ -68,9 +68,13 @@ final class ProbeAssignments {
     response.setRunProbes(true);
     for (Node peer : peers) {
       response.addProbePeers(
-          ReplicaLocation.newBuilder()
-              .setStorageId(peer.getStorageId())
-              .setAddress(peer.getAddress()));
+          runtime
+              .getHostCache()
+              .addHint(
+                  ReplicaLocation.newBuilder()
+                      .setStorageId(peer.getStorageId())
+                      .setAddress(peer.getAddress())
+                      .build()));
     }
   }
 }

@@ -85,7 +85,9 @@ public final class PeerProber {
       return CompletableFuture.completedFuture(true);
     }
     ReplicaLocation peer =
-        ReplicaLocation.newBuilder().setAddress(link.peer().getAddress()).build();
+        runtime
+            .getHostCache()
+            .addHint(ReplicaLocation.newBuilder().setAddress(link.peer().getAddress()).build());
     return runtime
         .getContext()
         .getRpcClient()

@@ -8,6 +8,7 @@ import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.HostCache;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -38,6 +39,10 @@ public class JobRuntime {
 
   public ReplicaView getView() {
     return context.getView();
+  }
+
+  public HostCache getHostCache() {
+    return context.getRpcClient().getHostCache();
   }
 
   public RandomGenerator getRandom() {

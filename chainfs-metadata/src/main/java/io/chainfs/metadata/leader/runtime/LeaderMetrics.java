@@ -2,6 +2,7 @@ package io.chainfs.metadata.leader.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.protocol.NodeWarnings;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.NodeState;
 import io.micrometer.core.instrument.Counter;
@@ -36,11 +37,6 @@ public final class LeaderMetrics {
     }
   }
 
-  /** Returns, for example, {@code healthy} for {@code NODE_HEALTHY}. */
-  public static String formatState(NodeState state) {
-    return state.name().substring("NODE_".length()).toLowerCase(Locale.ROOT);
-  }
-
   /** The caller must not modify {@code nodeCounts} afterward, because other threads read it. */
   public void publishGauges(ClusterSummary summary, Map<NodeState, Integer> nodeCounts) {
     this.summary = summary;
@@ -63,7 +59,7 @@ public final class LeaderMetrics {
     for (NodeState state : EnumSet.complementOf(EnumSet.of(NodeState.UNRECOGNIZED))) {
       gauges.add(
           Gauge.builder("chainfs.leader.nodes", () -> nodeCounts.getOrDefault(state, 0))
-              .tag("state", formatState(state))
+              .tag("state", NodeWarnings.formatState(state))
               .register(registry));
     }
     registerGauge("capacity.bytes", ClusterSummary::getCapacityBytes);
