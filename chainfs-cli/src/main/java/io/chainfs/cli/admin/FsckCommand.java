@@ -21,11 +21,14 @@ import io.chainfs.protocol.message.ListDirectoryResponse;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code fsck} command. */
@@ -33,12 +36,14 @@ import picocli.CommandLine.Parameters;
     name = "fsck",
     description =
         "List missing, corrupt, under-replicated and unverified blocks, and exit 1 if any exist.",
-    footer = "  chainfs fsck /logs --json")
+    footer = "  chainfs fsck /logs --verify --json")
 public final class FsckCommand extends ClientCommand {
   private static final String MISSING = "missing";
   private static final String CORRUPT = "corrupt";
   private static final String UNDER_REPLICATED = "under-replicated";
   private static final String UNVERIFIED = "unverified";
+
+  record BadReplica(long replicaId, String address, String kind) {}
 
   record Problem(
       String path,
@@ -50,9 +55,10 @@ public final class FsckCommand extends ClientCommand {
       int corruptReplicaCount,
       int absentReplicaCount,
       int unverifiedReplicaCount,
-      int misplacedReplicaCount) {
+      int misplacedReplicaCount,
+      List<BadReplica> badReplicas) {
     String formatLine() {
-      return "%s: block %d (ID %d) is %s: %d live, %d corrupt, %d absent and %d unverified replicas%s"
+      return "%s: block %d (ID %d) is %s: %d live, %d corrupt, %d absent and %d unverified replicas%s%s"
           .formatted(
               trashId == 0 ? path : "%s (trash ID %d)".formatted(path, trashId),
               blockIndex,
@@ -64,17 +70,27 @@ public final class FsckCommand extends ClientCommand {
               unverifiedReplicaCount,
               misplacedReplicaCount == 0
                   ? ""
-                  : "; %d more on the same host or rack".formatted(misplacedReplicaCount));
+                  : "; %d more on the same host or rack".formatted(misplacedReplicaCount),
+              badReplicas.stream()
+                  .map(
+                      bad ->
+                          "; replica %d on %s is %s"
+                              .formatted(bad.replicaId(), bad.address(), bad.kind()))
+                  .collect(Collectors.joining()));
     }
   }
 
   @Parameters(arity = "0..1", paramLabel = "PATH", description = "Default: /.")
   String path = "/";
 
+  @Option(names = "--verify", description = "Also read every replica from its disk.")
+  boolean verify;
+
   @Mixin OutputOptions output;
 
   private final Map<String, Long> blockCountsByProblem = new HashMap<>();
   private final Set<Long> checkedTrashIds = new HashSet<>();
+  private final Set<Long> reportedBlockIds = new HashSet<>();
   private long fileCount;
   private long blockCount;
 
@@ -88,22 +104,34 @@ public final class FsckCommand extends ClientCommand {
     ChainFsAdmin admin = root.client().getAdmin();
     checkNewTrashEntries(root, printer);
     Optional<FileStatus> rootStatus = root.findStatus();
+    long directoryId = rootStatus.filter(FileStatus::directory).map(FileStatus::fileId).orElse(0L);
+    // Only the scan by block ID finds every file, so it alone reads a directory's replicas.
+    boolean verifyByScan = verify && directoryId != 0;
     // A path that exists only in the trash is no error.
     if (fileCount == 0 || rootStatus.isPresent()) {
       root.visitTree(
           LengthMode.SEALED,
           status -> {
-            if (!status.directory()) {
+            if (status.directory()) {
+              return;
+            }
+            if (verifyByScan) {
+              blockCount += admin.checkFile(status.path()).getCheckedBlockCount();
+              fileCount++;
+            } else {
               checkFile(admin, status.path(), 0, printer);
             }
           });
     }
-    long directoryId = rootStatus.filter(FileStatus::directory).map(FileStatus::fileId).orElse(0L);
-    if (directoryId != 0 && blockCountsByProblem.isEmpty()) {
-      checkAllBlocks(admin, root.path(), directoryId, printer);
+    if (verifyByScan || (directoryId != 0 && blockCountsByProblem.isEmpty())) {
+      scanBlocks(admin, root.path(), directoryId, printer);
     }
-    if (blockCountsByProblem.isEmpty()) {
+    if (verify || blockCountsByProblem.isEmpty()) {
       checkNewTrashEntries(root, printer);
+    }
+    if (!verify) {
+      output.printTextLine(
+          "No content was read, so only known damage is listed. 'fsck --verify' reads every replica.");
     }
     long missingCount = blockCountsByProblem.getOrDefault(MISSING, 0L);
     long corruptCount = blockCountsByProblem.getOrDefault(CORRUPT, 0L);
@@ -125,6 +153,8 @@ public final class FsckCommand extends ClientCommand {
     return Map.of(
         "healthy",
         blockCountsByProblem.isEmpty(),
+        "content_verified",
+        verify,
         "file_count",
         fileCount,
         "block_count",
@@ -182,16 +212,21 @@ public final class FsckCommand extends ClientCommand {
 
   private void checkFile(ChainFsAdmin admin, String file, long trashId, IoConsumer<Problem> printer)
       throws IOException {
-    CheckFileResponse response = admin.checkFile(file, trashId);
+    var request = CheckFileRequest.newBuilder().setPath(file).setTrashId(trashId);
+    CheckFileResponse page;
+    do {
+      page = checkPage(admin, request);
+      for (BlockProblem problem : page.getProblemsList()) {
+        reportProblem(file, trashId, problem, printer);
+      }
+      request.setStartBlockIndex(request.getStartBlockIndex() + page.getCheckedBlockCount());
+    } while (page.getHasMore());
     fileCount++;
-    blockCount += response.getCheckedBlockCount();
-    for (BlockProblem problem : response.getProblemsList()) {
-      reportProblem(file, trashId, problem, printer);
-    }
+    blockCount += request.getStartBlockIndex();
   }
 
   /** A walk by path misses staged files, and those that are renamed or deleted meanwhile. */
-  private void checkAllBlocks(
+  private void scanBlocks(
       ChainFsAdmin admin, String directory, long directoryId, IoConsumer<Problem> printer)
       throws IOException {
     var request =
@@ -201,31 +236,40 @@ public final class FsckCommand extends ClientCommand {
             .setStartBlockId(1);
     long endBlockId = Long.MAX_VALUE;
     Set<String> problemPaths = new HashSet<>();
-    try {
-      CheckFileResponse page;
-      do {
-        page = admin.callLeader(AdminMethods.CHECK_FILE, request.build());
-        for (BlockProblem problem : page.getProblemsList()) {
+    CheckFileResponse page;
+    do {
+      page = checkPage(admin, request);
+      for (BlockProblem problem : page.getProblemsList()) {
+        if (!verify) {
           // The walk has found no problem, so its totals lack this block.
           blockCount++;
           fileCount += problemPaths.add(problem.getPath()) ? 1 : 0;
-          reportProblem(
-              problem.getPath().isEmpty() ? "(no path)" : problem.getPath(), 0, problem, printer);
         }
-        endBlockId = Math.min(endBlockId, page.getLastIssuedBlockId());
-        request.setStartBlockId(page.getNextBlockId());
-      } while (page.getHasMore() && page.getNextBlockId() <= endBlockId);
-    } catch (ChainFsException e) {
-      // A leader before 0.4.0 can check only files.
-      if (e.getCode() != ErrorCode.IS_A_DIRECTORY) {
-        throw e;
+        reportProblem(
+            problem.getPath().isEmpty() ? "(no path)" : problem.getPath(), 0, problem, printer);
       }
+      endBlockId = Math.min(endBlockId, page.getLastIssuedBlockId());
+      request.setStartBlockId(page.getNextBlockId());
+    } while (page.getHasMore() && page.getNextBlockId() <= endBlockId);
+  }
+
+  private CheckFileResponse checkPage(ChainFsAdmin admin, CheckFileRequest.Builder request)
+      throws IOException {
+    CheckFileResponse page =
+        admin.callLeader(AdminMethods.CHECK_FILE, request.setVerifyContent(verify).build());
+    if (verify && !page.getContentVerified()) {
+      throw new ChainFsException(
+          ErrorCode.UNSUPPORTED_VERSION, "--verify needs a metadata leader of 0.5.0 or later");
     }
+    return page;
   }
 
   private void reportProblem(
       String file, long trashId, BlockProblem problem, IoConsumer<Problem> printer)
       throws IOException {
+    if (!reportedBlockIds.add(problem.getBlockId())) {
+      return;
+    }
     String kind = classifyProblem(problem);
     blockCountsByProblem.merge(kind, 1L, Long::sum);
     markFailed();
@@ -240,7 +284,15 @@ public final class FsckCommand extends ClientCommand {
             problem.getCorruptReplicaCount(),
             problem.getAbsentReplicaCount(),
             problem.getUnverifiedReplicaCount(),
-            problem.getMisplacedReplicaCount()));
+            problem.getMisplacedReplicaCount(),
+            problem.getBadReplicasList().stream()
+                .map(
+                    bad ->
+                        new BadReplica(
+                            bad.getReplicaId(),
+                            bad.getAddress(),
+                            bad.getAbsent() ? "absent" : CORRUPT))
+                .toList()));
   }
 
   private static String classifyProblem(BlockProblem problem) {

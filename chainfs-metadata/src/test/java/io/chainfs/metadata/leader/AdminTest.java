@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.BadReplica;
 import io.chainfs.protocol.message.BlockProblem;
 import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CheckFileResponse;
@@ -85,6 +86,10 @@ class AdminTest {
                 .setBlockId(pipeline.getBlockId())
                 .setLiveReplicaCount(1)
                 .setCorruptReplicaCount(1)
+                .addBadReplicas(
+                    BadReplica.newBuilder()
+                        .setReplicaId(pipeline.getMembers(1).getReplicaId())
+                        .setAddress(pipeline.getMembers(1).getAddress()))
                 .build());
   }
 

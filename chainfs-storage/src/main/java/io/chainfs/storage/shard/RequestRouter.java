@@ -18,9 +18,9 @@ import io.chainfs.storage.access.AccessControl;
 import io.chainfs.transport.rpc.RpcServer;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Serves the calls that arrive on one shard's connections, on the shards that they concern. A
@@ -120,41 +120,54 @@ public final class RequestRouter {
     return shards
         .queryAll(
             shard -> shard.getCommands().listReplicas(request.getStartAfterReplicaId(), limit + 1))
-        .thenApply(
+        .thenCompose(
             pages -> {
               List<ReplicaReport> reports =
                   pages.stream()
                       .flatMap(List::stream)
                       .sorted(Comparator.comparingLong(ReplicaReport::getReplicaId))
                       .toList();
-              return ListReplicasResponse.newBuilder()
-                  .addAllReplicas(reports.subList(0, Math.min(limit, reports.size())))
-                  .setHasMore(reports.size() > limit);
-            })
-        .thenCompose(
-            page ->
-                verifyReplicas(request, page)
-                    .thenApply(verified -> page.setReplicasVerified(true).build()));
+              return verifyReplicas(request, reports.subList(0, Math.min(limit, reports.size())))
+                  .thenApply(
+                      page ->
+                          ListReplicasResponse.newBuilder()
+                              .addAllReplicas(page)
+                              .setHasMore(reports.size() > limit)
+                              .setReplicasVerified(true)
+                              .build());
+            });
   }
 
-  /** Marks the requested replicas of {@code page} as damaged if their reads fail. */
-  private CompletableFuture<Void> verifyReplicas(
-      ListReplicasRequest request, ListReplicasResponse.Builder page) {
+  /** Reads the requested replicas of {@code page}, and returns it with their results. */
+  private CompletableFuture<List<ReplicaReport>> verifyReplicas(
+      ListReplicasRequest request, List<ReplicaReport> page) {
     Set<Long> replicaIds = Set.copyOf(request.getVerifiedReplicaIdsList());
-    return CompletableFuture.allOf(
-        IntStream.range(0, page.getReplicasCount())
-            .filter(index -> replicaIds.contains(page.getReplicas(index).getReplicaId()))
-            .mapToObj(
-                index ->
-                    verifyReplica(page.getReplicasBuilder(index), request.getVerifiedSuffixBytes()))
-            .toArray(CompletableFuture<?>[]::new));
+    List<CompletableFuture<Optional<ReplicaReport>>> results =
+        page.stream()
+            .map(
+                report ->
+                    replicaIds.contains(report.getReplicaId())
+                        ? verifyReplica(report, request.getVerifiedSuffixBytes())
+                        : CompletableFuture.completedFuture(Optional.of(report)))
+            .toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(verified -> results.stream().flatMap(result -> result.join().stream()).toList());
   }
 
-  private CompletableFuture<Void> verifyReplica(ReplicaReport.Builder report, long suffixBytes) {
+  /** Completes without a report if the replica is deleted meanwhile, because that is no damage. */
+  private CompletableFuture<Optional<ReplicaReport>> verifyReplica(
+      ReplicaReport report, long suffixBytes) {
     long replicaId = report.getReplicaId();
     return callShard(
-            report.getBlockId(), shard -> shard.getStore().verifyReplica(replicaId, suffixBytes))
-        .thenAccept(available -> report.setDamaged(!available));
+        report.getBlockId(),
+        shard ->
+            shard
+                .getStore()
+                .verifyReplica(replicaId, suffixBytes)
+                .thenApply(
+                    intact ->
+                        Optional.ofNullable(shard.getStore().getReplica(replicaId))
+                            .map(present -> report.toBuilder().setDamaged(!intact).build())));
   }
 
   private CompletableFuture<ListStallsResponse> listStalls(ListStallsRequest request) {

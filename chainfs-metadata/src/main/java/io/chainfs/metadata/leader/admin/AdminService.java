@@ -8,7 +8,6 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
-import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.DeclareLostCommand;
 import io.chainfs.metadata.message.DropPendingPipelineCommand;
@@ -16,9 +15,7 @@ import io.chainfs.metadata.message.SetDecommissioningCommand;
 import io.chainfs.metadata.message.SetMaintenanceCommand;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
-import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.block.Blocks;
-import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.protocol.AdminMethods;
@@ -26,10 +23,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
-import io.chainfs.protocol.message.BlockProblem;
 import io.chainfs.protocol.message.CallId;
-import io.chainfs.protocol.message.CheckFileRequest;
-import io.chainfs.protocol.message.CheckFileResponse;
 import io.chainfs.protocol.message.DeclareLostRequest;
 import io.chainfs.protocol.message.DeclareLostResponse;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
@@ -46,7 +40,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,7 +93,8 @@ public final class AdminService {
     registerQuery(
         AdminMethods.LIST_OPEN_FILES,
         (peer, request) -> reporter.listOpenFiles(request, OPEN_FILES_PER_PAGE));
-    registerAsyncQuery(AdminMethods.CHECK_FILE, this::checkFile);
+    registerAsyncQuery(
+        AdminMethods.CHECK_FILE, new FsckService(runtime, registry, nodeClient)::checkPage);
     runtime
         .getContext()
         .register(
@@ -378,73 +372,6 @@ public final class AdminService {
             activated -> {
               logger.info("Rotated the block token key");
               return Empty.getDefaultInstance();
-            });
-  }
-
-  private CompletableFuture<CheckFileResponse> checkFile(
-      PeerIdentity peer, CheckFileRequest request) throws ChainFsException {
-    if (request.getStartBlockId() > 0) {
-      return checkAllBlocks(peer, request);
-    }
-    List<BlockRecord> blocks =
-        runtime
-            .getView()
-            .listFileBlocks(
-                Permissions.createCaller(peer),
-                request.getPath(),
-                request.getTrashId(),
-                request.getStartBlockIndex(),
-                Limits.MAX_PAGE_ENTRIES + 1)
-            .stream()
-            // A block without a committed pipeline holds no data.
-            .takeWhile(block -> block.getStamp() != 0)
-            .toList();
-    int checkedCount = Math.min(blocks.size(), Limits.MAX_PAGE_ENTRIES);
-    return new BlockCheck(runtime.getView(), registry, nodeClient)
-        .findProblems(blocks.subList(0, checkedCount))
-        .thenApply(
-            problems ->
-                CheckFileResponse.newBuilder()
-                    .setCheckedBlockCount(checkedCount)
-                    .setHasMore(blocks.size() > checkedCount)
-                    .addAllProblems(problems)
-                    .build());
-  }
-
-  private CompletableFuture<CheckFileResponse> checkAllBlocks(
-      PeerIdentity peer, CheckFileRequest request) throws ChainFsException {
-    StateView view = runtime.getView();
-    var caller = Permissions.createCaller(peer);
-    long directoryId = request.getDirectoryId() == 0 ? Namespace.ROOT_ID : request.getDirectoryId();
-    Predicate<BlockRecord> filter =
-        directoryId == Namespace.ROOT_ID && !caller.getRestricted()
-            ? block -> true
-            : view.createBlockFilter(caller, request.getPath(), directoryId);
-    long startBlockId = request.getStartBlockId();
-    List<BlockRecord> page = view.listBlocks(startBlockId, Limits.MAX_PAGE_ENTRIES);
-    List<BlockRecord> blocks =
-        page.stream().filter(block -> block.getStamp() != 0).filter(filter).toList();
-    CheckFileResponse.Builder response =
-        CheckFileResponse.newBuilder()
-            .setCheckedBlockCount(blocks.size())
-            .setHasMore(page.size() == Limits.MAX_PAGE_ENTRIES)
-            .setNextBlockId(
-                page.isEmpty() ? startBlockId : page.get(page.size() - 1).getBlockId() + 1)
-            .setLastIssuedBlockId(view.getSummary().getLastBlockId());
-    return new BlockCheck(view, registry, nodeClient)
-        .findProblems(blocks)
-        .thenApply(
-            problems -> {
-              for (BlockProblem problem : problems) {
-                BlockRecord block = view.getBlock(problem.getBlockId());
-                if (block != null && filter.test(block)) {
-                  response.addProblems(
-                      problem.toBuilder()
-                          .setPath(
-                              Objects.requireNonNullElse(view.getPath(block.getFileId()), "")));
-                }
-              }
-              return response.build();
             });
   }
 }

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
-import io.chainfs.metadata.leader.repair.PlacementRules;
+import io.chainfs.metadata.leader.node.NodeSet;
+import io.chainfs.metadata.leader.replica.BlockAssessment;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.StateView;
-import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
@@ -19,8 +19,8 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Counts the missing and under-replicated blocks as {@code fsck} does, by their valid replicas on
- * reachable nodes that have no hung disk, but without reading all block records.
+ * Counts the missing and under-replicated blocks by their reachable replicas, without asking the
+ * nodes or reading all block records.
  */
 final class BlockCensus {
   private static final int PAGE_SIZE = 256;
@@ -158,18 +158,13 @@ final class BlockCensus {
     return block.getStamp() != 0 && countReachableReplicas(registry, block) == 0;
   }
 
-  private static boolean isUnderReplicated(NodeRegistry registry, BlockRecord block) {
-    long replicaCount = countReachableReplicas(registry, block);
+  private static boolean isUnderReplicated(NodeSet<?> nodes, BlockRecord block) {
+    int replicaCount = countReachableReplicas(nodes, block);
     return replicaCount > 0 && replicaCount < Limits.REPLICA_COUNT;
   }
 
-  private static long countReachableReplicas(NodeRegistry registry, BlockRecord block) {
-    return PlacementRules.countPlacedReplicas(
-        registry,
-        block,
-        Blocks.getValidReplicas(block).stream()
-            .map(registry::getNode)
-            .filter(node -> node.isReachable() && !node.hasHungDisk())
-            .toList());
+  private static int countReachableReplicas(NodeSet<?> nodes, BlockRecord block) {
+    BlockAssessment assessment = BlockAssessment.assessBlock(nodes, block);
+    return assessment.countPlaced(assessment.listReachable());
   }
 }

@@ -6,9 +6,9 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.health.ReplicaCheck;
+import io.chainfs.metadata.leader.replica.BlockAssessment;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
-import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.block.Blocks;
@@ -94,9 +94,11 @@ final class MaintenanceCheck {
     List<Long> unconfirmedBlockIds = new ArrayList<>();
     for (long blockId : blockIds) {
       BlockRecord block = runtime.getView().getBlock(blockId);
-      if (block != null && isLastHolder(block, Set.of())) {
+      if (block != null && !canStop(block, Set.of())) {
         unconfirmedBlockIds.add(blockId);
-        listOtherReplicas(block).forEach(replica -> check.addReplica(block, replica));
+        BlockAssessment.assessBlock(registry, block)
+            .listOtherReachableReplicas(node.getStorageId())
+            .forEach(replica -> check.addReplica(block, replica));
       }
     }
     return check
@@ -108,35 +110,20 @@ final class MaintenanceCheck {
     StateView view = runtime.getView();
     for (long blockId : blockIds) {
       BlockRecord block = view.getBlock(blockId);
-      if (block != null && isLastHolder(block, confirmedIds)) {
-        List<Node> holders =
-            Blocks.getValidReplicas(block).stream().map(registry::getNode).toList();
-        if (holders.stream().anyMatch(Node::isReachable)) {
-          return Optional.of(
-              "blockId=%d of %s, whose holders are %s"
-                  .formatted(blockId, view.getPath(block.getFileId()), holders));
-        }
+      if (block != null && !canStop(block, confirmedIds)) {
+        return Optional.of(
+            "blockId=%d of %s, whose holders are %s"
+                .formatted(
+                    blockId,
+                    view.getPath(block.getFileId()),
+                    Blocks.getValidReplicas(block).stream().map(registry::getNode).toList()));
       }
     }
     return Optional.empty();
   }
 
-  private boolean isLastHolder(BlockRecord block, Set<Long> confirmedIds) {
-    return Blocks.getValidReplicas(block).stream().map(registry::getNode).anyMatch(node::equals)
-        && listOtherReplicas(block).stream()
-            .noneMatch(
-                replica ->
-                    registry.getNode(replica).isCompared()
-                        || confirmedIds.contains(replica.getReplicaId()));
-  }
-
-  private List<ReplicaRecord> listOtherReplicas(BlockRecord block) {
-    return Blocks.getValidReplicas(block).stream()
-        .filter(
-            replica ->
-                replica.getStorageId() != node.getStorageId()
-                    && isAvailable(registry.getNode(replica)))
-        .toList();
+  private boolean canStop(BlockRecord block, Set<Long> confirmedIds) {
+    return BlockAssessment.assessBlock(registry, block).canStop(node.getStorageId(), confirmedIds);
   }
 
   private static boolean isAvailable(Node node) {

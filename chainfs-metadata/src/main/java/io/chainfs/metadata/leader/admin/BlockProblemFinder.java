@@ -1,0 +1,136 @@
+package io.chainfs.metadata.leader.admin;
+
+import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.health.ReplicaCheck;
+import io.chainfs.metadata.leader.node.NodeSet;
+import io.chainfs.metadata.leader.replica.BlockAssessment;
+import io.chainfs.metadata.leader.replica.BlockAssessment.Holder;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.RecordInventoryCommand;
+import io.chainfs.metadata.state.ReplicaView;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.BadReplica;
+import io.chainfs.protocol.message.BlockProblem;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Checks one page of blocks for {@code fsck}. A replica is live only if its node confirms it. */
+final class BlockProblemFinder {
+  private enum Finding {
+    LIVE,
+    UNVERIFIED,
+    CORRUPT,
+    ABSENT,
+    /** The replica is incomplete, or its node is down. */
+    NONE
+  }
+
+  private final ReplicaView view;
+  private final NodeSet<?> nodes;
+  private final boolean verifyContent;
+  private final ReplicaCheck check;
+  private final Set<Long> confirmedIds = new HashSet<>();
+  private final Set<Long> damagedIds = new HashSet<>();
+  private final Set<Long> absentIds = new HashSet<>();
+
+  BlockProblemFinder(
+      ReplicaView view, NodeSet<?> nodes, NodeClient nodeClient, boolean verifyContent) {
+    this.view = view;
+    this.nodes = nodes;
+    this.verifyContent = verifyContent;
+    check = new ReplicaCheck(nodes, nodeClient, verifyContent ? Limits.MAX_BLOCK_BYTES : 0);
+  }
+
+  CompletableFuture<List<BlockProblem>> findProblems(List<BlockRecord> blocks) {
+    for (BlockRecord block : blocks) {
+      BlockAssessment.assessBlock(nodes, block)
+          .listReachable()
+          .forEach(holder -> check.addReplica(block, holder.replica()));
+    }
+    return check
+        .queryNodes()
+        .thenApply(
+            intactIds -> {
+              confirmedIds.addAll(intactIds);
+              if (verifyContent) {
+                check.listLosses().forEach(this::recordLosses);
+              }
+              return blocks.stream().map(this::describeBlock).filter(this::isReported).toList();
+            });
+  }
+
+  private void recordLosses(RecordInventoryCommand losses) {
+    damagedIds.addAll(losses.getDamagedReplicaIdsList());
+    absentIds.addAll(losses.getAbsentReplicaIdsList());
+  }
+
+  private boolean isReported(BlockProblem block) {
+    return block.getLiveReplicaCount() < Limits.REPLICA_COUNT
+        || (verifyContent && block.getCorruptReplicaCount() > 0);
+  }
+
+  private BlockProblem describeBlock(BlockRecord block) {
+    BlockProblem.Builder problem =
+        BlockProblem.newBuilder()
+            .setBlockId(block.getBlockId())
+            .setBlockIndex(block.getBlockIndex());
+    BlockAssessment assessment = BlockAssessment.assessBlock(nodes, block);
+    List<Holder> live = new ArrayList<>();
+    List<Finding> findings = new ArrayList<>();
+    for (Holder holder : assessment.getHolders()) {
+      Finding finding = classifyReplica(holder);
+      findings.add(finding);
+      if (finding == Finding.LIVE) {
+        live.add(holder);
+      } else if (finding == Finding.CORRUPT || finding == Finding.ABSENT) {
+        problem.addBadReplicas(
+            BadReplica.newBuilder()
+                .setReplicaId(holder.getReplicaId())
+                .setAddress(holder.node().getAddress())
+                .setAbsent(finding == Finding.ABSENT));
+      }
+    }
+    int placedCount = assessment.countPlaced(live);
+    return problem
+        .setLiveReplicaCount(placedCount)
+        .setMisplacedReplicaCount(live.size() - placedCount)
+        .setCorruptReplicaCount(Collections.frequency(findings, Finding.CORRUPT))
+        .setAbsentReplicaCount(Collections.frequency(findings, Finding.ABSENT))
+        // After a restore, an open block has only sources until its lease recovery ends.
+        .setUnverifiedReplicaCount(
+            block.getSourceBlockIdsCount() > 0
+                ? Limits.REPLICA_COUNT
+                : Collections.frequency(findings, Finding.UNVERIFIED))
+        .build();
+  }
+
+  private Finding classifyReplica(Holder holder) {
+    if (damagedIds.contains(holder.getReplicaId())) {
+      return Finding.CORRUPT;
+    }
+    if (holder.status().isValid() && check.isUnavailable(holder.node())) {
+      return Finding.NONE;
+    }
+    return switch (holder.status()) {
+      case INCOMPLETE, LOST, UNREACHABLE -> Finding.NONE;
+      case INVALID -> Finding.CORRUPT;
+      case ABSENT -> Finding.ABSENT;
+      case HUNG, UNVERIFIED, RESTORED -> Finding.UNVERIFIED;
+      case SUSPECTED, LEAVING, AVAILABLE -> classifyAnswer(holder);
+    };
+  }
+
+  private Finding classifyAnswer(Holder holder) {
+    long replicaId = holder.getReplicaId();
+    if (confirmedIds.contains(replicaId)
+        // During the check, the block was deleted or three other replicas were confirmed.
+        || view.findBlockOfReplica(holder.node().getStorageId(), replicaId) == null) {
+      return Finding.LIVE;
+    }
+    return absentIds.contains(replicaId) ? Finding.ABSENT : Finding.UNVERIFIED;
+  }
+}
