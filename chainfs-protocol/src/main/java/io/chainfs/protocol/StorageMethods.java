@@ -14,6 +14,8 @@ import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaResponse;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.SurveyNodeRequest;
+import io.chainfs.protocol.message.SurveyNodeResponse;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
 
 /** Calls that storage nodes serve. */
@@ -78,6 +80,10 @@ public final class StorageMethods {
   /** Fails unless the node at the location answers this node's ping within a short timeout. */
   public static final RpcMethod<ReplicaLocation, Empty> PING_PEER =
       new RpcMethod<>(560, "PingPeer", Role.NODE, ReplicaLocation.parser(), Empty.parser());
+
+  public static final RpcMethod<SurveyNodeRequest, SurveyNodeResponse> SURVEY_NODE =
+      new RpcMethod<>(
+          570, "SurveyNode", Role.NODE, SurveyNodeRequest.parser(), SurveyNodeResponse.parser());
 
   private StorageMethods() {}
 }

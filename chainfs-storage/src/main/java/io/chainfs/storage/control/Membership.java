@@ -77,7 +77,6 @@ final class Membership {
     this.access = access;
 
     this.fatalErrorHandler = fatalErrorHandler;
-    nextWitnessRecordNanos = loop.nanoTime();
     nextIdleReportNanos = loop.nanoTime() + IDLE_REPORT_INTERVAL.toNanos();
   }
 
@@ -144,6 +143,8 @@ final class Membership {
 
   private void startRegistration() {
     registrationRequested = false;
+    // The registration may adopt a restored history, which a later restore must exceed.
+    nextWitnessRecordNanos = loop.nanoTime();
     bootId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
     registerNode();
   }

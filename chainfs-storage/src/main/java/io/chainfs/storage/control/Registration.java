@@ -8,9 +8,12 @@ import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.RegisterNodeResponse;
 import io.chainfs.protocol.message.ReplicaReport;
+import io.chainfs.protocol.message.SurveyNodeRequest;
+import io.chainfs.protocol.message.SurveyNodeResponse;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
 import io.chainfs.storage.access.AccessControl;
 import io.chainfs.storage.access.ClusterReference;
+import io.chainfs.storage.command.ReplicaSurvey;
 import io.chainfs.storage.shard.Shard;
 import io.chainfs.storage.shard.ShardSet;
 import io.chainfs.storage.store.ReplicaStore;
@@ -19,6 +22,7 @@ import io.chainfs.transport.rpc.MetadataChannel;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,10 +64,38 @@ final class Registration {
                         reports -> registerNode(bootId, NodeLoads.mergeLoads(loads), reports)));
   }
 
-  private CompletableFuture<RegisterNodeResponse> registerNode(
-      long bootId, NodeLoad load, List<List<ReplicaReport>> reportsByShard) {
+  /** Gives a restore what it needs to add this node's record, and to find replicas of blocks. */
+  CompletableFuture<SurveyNodeResponse> surveyNode(SurveyNodeRequest request) {
+    Set<Long> blockIds = Set.copyOf(request.getBlockIdsList());
+    return shards
+        .callAll(
+            shard ->
+                ReplicaSurvey.surveyReplicas(
+                    shard.getNetwork().getEventLoop(), shard.getStore(), blockIds))
+        .thenApply(
+            parts -> {
+              SurveyNodeResponse.Builder response = SurveyNodeResponse.newBuilder();
+              parts.stream()
+                  .sorted(Comparator.comparingLong(SurveyNodeResponse::getMaxIdentifier))
+                  .forEach(response::mergeFrom);
+              return response
+                  .setHistory(access.getWitnessedHistory())
+                  .setAddress(TransportSettings.getAdvertisedAddress(settings))
+                  .setHost(getHost())
+                  .setRack(settings.get(NodeSettings.RACK))
+                  .setShardCount(shards.getShardCount())
+                  .build();
+            });
+  }
+
+  private String getHost() {
     String address = TransportSettings.getAdvertisedAddress(settings);
     String host = settings.get(NodeSettings.HOST);
+    return host.isEmpty() ? address.substring(0, address.lastIndexOf(':')) : host;
+  }
+
+  private CompletableFuture<RegisterNodeResponse> registerNode(
+      long bootId, NodeLoad load, List<List<ReplicaReport>> reportsByShard) {
     ClusterReference cluster = access.getCluster();
     Authority witnessed = access.getWitnessedHistory();
     RegisterNodeRequest request =
@@ -75,8 +107,8 @@ final class Registration {
                     : cluster.uuid())
             .setStorageId(store.getStorageId())
             .setBootId(bootId)
-            .setAddress(address)
-            .setHost(host.isEmpty() ? address.substring(0, address.lastIndexOf(':')) : host)
+            .setAddress(TransportSettings.getAdvertisedAddress(settings))
+            .setHost(getHost())
             .setRack(settings.get(NodeSettings.RACK))
             .setDurableSequence(store.getDurableSequence())
             .setJournalLost(store.isJournalLost())

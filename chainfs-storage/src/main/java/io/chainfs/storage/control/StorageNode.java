@@ -108,6 +108,8 @@ public final class StorageNode {
                 Empty.getDefaultInstance(),
                 PEER_PING_TIMEOUT));
     var registration = new Registration(metadata, firstStore, shards, access, settings);
+    registerHandler(
+        StorageMethods.SURVEY_NODE, (peer, request) -> registration.surveyNode(request));
     membership =
         new Membership(loop, metadata, registration, firstStore, shards, access, this::fail);
     meters.gauge(

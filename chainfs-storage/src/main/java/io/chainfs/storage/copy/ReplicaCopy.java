@@ -288,7 +288,8 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
     ReplicaLocation source = order.get(attempt % order.size());
     ReadReplicaRequest request =
         ReadReplicaRequest.newBuilder()
-            .setBlockId(blockId)
+            .setBlockId(getBlockId(source))
+            .setIncludeWithheld(source.getSourceBlockId() != 0)
             .setReplicaId(source.getReplicaId())
             .setStamp(task.minimumStamp())
             .setOffset(offset)
@@ -422,7 +423,11 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
   }
 
   private ResponseTiming getTiming(ReplicaLocation source) {
-    return reader.getTiming(source, getTrafficClass(), task.replica().getBlockId());
+    return reader.getTiming(source, getTrafficClass(), getBlockId(source));
+  }
+
+  private long getBlockId(ReplicaLocation source) {
+    return source.getSourceBlockId() == 0 ? task.replica().getBlockId() : source.getSourceBlockId();
   }
 
   private TrafficClass getTrafficClass() {

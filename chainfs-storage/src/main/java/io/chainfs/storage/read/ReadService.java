@@ -2,6 +2,7 @@ package io.chainfs.storage.read;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ChecksumReplicaResponse;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
@@ -73,7 +74,11 @@ public final class ReadService {
     checkRange(request);
     long offset = request.getOffset();
     int length = request.getLength();
-    Replica replica = getReadableReplica(request);
+    Replica replica =
+        request.getIncludeWithheld() && peer.role() == Role.NODE
+            ? ReplicaTable.requireStamp(
+                replicas.getStored(request.getReplicaId()), request.getStamp())
+            : getReadableReplica(request);
     if (offset > replica.getDurableLength() - length) {
       throw new ChainFsException(
           ErrorCode.STALE_REPLICA,
