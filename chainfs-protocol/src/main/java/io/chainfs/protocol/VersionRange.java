@@ -7,8 +7,8 @@ public record VersionRange(int min, int max) {
   /** A later wire version may add frame types, but never redefines one. */
   public static final VersionRange WIRE_VERSIONS = new VersionRange(2, Limits.WIRE_VERSION);
 
-  /** The commands and stored formats that the cluster may use once it has committed the level. */
-  public static final VersionRange FEATURE_LEVELS = new VersionRange(2, 5);
+  /** The levels at which this release serves. It opens the data of lower ones, and raises it. */
+  public static final VersionRange FEATURE_LEVELS = new VersionRange(4, 5);
 
   /** Returns the highest version in both ranges. */
   public OptionalInt findCommonVersion(VersionRange other) {

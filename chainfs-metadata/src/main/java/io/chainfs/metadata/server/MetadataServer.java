@@ -1,5 +1,7 @@
 package io.chainfs.metadata.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.config.Setting;
 import io.chainfs.config.Settings;
 import io.chainfs.http.HttpEndpoint;
@@ -17,6 +19,7 @@ import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.netty.NettyTransport;
 import io.chainfs.transport.netty.ReloadHandler;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -157,7 +160,7 @@ public final class MetadataServer implements AutoCloseable {
   private boolean isReady() {
     GroupMember current = member;
     ServiceHost host = serviceHost;
-    if (current == null || host == null || !host.isListening()) {
+    if (current == null || host == null || !host.isServing()) {
       return false;
     }
     MemberStatus status = current.getStatus();
@@ -168,7 +171,10 @@ public final class MetadataServer implements AutoCloseable {
     GroupMember current = member;
     // After a store failure the member has already halted, and stops or rejoins by itself.
     if (current == null || current.getStore().getFailure() == null) {
-      fail(error);
+      fail(
+          error instanceof UncheckedIOException unchecked
+              ? requireNonNull(unchecked.getCause())
+              : error);
     }
   }
 

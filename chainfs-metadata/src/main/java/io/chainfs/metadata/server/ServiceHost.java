@@ -38,7 +38,7 @@ final class ServiceHost implements GroupMember.Service {
   private final HttpEndpoint httpEndpoint;
   private final ReloadHandler reloadHandler;
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
-  private @Nullable MetadataService service;
+  private volatile @Nullable MetadataService service;
   private volatile @Nullable ClientPort port;
 
   ServiceHost(
@@ -149,9 +149,9 @@ final class ServiceHost implements GroupMember.Service {
   }
 
   /** Thread-safe. */
-  boolean isListening() {
+  boolean isServing() {
     ClientPort current = port;
-    return current != null && current.isOpen();
+    return current != null && current.isOpen() && !requireNonNull(service).isMigrating();
   }
 
   /** Thread-safe. */

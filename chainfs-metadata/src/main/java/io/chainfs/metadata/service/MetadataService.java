@@ -9,10 +9,12 @@ import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.rpc.MethodPolicies;
 import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.group.CallRelay;
+import io.chainfs.metadata.service.group.LevelMigration;
 import io.chainfs.metadata.service.group.NodeProber;
 import io.chainfs.metadata.service.group.StorageCallRelay;
 import io.chainfs.metadata.service.runtime.FeatureSet;
@@ -31,9 +33,11 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +63,14 @@ public final class MetadataService {
   /** Also read on the loop of the connections. */
   private volatile String clusterUuid = "";
 
+  /** Also read by the readiness check. */
+  private volatile @Nullable LevelMigration migration;
+
+  /** Also read by the metrics. */
+  private volatile int appliedFeatureLevel;
+
+  private boolean leading;
+  private boolean afterOutage;
   private boolean leaderSeen;
   private boolean closed;
 
@@ -144,12 +156,19 @@ public final class MetadataService {
     rpcServer.register(
         ServiceMethods.GET_FEATURE_LEVEL,
         (peer, request) -> CompletableFuture.completedFuture(ownLevel));
+    Gauge.builder("chainfs.feature.level", () -> appliedFeatureLevel)
+        .description("The committed feature level")
+        .register(dependencies.registry());
+    Gauge.builder("chainfs.supported.feature.level", ownLevel::getFeatureLevel)
+        .description("The highest feature level of this member's release")
+        .register(dependencies.registry());
     MethodPolicies.listLeaderMethods().forEach(method -> registerMethod(rpcServer, method));
   }
 
   /** Loads the state, which checks its format version, and starts the log. */
   public void start() {
     updateClusterUuid();
+    updateRole();
     dependencies.log().start(new LogListener());
   }
 
@@ -177,6 +196,11 @@ public final class MetadataService {
     return leadership == null
         ? dependencies.features().getLevel(getState().getSummary())
         : leadership.getProposedFeatureLevel();
+  }
+
+  /** Returns whether the state is below the lowest level that this release serves. Thread-safe. */
+  public boolean isMigrating() {
+    return migration != null;
   }
 
   /** Returns the clock of the retry cache. */
@@ -248,7 +272,35 @@ public final class MetadataService {
     return state;
   }
 
+  /** A leader serves only once the state has a level that this release serves. */
+  private void updateRole() {
+    StateSummary summary = getState().getSummary();
+    appliedFeatureLevel = summary.getFormatVersion();
+    if (closed) {
+      return;
+    }
+    if (LevelMigration.isRequired(summary, dependencies.features().levels())) {
+      if (migration == null) {
+        migration = new LevelMigration(dependencies, rpcClient, getState(), leading);
+      }
+      return;
+    }
+    endMigration();
+    if (leading && leadership == null) {
+      LOG.info("Serving as the leader from appliedIndex={}", getState().getAppliedIndex());
+      updateClusterUuid();
+      leadership = new Leadership(dependencies, getState(), leaderFactory, afterOutage);
+    }
+  }
+
+  private void endMigration() {
+    Optional.ofNullable(migration).ifPresent(LevelMigration::close);
+    migration = null;
+  }
+
   private void endLeadership() {
+    leading = false;
+    endMigration();
     Leadership ended = leadership;
     leadership = null;
     if (ended != null) {
@@ -274,21 +326,24 @@ public final class MetadataService {
       if (leadership != null) {
         leadership.completeEntry(entry, results);
       }
+      if (entry.getFormatVersion() != appliedFeatureLevel || migration != null) {
+        updateRole();
+      }
     }
 
     @Override
     public void onLeadershipAcquired() {
-      if (!closed) {
-        LOG.info("Serving as the leader from appliedIndex={}", getState().getAppliedIndex());
-        updateClusterUuid();
-        leadership = new Leadership(dependencies, getState(), leaderFactory, !leaderSeen);
-        leaderSeen = true;
-      }
+      endMigration();
+      leading = true;
+      afterOutage = !leaderSeen;
+      leaderSeen = true;
+      updateRole();
     }
 
     @Override
     public void onLeadershipLost() {
       endLeadership();
+      updateRole();
     }
 
     @Override
@@ -296,6 +351,7 @@ public final class MetadataService {
       endLeadership();
       state = null;
       clusterUuid = "";
+      updateRole();
     }
   }
 }

@@ -52,7 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class FinalizationDuringJoinTest {
-  private static final int OLD_LEVEL = 3;
+  private static final int OLD_LEVEL = 4;
   private static final int MAX_ADDITION_COUNT = 5;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 

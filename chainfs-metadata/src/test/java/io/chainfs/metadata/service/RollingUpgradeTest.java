@@ -1,18 +1,13 @@
 package io.chainfs.metadata.service;
 
+import static io.chainfs.metadata.service.ReleaseCluster.ADDRESSES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.log.ReplicatedLog;
-import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.service.context.Leader;
-import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.RequestClass;
-import io.chainfs.metadata.service.runtime.ServiceDependencies;
-import io.chainfs.metadata.service.runtime.ServiceMetrics;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.GroupMethods;
@@ -26,7 +21,6 @@ import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
-import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.RetentionRule;
 import io.chainfs.protocol.message.SetAttributesRequest;
@@ -40,13 +34,10 @@ import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,64 +45,56 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs two releases side by side under load. In the newer one, rename needs feature level 3. */
+/** Runs two releases side by side under load. In the newer one, rename needs feature level 5. */
 class RollingUpgradeTest {
-  private static final List<String> ADDRESSES =
-      List.of("metadata-0:1", "metadata-1:1", "metadata-2:1");
   private static final String NODE_ADDRESS = "storage-1:1";
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
-  private static final FeatureSet OLD_RELEASE = new FeatureSet(new VersionRange(2, 2), Map.of());
+  private static final FeatureSet OLD_RELEASE = new FeatureSet(new VersionRange(2, 4), Map.of());
   private static final FeatureSet NEW_RELEASE =
-      new FeatureSet(new VersionRange(2, 3), Map.of(Command.OperationCase.RENAME, 3));
+      new FeatureSet(new VersionRange(4, 5), Map.of(Command.OperationCase.RENAME, 5));
 
-  private final Simulation simulation = new Simulation(1);
-  private final SimulatedLogGroup group = new SimulatedLogGroup(simulation, ADDRESSES);
-  private final Map<String, SimulatedProcess> processes = new TreeMap<>();
-  private final SimulatedProcess client = simulation.startProcess("client");
-  private final MetadataChannel channel =
-      new MetadataChannel(client.getEventLoop(), new RpcClient(client), ADDRESSES);
-  private LeaderContext leaderContext;
+  private final ReleaseCluster cluster = new ReleaseCluster();
+  private final Simulation simulation = cluster.simulation;
+  private final MetadataChannel channel = cluster.channel;
   private boolean loadRunning = true;
   private int directoryCount;
 
   @BeforeEach
   void startOldRelease() throws IOException {
-    for (String address : ADDRESSES) {
-      startMember(address, OLD_RELEASE);
-    }
+    cluster.startMembers(OLD_RELEASE);
     simulation.await(createDirectory(TIMEOUT));
   }
 
   @Test
   void upgradeRollsForwardAndBackUntilItIsFinalized() throws IOException {
     List<CompletableFuture<Empty>> writers = Stream.generate(this::runWriter).limit(8).toList();
-    restartMembers(ADDRESSES.subList(0, 2), NEW_RELEASE);
+    cluster.restartMembers(ADDRESSES.subList(0, 2), NEW_RELEASE);
     assertThat(simulation.awaitFailure(finalizeUpgrade(false)))
-        .hasMessageContaining("metadata-2:1 supports only featureLevel=2");
-    restartMembers(ADDRESSES, NEW_RELEASE);
+        .hasMessageContaining("metadata-2:1 supports only featureLevel=4");
+    cluster.restartMembers(ADDRESSES, NEW_RELEASE);
     assertThat(simulation.awaitFailure(renameDirectory()))
-        .hasMessageContaining("needs featureLevel=3");
-    restartMembers(ADDRESSES, OLD_RELEASE);
-    restartMembers(ADDRESSES, NEW_RELEASE);
+        .hasMessageContaining("needs featureLevel=5");
+    cluster.restartMembers(ADDRESSES, OLD_RELEASE);
+    cluster.restartMembers(ADDRESSES, NEW_RELEASE);
 
-    assertThat(simulation.await(finalizeUpgrade(true)).getCommittedLevel()).isEqualTo(3);
-    restartMembers(ADDRESSES, NEW_RELEASE);
+    assertThat(simulation.await(finalizeUpgrade(true)).getCommittedLevel()).isEqualTo(5);
+    cluster.restartMembers(ADDRESSES, NEW_RELEASE);
     simulation.await(renameDirectory());
-    assertThatThrownBy(() -> restartMembers(ADDRESSES, OLD_RELEASE))
-        .hasMessageContaining("has formatVersion=3");
+    assertThatThrownBy(() -> cluster.restartMembers(ADDRESSES, OLD_RELEASE))
+        .hasMessageContaining("has formatVersion=5");
 
-    restartMembers(ADDRESSES, NEW_RELEASE);
+    cluster.restartMembers(ADDRESSES, NEW_RELEASE);
     loadRunning = false;
     writers.forEach(simulation::await);
     simulation.await(createDirectory(TIMEOUT));
-    assertThat(leaderContext.getView().getSummary().getDirectoryCount())
+    assertThat(cluster.leaderContext.getView().getSummary().getDirectoryCount())
         .isEqualTo(directoryCount)
         .isGreaterThan(1000);
   }
 
   @Test
   void moveToTheTrashEndsTheLeaseBeforeTheUpgradeIsFinalized() throws IOException {
-    restartMembers(ADDRESSES, NEW_RELEASE);
+    cluster.restartMembers(ADDRESSES, NEW_RELEASE);
     simulation.await(
         channel.mutate(
             NamespaceMethods.CREATE,
@@ -124,8 +107,8 @@ class RollingUpgradeTest {
                 DeleteRequest.newBuilder().setCall(call).setPath("/log").setUseTrash(true).build(),
             TIMEOUT));
 
-    assertThat(leaderContext.getView().getSummary().getFormatVersion()).isEqualTo(2);
-    assertThat(leaderContext.getView().getOpenFiles()).isEmpty();
+    assertThat(cluster.leaderContext.getView().getSummary().getFormatVersion()).isEqualTo(4);
+    assertThat(cluster.leaderContext.getView().getOpenFiles()).isEmpty();
   }
 
   @Test
@@ -178,18 +161,20 @@ class RollingUpgradeTest {
   void fileClosedWhileTheClockWasBehindKeepsItsFullAgeBeforeFinalization(boolean newLeader)
       throws IOException {
     Duration maxAge = Duration.ofMinutes(5);
-    restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    cluster.restartMembers(ADDRESSES, FeatureSet.CURRENT);
     setRetention("/", maxAge);
     simulation.runFor(maxAge.multipliedBy(2));
     WriterHandle handle = closeFileWithClockLag("/log", maxAge);
     if (newLeader) {
-      restartMembers(ADDRESSES, FeatureSet.CURRENT);
+      cluster.restartMembers(ADDRESSES, FeatureSet.CURRENT);
     }
 
     simulation.runFor(maxAge.minusMinutes(1));
-    assertThat(((MetadataState) leaderContext.getView()).isDeleted(handle.getFileId())).isFalse();
+    assertThat(((MetadataState) cluster.leaderContext.getView()).isDeleted(handle.getFileId()))
+        .isFalse();
     simulation.runFor(Duration.ofMinutes(2));
-    assertThat(((MetadataState) leaderContext.getView()).isDeleted(handle.getFileId())).isTrue();
+    assertThat(((MetadataState) cluster.leaderContext.getView()).isDeleted(handle.getFileId()))
+        .isTrue();
   }
 
   @ParameterizedTest
@@ -199,10 +184,10 @@ class RollingUpgradeTest {
     Duration maxAge = Duration.ofMinutes(5);
     Duration clockOffset = Duration.ofHours(2);
     Duration scanInterval = Settings.empty().get(ServiceSettings.EXPIRY_INTERVAL);
-    restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    cluster.restartMembers(ADDRESSES, FeatureSet.CURRENT);
     setRetention("/", maxAge);
     long fileId = closeFileWithClockLag("/log", clockOffset).getFileId();
-    MetadataState state = (MetadataState) leaderContext.getView();
+    MetadataState state = (MetadataState) cluster.leaderContext.getView();
     simulation.runFor(maxAge.minus(scanInterval));
     closeFileWithClockLag("/source", Duration.ZERO);
     // The next entry ends the last scan that finds the file too young.
@@ -223,7 +208,8 @@ class RollingUpgradeTest {
       change.getConcatBuilder().setTarget("/log").addSources("/source");
     }
     jumpClocks(clockOffset.negated());
-    CompletableFuture<?> result = leaderContext.propose(change.build(), RequestClass.NAMESPACE);
+    CompletableFuture<?> result =
+        cluster.leaderContext.propose(change.build(), RequestClass.NAMESPACE);
     simulation.runFor(Duration.ofNanos(50_000));
     jumpClocks(clockOffset);
     simulation.await(result);
@@ -237,11 +223,11 @@ class RollingUpgradeTest {
   @Test
   void correctedClockDelaysNoLaterExpiryBeforeFinalization() throws IOException {
     Duration maxAge = Duration.ofMinutes(5);
-    restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    cluster.restartMembers(ADDRESSES, FeatureSet.CURRENT);
     setRetention("/", maxAge);
     closeFileWithClockLag("/early", Duration.ofDays(1));
     long fileId = closeFileWithClockLag("/log", Duration.ZERO).getFileId();
-    MetadataState state = (MetadataState) leaderContext.getView();
+    MetadataState state = (MetadataState) cluster.leaderContext.getView();
 
     simulation.runFor(maxAge.minusMinutes(1));
     assertThat(state.isDeleted(fileId)).as("early expiry").isFalse();
@@ -256,21 +242,21 @@ class RollingUpgradeTest {
     server.register(
         StorageMethods.GET_WITNESSED_HISTORY,
         (peer, request) ->
-            CompletableFuture.completedFuture(Authority.newBuilder().setFeatureLevel(2).build()));
+            CompletableFuture.completedFuture(Authority.newBuilder().setFeatureLevel(4).build()));
     node.listen(NODE_ADDRESS, server::accept);
 
-    restartMembers(ADDRESSES, NEW_RELEASE);
+    cluster.restartMembers(ADDRESSES, NEW_RELEASE);
     assertThat(simulation.awaitFailure(finalizeUpgrade(true)))
         .hasMessageContaining(NODE_ADDRESS + " supports only");
     node.crash();
     assertThat(simulation.awaitFailure(finalizeUpgrade(false)))
         .hasMessageContaining("does not answer");
     simulation.await(finalizeUpgrade(true));
-    assertThat(leaderContext.createAuthority(1).getFeatureLevel()).isEqualTo(3);
+    assertThat(cluster.leaderContext.createAuthority(1).getFeatureLevel()).isEqualTo(5);
   }
 
   private MetadataChannel startUserWithRetentionRule() throws IOException {
-    restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    cluster.restartMembers(ADDRESSES, FeatureSet.CURRENT);
     for (String path : List.of("/shared/own", "/expiring", "/shared/protected/child")) {
       int mode = path.contains("protected") ? 0700 : 0777;
       simulation.await(
@@ -319,7 +305,7 @@ class RollingUpgradeTest {
   }
 
   private void jumpClocks(Duration offset) {
-    processes.values().forEach(process -> process.jumpClock(offset));
+    cluster.processes.values().forEach(process -> process.jumpClock(offset));
   }
 
   private void setRetention(String path, Duration maxAge) {
@@ -353,7 +339,8 @@ class RollingUpgradeTest {
         .thenCompose(
             result ->
                 loadRunning
-                    ? client
+                    ? cluster
+                        .client
                         .getEventLoop()
                         .sleep(Duration.ofMillis(50))
                         .thenCompose(unused -> runWriter())
@@ -380,51 +367,5 @@ class RollingUpgradeTest {
             .setSkipUnreachableNodes(skipUnreachable)
             .build(),
         TIMEOUT);
-  }
-
-  private void restartMembers(List<String> addresses, FeatureSet release) throws IOException {
-    for (String address : addresses) {
-      processes.get(address).crash();
-      startMember(address, release);
-      simulation.runFor(Duration.ofSeconds(3));
-    }
-  }
-
-  private void startMember(String address, FeatureSet release) throws IOException {
-    SimulatedProcess process = simulation.startProcess(address.substring(0, address.indexOf(':')));
-    processes.put(address, process);
-    RpcServer server = new RpcServer(process.getEventLoop());
-    ReplicatedLog log = group.startMember(address, process);
-    server.register(
-        GroupMethods.GET_MEMBER_STATUS,
-        (peer, request) ->
-            CompletableFuture.completedFuture(
-                MemberStatus.newBuilder().setLeaderAddress(log.getLeaderAddress()).build()));
-    Leader.Factory factory =
-        new Leader.Factory() {
-
-          @Override
-          public Leader startLeader(LeaderContext context) {
-            leaderContext = context;
-            return new FixedPlacementLeader(context);
-          }
-        };
-    MeterRegistry registry = new SimpleMeterRegistry();
-    new MetadataService(
-            new ServiceDependencies(
-                process,
-                process.startThread(),
-                log,
-                Settings.empty(),
-                "cluster",
-                registry,
-                new ServiceMetrics(registry),
-                simulation.getRandom(),
-                release),
-            group.getStore(address),
-            server,
-            factory)
-        .start();
-    process.getNetwork().listen(address, server::accept);
   }
 }

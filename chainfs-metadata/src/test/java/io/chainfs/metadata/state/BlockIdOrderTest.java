@@ -7,7 +7,6 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.WriterHandle;
-import io.chainfs.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,9 +33,8 @@ class BlockIdOrderTest {
   }
 
   @Test
-  @ExpectedFailure("not sorted")
   void continuationsPrecedeThePreparedBlocksBeforeFinalization() throws ChainFsException {
-    fixture = new StateFixture(3);
+    fixture = UnfinalizedCommandsTest.createMigratedState(3);
     handle = fixture.createCommittedFile("/log", 0).getHandle();
     continuationsPrecedeTheBlocksThatWerePreparedBeforeThem();
   }

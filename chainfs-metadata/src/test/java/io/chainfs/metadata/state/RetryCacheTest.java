@@ -8,7 +8,6 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -65,16 +64,14 @@ class RetryCacheTest {
   }
 
   @Test
-  @ExpectedFailure("expected: INVALID_ARGUMENT")
   void abandonedCallIsRefusedBeforeFinalization() {
-    fixture = new StateFixture(3);
+    fixture = UnfinalizedCommandsTest.createMigratedState(3);
     abandonedCallIsRefusedWhileAnOlderOneIsPending();
   }
 
   @Test
-  @ExpectedFailure("expected: INVALID_ARGUMENT")
   void expiredDuplicateWithoutAStartTimeIsRefusedBeforeFinalization() {
-    fixture = new StateFixture(3);
+    fixture = UnfinalizedCommandsTest.createMigratedState(3);
     duplicateWithoutAStartTimeIsRefusedAfterItsResultHasExpired();
   }
 

@@ -1,11 +1,12 @@
 package io.chainfs.metadata.state;
 
 import io.chainfs.metadata.message.Command;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.testing.ExpectedFailure;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** Feature level 3 ignores the preconditions that these commands carry. */
+/** Feature level 3 ignores the preconditions of these commands, so no leader serves at it. */
 class UnfinalizedCommandsTest {
   @Test
   void preconditionsAreCheckedAfterFinalization() {
@@ -14,15 +15,21 @@ class UnfinalizedCommandsTest {
   }
 
   @Test
-  @ExpectedFailure("expected: FILE_ALREADY_EXISTS")
   void secondMkdirIsRefused() {
-    assertSecondMkdirIsRefused(new StateFixture(3));
+    assertSecondMkdirIsRefused(createMigratedState(3));
   }
 
   @Test
-  @ExpectedFailure("expected: INVALID_ARGUMENT")
   void appendBeyondTheEndIsRefusedWithoutAChange() {
-    assertAppendBeyondTheEndIsRefused(new StateFixture(3));
+    assertAppendBeyondTheEndIsRefused(createMigratedState(3));
+  }
+
+  /** Returns a state of {@code oldLevel} as this release first serves it, before finalization. */
+  static StateFixture createMigratedState(int oldLevel) {
+    StateFixture fixture = new StateFixture(oldLevel);
+    fixture.formatVersion = VersionRange.FEATURE_LEVELS.min();
+    fixture.advanceClock(Duration.ZERO);
+    return fixture;
   }
 
   private static void assertSecondMkdirIsRefused(StateFixture fixture) {

@@ -1,21 +1,13 @@
 package io.chainfs.metadata.service.group;
 
-import io.chainfs.metadata.message.NodeRecord;
-import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.metadata.service.context.LeadershipContext;
 import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.StorageMethods;
-import io.chainfs.protocol.message.Authority;
-import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ServerLevel;
 import io.chainfs.protocol.message.UpgradeRequest;
 import io.chainfs.protocol.message.UpgradeStatus;
-import io.chainfs.transport.rpc.RpcClient;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reports the servers' feature levels, and commits a level once all of them support it. */
 public final class UpgradeHandler {
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
 
   private final LeadershipContext context;
   private final FeatureSet features;
@@ -34,7 +25,8 @@ public final class UpgradeHandler {
   }
 
   public CompletableFuture<UpgradeStatus> handleUpgrade(UpgradeRequest request) {
-    return queryServers()
+    return ServerLevels.queryServers(
+            context.getRpcClient(), listMetadataAddresses(), context.getView())
         .thenCompose(
             servers ->
                 (request.getFinalize()
@@ -89,57 +81,5 @@ public final class UpgradeHandler {
     Set<String> addresses = new LinkedHashSet<>(context.getMemberAddresses());
     addresses.addAll(joinerAddresses);
     return addresses;
-  }
-
-  private CompletableFuture<List<ServerLevel>> queryServers() {
-    RpcClient client = context.getRpcClient();
-    Empty empty = Empty.getDefaultInstance();
-    List<CompletableFuture<ServerLevel>> calls = new ArrayList<>();
-    for (String address : listMetadataAddresses()) {
-      calls.add(
-          describeServer(
-              address,
-              true,
-              client
-                  .call(address, ServiceMethods.GET_FEATURE_LEVEL, empty, QUERY_TIMEOUT)
-                  .thenApply(ServerLevel::getFeatureLevel)));
-    }
-    for (String address :
-        context.getView().getNodes().stream()
-            .filter(node -> !isStoppedAfterDecommission(node))
-            .map(NodeRecord::getAddress)
-            .distinct()
-            .sorted()
-            .toList()) {
-      calls.add(
-          describeServer(
-              address,
-              false,
-              client
-                  .call(address, StorageMethods.GET_WITNESSED_HISTORY, empty, QUERY_TIMEOUT)
-                  .thenApply(Authority::getFeatureLevel)));
-    }
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> calls.stream().map(CompletableFuture::join).toList());
-  }
-
-  private boolean isStoppedAfterDecommission(NodeRecord node) {
-    return node.getDecommissioning()
-        && node.hasUnreachableSinceMillis()
-        && node.getQuarantinedReplicaCount() == 0
-        && context.getView().getReplicaCount(node.getStorageId()) == 0;
-  }
-
-  private static CompletableFuture<ServerLevel> describeServer(
-      String address, boolean member, CompletableFuture<Integer> query) {
-    return query
-        .exceptionally(error -> 0)
-        .thenApply(
-            level ->
-                ServerLevel.newBuilder()
-                    .setAddress(address)
-                    .setMetadataMember(member)
-                    .setFeatureLevel(level)
-                    .build());
   }
 }

@@ -286,7 +286,7 @@ final class CommandGenerator {
   }
 
   private long generateStorageId() {
-    return 1 + random.nextInt(STORAGE_NODE_COUNT);
+    return 1L + random.nextInt(STORAGE_NODE_COUNT);
   }
 
   /** Returns a referenced, quarantined or unknown replica of the node. */

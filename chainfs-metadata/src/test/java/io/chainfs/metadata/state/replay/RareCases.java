@@ -9,25 +9,29 @@ import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Scripts the refusals and branches that random commands do not reach. */
+@SuppressWarnings("AnnotateFormatMethod") // The annotations are not on the class path.
 final class RareCases {
+  interface Log {
+    CommandResult recordCommand(Command command);
+  }
+
   private static final String ALICE = " caller {user: 'alice' restricted: true}";
   private static final String CHAIN = " storage_ids: [1, 2, 3]";
 
-  private final Function<Command, CommandResult> log;
+  private final Log log;
   private long sequence;
 
-  RareCases(Function<Command, CommandResult> log) {
+  RareCases(Log log) {
     this.log = log;
   }
 
   void recordCases() {
     for (int id = 1; id <= 4; id++) {
-      apply("register_node {storage_id: %d boot_id: 1 address: 'n%<d' host: 'n%<d'}", id);
+      applyCommand("register_node {storage_id: %d boot_id: 1 address: 'n%<d' host: 'n%<d'}", id);
     }
     recordPermissionRefusals();
     recordLimitRefusals();
@@ -38,30 +42,30 @@ final class RareCases {
   }
 
   private void recordPermissionRefusals() {
-    apply("create_directories {path: '/sticky/other' mode: 01777}");
-    apply("delete {path: '/sticky/other'}" + ALICE);
-    apply("create_directories {path: '/sticky/own/child'}" + ALICE);
-    apply("set_attributes {path: '/sticky/own' group: 'foreign'}" + ALICE);
-    apply("set_attributes {path: '/sticky/own' owner: 'bob'}" + ALICE);
-    apply("set_retention {path: '/sticky/other' retention {max_age_millis: 1000}}");
-    apply("rename {source: '/sticky/own' destination: '/sticky/other/own'}" + ALICE);
-    apply("set_retention {path: '/sticky' retention {max_age_millis: 1000}}");
-    apply("rename {source: '/sticky/own' destination: '/sticky/other/own'}" + ALICE);
-    apply("delete {path: '/sticky' recursive: true use_trash: true}");
-    apply("restore_trash {path: '/sticky/other' destination: '/restored'}");
-    apply("restore_trash {path: '/sticky' destination: '/restored/sticky'}");
+    applyCommand("create_directories {path: '/sticky/other' mode: 01777}");
+    applyCommand("delete {path: '/sticky/other'}" + ALICE);
+    applyCommand("create_directories {path: '/sticky/own/child'}" + ALICE);
+    applyCommand("set_attributes {path: '/sticky/own' group: 'foreign'}" + ALICE);
+    applyCommand("set_attributes {path: '/sticky/own' owner: 'bob'}" + ALICE);
+    applyCommand("set_retention {path: '/sticky/other' retention {max_age_millis: 1000}}");
+    applyCommand("rename {source: '/sticky/own' destination: '/sticky/other/own'}" + ALICE);
+    applyCommand("set_retention {path: '/sticky' retention {max_age_millis: 1000}}");
+    applyCommand("rename {source: '/sticky/own' destination: '/sticky/other/own'}" + ALICE);
+    applyCommand("delete {path: '/sticky' recursive: true use_trash: true}");
+    applyCommand("restore_trash {path: '/sticky/other' destination: '/restored'}");
+    applyCommand("restore_trash {path: '/sticky' destination: '/restored/sticky'}");
   }
 
   private void recordLimitRefusals() {
     closeFile(createFile("/sized"), 1);
-    apply("append {path: '/sized' min_length: 5000}");
-    apply("append {path: '/sized'}");
+    applyCommand("append {path: '/sized' min_length: 5000}");
+    applyCommand("append {path: '/sized'}");
     closeFile(createFile("/large"), 1);
-    apply("create_directories {path: '/limited'}");
-    apply("set_quota {path: '/limited' quota {max_bytes: 10}}");
-    apply("rename {source: '/large' destination: '/limited/large'}");
-    apply("concat {target: '/large' sources: %s}", Collections.nCopies(5000, "'/sized'"));
-    apply("create_directories {path: '/%s'}", "é".repeat(400));
+    applyCommand("create_directories {path: '/limited'}");
+    applyCommand("set_quota {path: '/limited' quota {max_bytes: 10}}");
+    applyCommand("rename {source: '/large' destination: '/limited/large'}");
+    applyCommand("concat {target: '/large' sources: %s}", Collections.nCopies(5000, "'/sized'"));
+    applyCommand("create_directories {path: '/%s'}", "é".repeat(400));
     OpenWriterResponse writer = createFile("/many-open-blocks");
     for (int index = 1; index < 18; index++) {
       allocatePipeline(writer, index, "previous_capacity: 100");
@@ -90,13 +94,13 @@ final class RareCases {
         allocatePipeline(writer, 1, "");
       }
       Pipeline next =
-          apply(
+          applyCommand(
                   "allocate_pipeline {request {handle {%s} acked_length: 20 may_continue: true}"
                       + " storage_ids: [1, 2, 4]}",
                   writer.getHandle())
               .getPipeline();
       if (variant == 2) {
-        apply("forbid_continuation: %d", writer.getPipeline().getBlockId());
+        applyCommand("forbid_continuation: %d", writer.getPipeline().getBlockId());
       }
       commitBlock(writer, 0, next, "continued_length: 20 seal: true");
       commitBlock(writer, 0, next, "continued_length: 5");
@@ -109,15 +113,16 @@ final class RareCases {
     Pipeline first = writer.getPipeline();
     commitBlock(writer, 0, first, "length: 10");
     commitBlock(writer, 1, allocatePipeline(writer, 1, ""), "length: 10");
-    OpenFile file = apply("start_recovery {path: '/declared'}").getOpenFile();
+    OpenFile file = applyCommand("start_recovery {path: '/declared'}").getOpenFile();
     String attempt =
         "file_id: %d recovery_stamp: %d".formatted(file.getFileId(), file.getRecoveryStamp());
-    apply("add_recovery_targets {%s block_id: 99999}", attempt);
-    apply("finish_recovery {%s}", attempt);
-    apply("finish_recovery {%s blocks {block_id: %d length: 10}}", attempt, first.getBlockId());
-    apply("start_recovery {path: '/declared' resuming_writer_id: 'other'}");
-    apply("declare_lost {storage_id: 1}");
-    apply(
+    applyCommand("add_recovery_targets {%s block_id: 99999}", attempt);
+    applyCommand("finish_recovery {%s}", attempt);
+    applyCommand(
+        "finish_recovery {%s blocks {block_id: %d length: 10}}", attempt, first.getBlockId());
+    applyCommand("start_recovery {path: '/declared' resuming_writer_id: 'other'}");
+    applyCommand("declare_lost {storage_id: 1}");
+    applyCommand(
         "finish_recovery {%s blocks {block_id: %d length: 10 replica_ids: %s}}",
         attempt,
         first.getBlockId(),
@@ -126,14 +131,14 @@ final class RareCases {
     OpenWriterResponse lost = createFile("/lost");
     commitBlock(lost, 0, lost.getPipeline(), "length: 10");
     for (ReplicaLocation member : lost.getPipeline().getMembersList()) {
-      apply("declare_lost {storage_id: %d}", member.getStorageId());
-      apply(
+      applyCommand("declare_lost {storage_id: %d}", member.getStorageId());
+      applyCommand(
           "invalidate_replicas {storage_id: %d replica_ids: %d}",
           member.getStorageId(), member.getReplicaId());
     }
     allocatePipeline(lost, 0, "acked_length: 10");
-    file = apply("start_recovery {path: '/lost'}").getOpenFile();
-    apply(
+    file = applyCommand("start_recovery {path: '/lost'}").getOpenFile();
+    applyCommand(
         "finish_recovery {file_id: %d recovery_stamp: %d blocks {block_id: %d}}",
         file.getFileId(), file.getRecoveryStamp(), lost.getPipeline().getBlockId());
   }
@@ -142,34 +147,34 @@ final class RareCases {
     OpenWriterResponse adopting = createFile("/adopting");
     closeFile(adopting, 1);
     for (ReplicaLocation member : adopting.getPipeline().getMembersList()) {
-      apply(
+      applyCommand(
           "invalidate_replicas {storage_id: %d replica_ids: %d}",
           member.getStorageId(), member.getReplicaId());
     }
-    apply(
+    applyCommand(
         "record_inventory {storage_id: 4 boot_id: 1"
             + " unknown_replicas {replica_id: 9000 block_id: %d length: 4096 sealed: true}}",
         adopting.getPipeline().getBlockId());
-    apply("release_quarantine {storage_id: 4 adopted_replica_ids: 9000}");
+    applyCommand("release_quarantine {storage_id: 4 adopted_replica_ids: 9000}");
   }
 
   private void recordReclamationInSteps() {
     closeFile(createFile("/reclaimed/long"), 270);
     for (int index = 0; index < 300; index++) {
-      apply("create_directories {path: '/reclaimed/%d'}", index);
+      applyCommand("create_directories {path: '/reclaimed/%d'}", index);
     }
-    apply("delete {path: '/reclaimed' recursive: true}");
+    applyCommand("delete {path: '/reclaimed' recursive: true}");
     for (int step = 0; step < 5; step++) {
-      apply("reclaim {}");
+      applyCommand("reclaim {}");
     }
-    log.apply(
+    log.recordCommand(
         parseCommand(
             "reclaim {} call {client_id: 'rare' sequence: %d lowest_pending_sequence: %<d}",
             ++sequence));
   }
 
   private OpenWriterResponse createFile(String path) {
-    return apply(
+    return applyCommand(
             "create {request {path: '%s' create_parents: true block_size: 4096}%s}", path, CHAIN)
         .getWriter();
   }
@@ -179,34 +184,34 @@ final class RareCases {
       Pipeline pipeline = index == 0 ? writer.getPipeline() : allocatePipeline(writer, index, "");
       commitBlock(writer, index, pipeline, "length: 4096 seal: true");
     }
-    apply(
+    applyCommand(
         "commit {handle {%s} close_file: true file_length: %d}",
         writer.getHandle(), 4096 * blockCount);
   }
 
   private Pipeline allocatePipeline(OpenWriterResponse writer, int blockIndex, String fields) {
-    return apply(
+    return applyCommand(
             "allocate_pipeline {request {handle {%s} block_index: %d %s}%s}",
             writer.getHandle(), blockIndex, fields, CHAIN)
         .getPipeline();
   }
 
   private void commitBlock(OpenWriterResponse writer, int index, Pipeline pipeline, String fields) {
-    apply(
+    applyCommand(
         "commit {handle {%s} block {block_index: %d stamp: %d %s}}",
         writer.getHandle(), index, pipeline.getStamp(), fields);
   }
 
   /** The call ID puts the result, with the text of an error, into the state. */
-  private CommandResult apply(String format, Object... values) {
+  private CommandResult applyCommand(String format, Object... values) {
     Command.Builder command = parseCommand(format, values).toBuilder();
     command.getCallBuilder().setClientId("rare").setSequence(++sequence);
-    return log.apply(command.build());
+    return log.recordCommand(command.build());
   }
 
   private static Command parseCommand(String format, Object... values) {
     try {
-      return TextFormat.parse(format.formatted(values), Command.class);
+      return TextFormat.parse(String.format(format, values), Command.class);
     } catch (TextFormat.ParseException e) {
       throw new IllegalArgumentException(format, e);
     }
