@@ -4,6 +4,7 @@ import io.chainfs.bench.compare.CompareCommand;
 import io.chainfs.bench.compare.PeerCommand;
 import io.chainfs.bench.metadata.MetadataCommand;
 import io.chainfs.bench.stream.StreamCommand;
+import io.chainfs.bench.support.ClusterLauncher;
 import io.chainfs.bench.wal.WalCommand;
 import picocli.CommandLine.Command;
 
@@ -18,13 +19,14 @@ import picocli.CommandLine.Command;
       CompareCommand.class,
       PeerCommand.class
     })
-public final class BenchCommand {
+public final class BenchCommand implements ClusterLauncher.Provider {
   private final ClusterLauncher launcher;
 
   public BenchCommand(ClusterLauncher launcher) {
     this.launcher = launcher;
   }
 
+  @Override
   public ClusterLauncher getLauncher() {
     return launcher;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.bench.MemoryBackendProvider.Defect;
 import io.chainfs.bench.support.Histograms;
+import io.chainfs.bench.support.Report;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -3,6 +3,7 @@ package io.chainfs.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainfs.bench.support.Content;
 import java.io.IOException;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;

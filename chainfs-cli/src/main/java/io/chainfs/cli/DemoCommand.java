@@ -1,8 +1,8 @@
 package io.chainfs.cli;
 
-import io.chainfs.bench.ClusterControl;
-import io.chainfs.bench.ClusterLauncher;
-import io.chainfs.bench.Report;
+import io.chainfs.bench.support.ClusterControl;
+import io.chainfs.bench.support.ClusterLauncher;
+import io.chainfs.bench.support.Report;
 import io.chainfs.bench.wal.WalBenchmark;
 import io.chainfs.cli.cluster.ClusterSpec;
 import io.chainfs.config.Setting;

@@ -1,6 +1,6 @@
 package io.chainfs.cli;
 
-import io.chainfs.bench.Report;
+import io.chainfs.bench.support.Report;
 import java.io.PrintWriter;
 import java.util.Locale;
 

@@ -1,9 +1,6 @@
 package io.chainfs.bench.chaos;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.chainfs.bench.ClusterControl;
-import io.chainfs.bench.ClusterLauncher;
-import io.chainfs.bench.Report;
 import io.chainfs.bench.chaos.check.HistoryChecker;
 import io.chainfs.bench.chaos.fault.FaultKind;
 import io.chainfs.bench.chaos.history.Event;
@@ -14,7 +11,10 @@ import io.chainfs.bench.chaos.history.HistoryEntry;
 import io.chainfs.bench.chaos.history.HistoryFile;
 import io.chainfs.bench.chaos.history.Recorder;
 import io.chainfs.bench.proxy.ProxyNetwork;
+import io.chainfs.bench.support.ClusterControl;
+import io.chainfs.bench.support.ClusterLauncher;
 import io.chainfs.bench.support.OptionValues;
+import io.chainfs.bench.support.Report;
 import io.chainfs.protocol.Limits;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

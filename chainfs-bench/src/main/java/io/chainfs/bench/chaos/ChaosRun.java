@@ -1,8 +1,5 @@
 package io.chainfs.bench.chaos;
 
-import io.chainfs.bench.ClusterControl;
-import io.chainfs.bench.ClusterControl.Node;
-import io.chainfs.bench.ClusterControl.NodeRole;
 import io.chainfs.bench.chaos.check.HistoryChecker;
 import io.chainfs.bench.chaos.fault.FaultDriver;
 import io.chainfs.bench.chaos.fault.NodeController;
@@ -14,6 +11,9 @@ import io.chainfs.bench.chaos.history.Event.TaskFailed;
 import io.chainfs.bench.chaos.history.Recorder;
 import io.chainfs.bench.chaos.workload.Workload;
 import io.chainfs.bench.proxy.ProxyNetwork;
+import io.chainfs.bench.support.ClusterControl;
+import io.chainfs.bench.support.ClusterControl.Node;
+import io.chainfs.bench.support.ClusterControl.NodeRole;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.client.ChainFsClient;

@@ -3,12 +3,12 @@ package io.chainfs.bench.compare;
 import static io.chainfs.bench.support.OptionValues.checkArgument;
 import static io.chainfs.bench.support.OptionValues.checkRange;
 
-import io.chainfs.bench.BenchCommand;
-import io.chainfs.bench.ClusterControl;
-import io.chainfs.bench.Report;
-import io.chainfs.bench.Target;
+import io.chainfs.bench.support.ClusterControl;
+import io.chainfs.bench.support.ClusterLauncher;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.Histograms;
+import io.chainfs.bench.support.Report;
+import io.chainfs.bench.workload.Target;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -43,7 +43,7 @@ public final class CompareCommand implements Callable<Integer> {
   private static final int METADATA_NODE_COUNT = 3;
 
   @Spec private CommandSpec spec;
-  @ParentCommand private BenchCommand parent;
+  @ParentCommand private ClusterLauncher.Provider parent;
 
   @Option(
       names = "--workload",

@@ -1,8 +1,8 @@
 package io.chainfs.bench.compare;
 
-import io.chainfs.bench.Report;
 import io.chainfs.bench.compare.Workload.Metric;
 import io.chainfs.bench.plot.LineChart;
+import io.chainfs.bench.support.Report;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,18 +1,29 @@
 package io.chainfs.bench.compare;
 
-import io.chainfs.bench.BenchCommand;
-import io.chainfs.bench.ClusterControl;
-import io.chainfs.bench.ClusterLauncher;
+import io.chainfs.bench.metadata.MetadataCommand;
+import io.chainfs.bench.stream.StreamCommand;
+import io.chainfs.bench.support.ClusterControl;
+import io.chainfs.bench.support.ClusterLauncher;
+import io.chainfs.bench.wal.WalCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import picocli.CommandLine;
+import picocli.CommandLine.Command;
 
 /** The entry point of the new JVM that runs each workload of a comparison against a URI. */
-public final class Driver {
+@Command(
+    name = "bench",
+    subcommands = {WalCommand.class, StreamCommand.class, MetadataCommand.class})
+public final class Driver implements ClusterLauncher.Provider {
   private Driver() {}
+
+  @Override
+  public ClusterLauncher getLauncher() {
+    return new UnavailableLauncher();
+  }
 
   public static void main(String[] arguments) {
     // Standard output carries only the report, although a peer's logger may write to System.out.
@@ -23,8 +34,7 @@ public final class Driver {
 
   static CommandLine createCommandLine() {
     // The options of a variant, such as --mode, override those of the workload.
-    return new CommandLine(new BenchCommand(new UnavailableLauncher()))
-        .setOverwrittenOptionsAllowed(true);
+    return new CommandLine(new Driver()).setOverwrittenOptionsAllowed(true);
   }
 
   private static final class UnavailableLauncher implements ClusterLauncher {

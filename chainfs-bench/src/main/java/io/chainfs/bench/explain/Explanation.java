@@ -1,6 +1,6 @@
 package io.chainfs.bench.explain;
 
-import io.chainfs.bench.Report;
+import io.chainfs.bench.support.Report;
 import java.io.Serializable;
 import java.util.EnumMap;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package io.chainfs.bench.fault;
 
-import io.chainfs.bench.ClusterControl.Node;
-import io.chainfs.bench.Report;
+import io.chainfs.bench.support.ClusterControl.Node;
 import io.chainfs.bench.support.OptionValues;
+import io.chainfs.bench.support.Report;
 import java.util.List;
 
 /** A fault that was injected {@code seconds} after the start of the measurement. */

@@ -2,11 +2,11 @@ package io.chainfs.bench.fault;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.bench.ClusterControl;
-import io.chainfs.bench.ClusterControl.Node;
 import io.chainfs.bench.proxy.Partition;
 import io.chainfs.bench.proxy.ProxyNetwork;
 import io.chainfs.bench.support.Cleanup;
+import io.chainfs.bench.support.ClusterControl;
+import io.chainfs.bench.support.ClusterControl.Node;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.OptionValues;
 import io.chainfs.bench.support.Tasks;

@@ -1,7 +1,7 @@
 package io.chainfs.bench.fault;
 
-import io.chainfs.bench.ClusterControl;
 import io.chainfs.bench.proxy.ProxyNetwork;
+import io.chainfs.bench.support.ClusterControl;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;

@@ -2,8 +2,8 @@ package io.chainfs.bench.fault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.chainfs.bench.ClusterControl.Node;
 import io.chainfs.bench.support.Cleanup;
+import io.chainfs.bench.support.ClusterControl.Node;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

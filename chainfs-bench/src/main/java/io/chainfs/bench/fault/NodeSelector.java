@@ -1,8 +1,8 @@
 package io.chainfs.bench.fault;
 
-import io.chainfs.bench.ClusterControl;
-import io.chainfs.bench.ClusterControl.Node;
-import io.chainfs.bench.ClusterControl.NodeRole;
+import io.chainfs.bench.support.ClusterControl;
+import io.chainfs.bench.support.ClusterControl.Node;
+import io.chainfs.bench.support.ClusterControl.NodeRole;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,12 +1,12 @@
 package io.chainfs.bench.metadata;
 
-import io.chainfs.bench.Content;
-import io.chainfs.bench.Report;
 import io.chainfs.bench.backend.BackendClient;
 import io.chainfs.bench.backend.BackendClient.Output;
+import io.chainfs.bench.support.Content;
 import io.chainfs.bench.support.ContentFiles;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.Histograms;
+import io.chainfs.bench.support.Report;
 import io.chainfs.bench.support.Tasks;
 import java.io.IOException;
 import java.util.List;

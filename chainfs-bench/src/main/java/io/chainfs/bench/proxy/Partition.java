@@ -1,7 +1,7 @@
 package io.chainfs.bench.proxy;
 
-import io.chainfs.bench.ClusterControl.Node;
-import io.chainfs.bench.ClusterControl.NodeRole;
+import io.chainfs.bench.support.ClusterControl.Node;
+import io.chainfs.bench.support.ClusterControl.NodeRole;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;

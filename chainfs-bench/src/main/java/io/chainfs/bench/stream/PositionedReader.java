@@ -1,7 +1,7 @@
 package io.chainfs.bench.stream;
 
-import io.chainfs.bench.Content;
 import io.chainfs.bench.backend.BackendClient.PositionedInput;
+import io.chainfs.bench.support.Content;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;

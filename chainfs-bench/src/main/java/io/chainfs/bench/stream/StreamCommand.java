@@ -2,21 +2,21 @@ package io.chainfs.bench.stream;
 
 import static io.chainfs.bench.support.OptionValues.checkRange;
 
-import io.chainfs.bench.Content;
-import io.chainfs.bench.Report;
-import io.chainfs.bench.Target;
-import io.chainfs.bench.WorkloadCommand;
 import io.chainfs.bench.backend.Backend;
 import io.chainfs.bench.backend.BackendClient;
 import io.chainfs.bench.support.ClientPool;
 import io.chainfs.bench.support.ClosedLoop;
+import io.chainfs.bench.support.Content;
 import io.chainfs.bench.support.ContentFiles;
 import io.chainfs.bench.support.CpuMeter;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.OptionValues.DurationConverter;
 import io.chainfs.bench.support.OptionValues.SizeConverter;
+import io.chainfs.bench.support.Report;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;
+import io.chainfs.bench.workload.Target;
+import io.chainfs.bench.workload.WorkloadCommand;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;

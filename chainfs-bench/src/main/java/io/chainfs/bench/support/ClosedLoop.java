@@ -1,6 +1,5 @@
 package io.chainfs.bench.support;
 
-import io.chainfs.bench.Report;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 

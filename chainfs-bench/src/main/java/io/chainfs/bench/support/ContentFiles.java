@@ -1,6 +1,5 @@
 package io.chainfs.bench.support;
 
-import io.chainfs.bench.Content;
 import io.chainfs.bench.backend.BackendClient;
 import java.io.IOException;
 import java.io.InputStream;

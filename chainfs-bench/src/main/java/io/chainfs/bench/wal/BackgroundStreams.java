@@ -1,10 +1,10 @@
 package io.chainfs.bench.wal;
 
-import io.chainfs.bench.Report;
 import io.chainfs.bench.backend.BackendClient;
 import io.chainfs.bench.support.ClientPool;
 import io.chainfs.bench.support.ContentFiles;
 import io.chainfs.bench.support.ErrorLog;
+import io.chainfs.bench.support.Report;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.chainfs.bench.wal;
 
-import io.chainfs.bench.Content;
 import io.chainfs.bench.backend.BackendClient;
 import io.chainfs.bench.explain.SlowFlushes;
+import io.chainfs.bench.support.Content;
 import io.chainfs.bench.support.ContentFiles;
 import java.io.IOException;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package io.chainfs.bench.wal;
 
-import io.chainfs.bench.Content;
+import io.chainfs.bench.support.Content;
 import io.chainfs.bench.support.OptionValues;
 import io.chainfs.config.Units;
 import java.io.Serializable;

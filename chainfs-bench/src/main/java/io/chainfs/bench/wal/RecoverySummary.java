@@ -1,9 +1,9 @@
 package io.chainfs.bench.wal;
 
-import io.chainfs.bench.Report;
 import io.chainfs.bench.backend.RecoveryEvent;
 import io.chainfs.bench.fault.FaultEvent;
 import io.chainfs.bench.support.Histograms;
+import io.chainfs.bench.support.Report;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;

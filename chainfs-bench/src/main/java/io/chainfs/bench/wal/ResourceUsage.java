@@ -1,10 +1,10 @@
 package io.chainfs.bench.wal;
 
-import io.chainfs.bench.Report;
-import io.chainfs.bench.Target;
 import io.chainfs.bench.support.CpuMeter;
+import io.chainfs.bench.support.Report;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;
+import io.chainfs.bench.workload.Target;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

@@ -1,16 +1,16 @@
 package io.chainfs.bench.wal;
 
-import io.chainfs.bench.ClusterControl;
-import io.chainfs.bench.Report;
-import io.chainfs.bench.Target;
 import io.chainfs.bench.backend.Backend;
 import io.chainfs.bench.backend.BackendClient;
 import io.chainfs.bench.fault.FaultEvent;
 import io.chainfs.bench.fault.FaultSchedule;
 import io.chainfs.bench.support.ClientPool;
+import io.chainfs.bench.support.ClusterControl;
 import io.chainfs.bench.support.Histograms;
+import io.chainfs.bench.support.Report;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.bench.support.Window;
+import io.chainfs.bench.workload.Target;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;

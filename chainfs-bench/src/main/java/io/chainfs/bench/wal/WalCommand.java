@@ -1,10 +1,10 @@
 package io.chainfs.bench.wal;
 
-import io.chainfs.bench.Report;
-import io.chainfs.bench.Target;
-import io.chainfs.bench.WorkloadCommand;
 import io.chainfs.bench.backend.Backend;
 import io.chainfs.bench.fault.Fault;
+import io.chainfs.bench.support.Report;
+import io.chainfs.bench.workload.Target;
+import io.chainfs.bench.workload.WorkloadCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.chainfs.bench.wal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.chainfs.bench.Target;
 import io.chainfs.bench.backend.BackendConfiguration;
 import io.chainfs.bench.support.JavaProcess;
 import io.chainfs.bench.support.Tasks;
+import io.chainfs.bench.workload.Target;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

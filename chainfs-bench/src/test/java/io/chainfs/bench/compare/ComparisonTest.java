@@ -2,8 +2,8 @@ package io.chainfs.bench.compare;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.bench.Report;
 import io.chainfs.bench.compare.Workload.Metric;
+import io.chainfs.bench.support.Report;
 import org.junit.jupiter.api.Test;
 
 class ComparisonTest {

@@ -2,8 +2,8 @@ package io.chainfs.bench.explain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.bench.Report;
 import io.chainfs.bench.backend.RecoveryEvent;
+import io.chainfs.bench.support.Report;
 import io.chainfs.client.BlockLocation;
 import io.chainfs.protocol.message.ListStallsResponse;
 import io.chainfs.protocol.message.ShardStalls;

@@ -3,7 +3,7 @@ package io.chainfs.bench.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainfs.bench.ClusterControl;
+import io.chainfs.bench.support.ClusterControl;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.Window;
 import java.io.PrintWriter;

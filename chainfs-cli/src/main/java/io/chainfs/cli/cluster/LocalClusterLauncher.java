@@ -1,7 +1,7 @@
 package io.chainfs.cli.cluster;
 
-import io.chainfs.bench.ClusterControl;
-import io.chainfs.bench.ClusterLauncher;
+import io.chainfs.bench.support.ClusterControl;
+import io.chainfs.bench.support.ClusterLauncher;
 import io.chainfs.cli.server.ServerRole;
 import java.io.Closeable;
 import java.io.IOException;

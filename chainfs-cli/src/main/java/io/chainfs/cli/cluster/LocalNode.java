@@ -2,7 +2,6 @@ package io.chainfs.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.chainfs.cli.Main;
 import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.support.Polling;
 import io.chainfs.cli.support.PrivateDirectories;
@@ -23,6 +22,7 @@ import java.util.Optional;
  * node that another one started. Thread-safe.
  */
 public final class LocalNode {
+  private static final String MAIN_CLASS = "io.chainfs.cli.Main";
   static final String DATA_DIRECTORY_NAME = "data";
   static final String JAVA_COMMAND =
       Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -241,7 +241,7 @@ public final class LocalNode {
         LatencyOptions.mergeOptions(
             defaults,
             userOptions.isBlank() ? List.of() : List.of(userOptions.strip().split("\\s+", -1))));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
     command.add(role.getCommandName());
     command.add("--config=" + configurationFile);
     command.add("--log-directory=" + directory);

@@ -2,7 +2,7 @@ package io.chainfs.cli.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.bench.Content;
+import io.chainfs.bench.support.Content;
 import io.chainfs.cli.cluster.LocalCluster;
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;

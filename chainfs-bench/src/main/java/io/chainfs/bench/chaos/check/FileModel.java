@@ -1,8 +1,8 @@
 package io.chainfs.bench.chaos.check;
 
-import io.chainfs.bench.Content;
 import io.chainfs.bench.chaos.history.Event.BlockObserved;
 import io.chainfs.bench.chaos.history.WriterContent;
+import io.chainfs.bench.support.Content;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.chainfs.bench.chaos.check;
 
-import io.chainfs.bench.Report;
 import io.chainfs.bench.chaos.history.Event.RunEnded;
 import io.chainfs.bench.chaos.history.HistoryEntry;
+import io.chainfs.bench.support.Report;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.chainfs.bench.chaos.check;
 
-import io.chainfs.bench.Report;
 import io.chainfs.bench.chaos.history.Event;
 import io.chainfs.bench.chaos.history.Event.DataObserved;
 import io.chainfs.bench.chaos.history.Event.FaultInjected;
@@ -8,6 +7,7 @@ import io.chainfs.bench.chaos.history.Event.FileCall;
 import io.chainfs.bench.chaos.history.Event.NamespaceCall;
 import io.chainfs.bench.chaos.history.Event.RunStarted;
 import io.chainfs.bench.chaos.history.Event.WriterProgress;
+import io.chainfs.bench.support.Report;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,6 +1,5 @@
 package io.chainfs.bench.chaos.check;
 
-import io.chainfs.bench.ClusterControl.NodeRole;
 import io.chainfs.bench.chaos.history.Event;
 import io.chainfs.bench.chaos.history.Event.BlockObserved;
 import io.chainfs.bench.chaos.history.Event.NodeResuming;
@@ -9,6 +8,7 @@ import io.chainfs.bench.chaos.history.Event.ReplicaObserved;
 import io.chainfs.bench.chaos.history.Event.RunStarted;
 import io.chainfs.bench.chaos.history.Event.WriterProgress;
 import io.chainfs.bench.chaos.history.HistoryEntry;
+import io.chainfs.bench.support.ClusterControl.NodeRole;
 import io.chainfs.protocol.Limits;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,13 +1,13 @@
 package io.chainfs.bench.chaos.fault;
 
-import io.chainfs.bench.ClusterControl;
-import io.chainfs.bench.ClusterControl.Node;
-import io.chainfs.bench.ClusterControl.NodeRole;
 import io.chainfs.bench.chaos.history.Event;
 import io.chainfs.bench.chaos.history.Event.FaultInjected;
 import io.chainfs.bench.chaos.history.Recorder;
 import io.chainfs.bench.proxy.Partition;
 import io.chainfs.bench.proxy.ProxyNetwork;
+import io.chainfs.bench.support.ClusterControl;
+import io.chainfs.bench.support.ClusterControl.Node;
+import io.chainfs.bench.support.ClusterControl.NodeRole;
 import io.chainfs.bench.support.OptionValues;
 import io.chainfs.bench.support.Tasks;
 import java.io.IOException;

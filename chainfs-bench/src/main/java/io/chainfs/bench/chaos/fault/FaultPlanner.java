@@ -1,8 +1,8 @@
 package io.chainfs.bench.chaos.fault;
 
-import io.chainfs.bench.ClusterControl.Node;
-import io.chainfs.bench.ClusterControl.NodeRole;
-import io.chainfs.bench.Content;
+import io.chainfs.bench.support.ClusterControl.Node;
+import io.chainfs.bench.support.ClusterControl.NodeRole;
+import io.chainfs.bench.support.Content;
 import io.chainfs.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -3,15 +3,15 @@ package io.chainfs.bench.chaos.fault;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.bench.ClusterControl;
-import io.chainfs.bench.ClusterControl.Node;
-import io.chainfs.bench.ClusterControl.NodeRole;
 import io.chainfs.bench.chaos.history.Event;
 import io.chainfs.bench.chaos.history.Event.FaultInjected;
 import io.chainfs.bench.chaos.history.Event.NodeFailed;
 import io.chainfs.bench.chaos.history.Event.NodeResuming;
 import io.chainfs.bench.chaos.history.Event.NodeStopped;
 import io.chainfs.bench.chaos.history.Recorder;
+import io.chainfs.bench.support.ClusterControl;
+import io.chainfs.bench.support.ClusterControl.Node;
+import io.chainfs.bench.support.ClusterControl.NodeRole;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

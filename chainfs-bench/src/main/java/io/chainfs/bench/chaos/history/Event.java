@@ -2,7 +2,7 @@ package io.chainfs.bench.chaos.history;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.chainfs.bench.ClusterControl.NodeRole;
+import io.chainfs.bench.support.ClusterControl.NodeRole;
 import io.chainfs.client.Quota;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;

@@ -1,6 +1,6 @@
 package io.chainfs.bench.chaos.history;
 
-import io.chainfs.bench.Content;
+import io.chainfs.bench.support.Content;
 
 /** Defines the bytes of each writer, so that a history does not have to contain them. */
 public final class WriterContent {

@@ -1,12 +1,12 @@
 package io.chainfs.bench.chaos.workload;
 
-import io.chainfs.bench.Content;
 import io.chainfs.bench.chaos.history.Event.Failure;
 import io.chainfs.bench.chaos.history.Event.FileCall;
 import io.chainfs.bench.chaos.history.Event.WriterClosing;
 import io.chainfs.bench.chaos.history.Recorder;
 import io.chainfs.bench.chaos.history.WriterContent;
 import io.chainfs.bench.chaos.history.WriterCounters;
+import io.chainfs.bench.support.Content;
 import io.chainfs.client.ChainFsOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -3,7 +3,6 @@ package io.chainfs.bench.chaos.check;
 import static io.chainfs.bench.chaos.check.HistoryBuilder.generateBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.bench.ClusterControl.NodeRole;
 import io.chainfs.bench.chaos.history.Event;
 import io.chainfs.bench.chaos.history.Event.BlockObserved;
 import io.chainfs.bench.chaos.history.Event.FsckCompleted;
@@ -16,6 +15,7 @@ import io.chainfs.bench.chaos.history.Event.WriterEnded;
 import io.chainfs.bench.chaos.history.FileOperation;
 import io.chainfs.bench.chaos.history.HistoryEntry;
 import io.chainfs.bench.chaos.history.HistoryFile;
+import io.chainfs.bench.support.ClusterControl.NodeRole;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package io.chainfs.bench.chaos.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.bench.ClusterControl.Node;
-import io.chainfs.bench.ClusterControl.NodeRole;
+import io.chainfs.bench.support.ClusterControl.Node;
+import io.chainfs.bench.support.ClusterControl.NodeRole;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.HashSet;

@@ -2,12 +2,12 @@ package io.chainfs.bench.chaos.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.bench.ClusterControl.NodeRole;
 import io.chainfs.bench.chaos.history.Event.FileCall;
 import io.chainfs.bench.chaos.history.Event.NodeStopped;
 import io.chainfs.bench.chaos.history.Event.RunEnded;
 import io.chainfs.bench.chaos.history.Event.WriterOpened;
 import io.chainfs.bench.chaos.history.Event.WriterProgress;
+import io.chainfs.bench.support.ClusterControl.NodeRole;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,9 @@
-package io.chainfs.bench;
+package io.chainfs.bench.support;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.chainfs.bench.support.ErrorLog;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Collection;

@@ -1,4 +1,4 @@
-package io.chainfs.bench;
+package io.chainfs.bench.support;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -6,6 +6,11 @@ import java.util.Map;
 
 /** Provides the benchmark and fault test commands with local ChainFS clusters. */
 public interface ClusterLauncher {
+  /** The parent command of the load generators. */
+  interface Provider {
+    ClusterLauncher getLauncher();
+  }
+
   /**
    * Starts a cluster on free ports in a new subdirectory of {@code parentDirectory} and returns
    * when it accepts writes. Closing the result, or JVM shutdown, stops and deletes the cluster.

@@ -1,8 +1,9 @@
-package io.chainfs.bench;
+package io.chainfs.bench.workload;
 
 import io.chainfs.bench.backend.BackendClient;
 import io.chainfs.bench.backend.BackendConfiguration;
 import io.chainfs.bench.proxy.ProxyNetwork;
+import io.chainfs.bench.support.ClusterControl;
 import io.chainfs.bench.support.ErrorLog;
 import java.io.IOException;
 import java.nio.file.Files;

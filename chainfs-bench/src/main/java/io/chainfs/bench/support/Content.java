@@ -1,4 +1,4 @@
-package io.chainfs.bench;
+package io.chainfs.bench.support;
 
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;

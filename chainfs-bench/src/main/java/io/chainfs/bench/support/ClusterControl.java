@@ -1,4 +1,4 @@
-package io.chainfs.bench;
+package io.chainfs.bench.support;
 
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,9 +1,12 @@
-package io.chainfs.bench;
+package io.chainfs.bench.workload;
 
 import io.chainfs.bench.backend.Backend;
 import io.chainfs.bench.backend.BackendConfiguration;
 import io.chainfs.bench.fault.Fault;
 import io.chainfs.bench.proxy.ProxyNetwork;
+import io.chainfs.bench.support.ClusterControl;
+import io.chainfs.bench.support.ClusterLauncher;
+import io.chainfs.bench.support.Report;
 import io.chainfs.transport.TransportSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -31,7 +34,7 @@ public abstract class WorkloadCommand implements Callable<Integer> {
   private static final int DEFAULT_STORAGE_NODE_COUNT = 6;
 
   @Spec private CommandSpec spec;
-  @ParentCommand private BenchCommand parent;
+  @ParentCommand private ClusterLauncher.Provider parent;
 
   @Option(
       names = "--uri",
