@@ -35,6 +35,6 @@ Relaying unless a serving member might still give a certain answer was not enoug
 Any fence that is undecided after 1 s is now relayed, which is also the cost. `leaseRecoveryEndsBesideARebootedHolder`, `leaseRecoveryEndsBesideAHolderThatAnswersNoFence` and
 `leaseRecoveryAfterARestoreEndsWithAllHoldersRunning` failed before.
 
-**Open: loss checks are not relayed.** A review of the code found it, and the simulator confirms it. `MemberQueries.queryMember` asks no unreachable node, so an invalid member that the leader cannot call stays awaited.
+**Loss checks were not relayed.** A review of the code found it, and the simulator confirms it. `MemberQueries.queryMember` asked no unreachable node, so an invalid member that the leader cannot call stayed awaited.
 With a damaged head and two rebooted members, a lease recovery was still pending after 2 minutes, and named the head as the reason.
-`leaseRecoveryEndsBesideAnUnreachableInvalidMember` is an expected failure, and `leaseRecoveryEndsBesideAReachableInvalidMember` passes without the partition. No fix was attempted, for lack of time, and the case was not run on real processes.
+The query now takes the route of a fence. `leaseRecoveryEndsBesideAnUnreachableInvalidMember` failed before. The case was not run on real processes.
