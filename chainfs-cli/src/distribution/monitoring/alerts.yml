@@ -76,7 +76,7 @@ groups:
           description: Run chainfs fsck, and check the free space.
       - alert: ChainFsUnhealthyNodes
         expr: |
-          max by (cluster) (sum without (state) (chainfs_leader_nodes{state=~"unreachable|dead|slow|full"})) > 0
+          max by (cluster) (sum without (state) (chainfs_leader_nodes{state=~"unreachable|dead|changed|slow|full"})) > 0
           or max without (alertname, alertstate, severity) (ALERTS{alertname="ChainFsUnhealthyNodes"})
             and on (cluster) cluster:chainfs_no_leader
         for: 2m

@@ -43,16 +43,16 @@ final class OpenFilesCommand extends ClientCommand {
           file.getUser(),
           file.getLeaseAgeMillis() / 1000 + "s",
           file.getRecovering() ? "recovering" : "writing",
-          formatDecimal(file.getFlushesPerSecond()),
-          formatDecimal(file.getMeanFlushMicros() / 1e3),
-          formatDecimal(file.getMaxFlushMicros() / 1e3),
+          formatFigure(file, file.getFlushesPerSecond()),
+          formatFigure(file, file.getMeanFlushMicros() / 1e3),
+          formatFigure(file, file.getMaxFlushMicros() / 1e3),
           file.getChainAddressesCount() == 0 ? "-" : String.join(",", file.getChainAddressesList()),
           file.getPath());
     }
     output.printReport(Map.of("files", files), table::print);
   }
 
-  private static String formatDecimal(double value) {
-    return String.format(Locale.ROOT, "%.1f", value);
+  private static String formatFigure(OpenFileInfo file, double value) {
+    return file.getAwaitsReport() ? "-" : String.format(Locale.ROOT, "%.1f", value);
   }
 }

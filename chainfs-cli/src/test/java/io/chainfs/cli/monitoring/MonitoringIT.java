@@ -187,6 +187,10 @@ class MonitoringIT {
       }
 
       tab.awaitText("Updates are paused");
+      awaitCondition(
+          "an age beyond that of any current report",
+          () ->
+              tab.evaluateScript("document.getElementById('age').textContent > 8").equals("true"));
       assertThat(tab.evaluateScript("getSelection().toString()")).isEqualTo("/a b&c\\u202e");
       tab.evaluateScript("getSelection().empty()");
       tab.awaitText("is not an open file");

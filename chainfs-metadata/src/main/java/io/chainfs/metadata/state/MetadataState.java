@@ -31,9 +31,11 @@ import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.WriterHandle;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -241,6 +243,17 @@ public final class MetadataState implements StateView {
   public boolean isResumable(long fileId) {
     DirectoryEntry entry = tables.namespace.findEntry(fileId);
     return entry != null && !entry.inode().getWriterId().isEmpty();
+  }
+
+  @Override
+  public List<OpenFile> listOpenFiles(String path) throws ChainFsException {
+    ResolvedPath resolved = tables.namespace.resolvePath(Caller.getDefaultInstance(), path);
+    List<OpenFile> files = new ArrayList<>(tables.leases.listStagedFiles(resolved));
+    if (files.isEmpty() || resolved.exists()) {
+      Optional.ofNullable(getOpenFiles().get(resolved.requireFile().getFileId()))
+          .ifPresent(files::add);
+    }
+    return files;
   }
 
   @Override

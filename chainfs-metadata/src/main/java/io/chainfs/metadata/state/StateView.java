@@ -22,6 +22,12 @@ public interface StateView extends ReplicaView {
   /** Returns a live in-memory view, keyed by file ID. */
   NavigableMap<Long, OpenFile> getOpenFiles();
 
+  /**
+   * Returns the file at {@code path} if it is open, and the staged files that have this
+   * destination. Fails if there is neither a file nor a staged one. Checks no permission.
+   */
+  List<OpenFile> listOpenFiles(String path) throws ChainFsException;
+
   /** Returns null if the file or one of its ancestors is deleted. */
   @Nullable String getPath(long fileId);
 

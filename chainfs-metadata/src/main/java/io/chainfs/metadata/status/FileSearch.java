@@ -1,55 +1,51 @@
 package io.chainfs.metadata.status;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.NamespaceMethods;
-import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.OpenFileInfo;
-import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.transport.rpc.RpcClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of a search for the writer of one file.
+ * The outcome of a search for the writers of one path.
  *
  * @param path as the user typed it; empty without a search
- * @param reason why {@code file} is null
+ * @param files the open file, and the staged files that have the path as their destination
+ * @param reason why {@code files} is empty
  */
-record FileSearch(String path, @Nullable OpenFileInfo file, String reason) {
+record FileSearch(String path, List<OpenFileInfo> files, String reason) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** Never fails. */
   static CompletableFuture<FileSearch> findFile(RpcClient rpc, String leaderAddress, String path) {
-    PathRequest request = PathRequest.newBuilder().setPath(path).build();
-    return rpc.call(leaderAddress, NamespaceMethods.GET_STATUS, request, TIMEOUT)
-        .thenCompose(
-            status ->
-                status.getOpen()
-                    ? describeWriter(rpc, leaderAddress, path, status)
-                    : completedFuture(createClosedResult(path)))
-        .exceptionally(
-            error ->
-                new FileSearch(path, null, ChainFsException.from(error).toResponse().getMessage()));
-  }
-
-  private static CompletableFuture<FileSearch> describeWriter(
-      RpcClient rpc, String leaderAddress, String path, FileInfo status) {
-    ListOpenFilesRequest request =
-        ListOpenFilesRequest.newBuilder().setStartAfterFileId(status.getFileId() - 1).build();
+    ListOpenFilesRequest request = ListOpenFilesRequest.newBuilder().setPath(path).build();
     return rpc.call(leaderAddress, AdminMethods.LIST_OPEN_FILES, request, TIMEOUT)
-        .thenApply(
-            page ->
-                page.getFilesCount() > 0 && page.getFiles(0).getFileId() == status.getFileId()
-                    ? new FileSearch(path, page.getFiles(0), "")
-                    : createClosedResult(path));
+        .handle(
+            (page, error) ->
+                error == null
+                    ? describeFiles(path, page.getFilesList())
+                    : describeFailure(path, ChainFsException.from(error)));
   }
 
-  private static FileSearch createClosedResult(String path) {
-    return new FileSearch(path, null, path + " is not an open file.");
+  static FileSearch createWithoutLeader(String path) {
+    return new FileSearch(path, List.of(), "No metadata leader answers, so the writer is unknown.");
+  }
+
+  /** A leader of 0.4.0 ignores the request's path, and lists the first page of all open files. */
+  private static FileSearch describeFiles(String path, List<OpenFileInfo> files) {
+    String canonicalPath = path.replaceAll("/+(?=/|$)", "");
+    return files.stream().allMatch(file -> file.getPath().equals(canonicalPath))
+        ? new FileSearch(path, files, path + " is not an open file.")
+        : new FileSearch(path, List.of(), "Until the leader is upgraded, use 'admin open-files'.");
+  }
+
+  private static FileSearch describeFailure(String path, ChainFsException error) {
+    return switch (error.getCode()) {
+      case UNAVAILABLE, TIMEOUT, NOT_LEADER -> createWithoutLeader(path);
+      default -> new FileSearch(path, List.of(), error.toResponse().getMessage());
+    };
   }
 }

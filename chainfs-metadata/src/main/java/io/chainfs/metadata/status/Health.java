@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.chainfs.protocol.NodeWarnings;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.StatusReport;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ record Health(List<String> outages, List<String> warnings) {
       List.of(
           NodeState.NODE_DEAD,
           NodeState.NODE_UNREACHABLE,
+          NodeState.NODE_CHANGED,
           NodeState.NODE_SLOW,
           NodeState.NODE_FULL);
 
@@ -82,10 +84,18 @@ record Health(List<String> outages, List<String> warnings) {
           report.getNodesList().stream().filter(node -> node.getState() == state).count(),
           NodeWarnings.formatState(state) + " storage node");
     }
+    List<NodeInfo> nodesInService =
+        report.getNodesList().stream()
+            .filter(node -> node.getState() != NodeState.NODE_DECOMMISSIONED)
+            .toList();
     addCount(
         warnings,
-        report.getNodesList().stream().mapToLong(node -> node.getLoad().getFailedDiskCount()).sum(),
+        nodesInService.stream().mapToLong(node -> node.getLoad().getFailedDiskCount()).sum(),
         "failed disk");
+    addCount(
+        warnings,
+        nodesInService.stream().filter(NodeWarnings::hasClockError).count(),
+        "clock error");
     addCount(warnings, summary.getQuarantinedReplicaCount(), "quarantined replica");
     if (summary.getAvailableBytes() < summary.getCapacityBytes() / 100 * MIN_AVAILABLE_PERCENT) {
       warnings.add("less than " + MIN_AVAILABLE_PERCENT + "% of the capacity is available");

@@ -7,6 +7,7 @@ import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.StatusReport;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -23,7 +24,7 @@ final class NodeSection {
   /** The RPC method, system call and socket address around the cause of a failed call. */
   private static final Pattern CALL_DETAILS =
       Pattern.compile(
-          "^\\w+ to \\S+ failed: |\\w+\\(\\.\\.\\) failed( with error\\(-?\\d+\\))?: |: \\S*/\\S+:\\d+$");
+          "^\\w+ to \\S+ failed: |\\w+\\(\\.\\.\\) failed( with error\\(-?\\d+\\))?: |: \\S*/\\S+:\\d+(?=;|$)");
 
   private NodeSection() {}
 
@@ -34,13 +35,14 @@ final class NodeSection {
         "<h2>{}</h2><div class=\"legend\">",
         StatusPage.formatTitle("Storage nodes", nodes.size(), report.getSummary().getNodeCount()));
     nodes.stream()
-        .collect(Collectors.groupingBy(NodeInfo::getState, TreeMap::new, Collectors.counting()))
+        .sorted(Comparator.comparing(NodeInfo::getState))
+        .collect(
+            Collectors.groupingBy(
+                NodeWarnings::formatState, LinkedHashMap::new, Collectors.counting()))
         .forEach(
-            (state, count) -> {
-              String name = NodeWarnings.formatState(state);
-              html.appendMarkup(
-                  "<span><span class=\"node {}\"></span> {} {}</span>", name, count, name);
-            });
+            (state, count) ->
+                html.appendMarkup(
+                    "<span><span class=\"node {}\"></span> {} {}</span>", state, count, state));
     html.appendMarkup("</div><div class=\"racks\">");
     nodes.stream()
         .collect(Collectors.groupingBy(NodeInfo::getRack, TreeMap::new, Collectors.toList()))
@@ -48,13 +50,7 @@ final class NodeSection {
     html.appendMarkup("</div>");
     appendAllNodes(html, nodes);
     appendUnhealthyNodes(
-        html,
-        nodes.stream()
-            .filter(
-                node ->
-                    node.getState() != NodeState.NODE_HEALTHY
-                        || node.getLoad().getFailedDiskCount() > 0)
-            .toList());
+        html, nodes.stream().filter(node -> !NodeWarnings.isHealthy(node)).toList());
   }
 
   static String formatReason(String reason) {
@@ -72,9 +68,9 @@ final class NodeSection {
           node.getHost(),
           node.getAddress(),
           state,
-          load.getStreamCount(),
-          Units.formatSize(load.getUsedBytes()),
-          Units.formatSize(load.getAvailableBytes()));
+          formatStreamCount(node),
+          formatLoad(node, Units.formatSize(load.getUsedBytes())),
+          formatLoad(node, Units.formatSize(load.getAvailableBytes())));
     }
     html.appendMarkup("</div></div>");
   }
@@ -93,11 +89,17 @@ final class NodeSection {
                         node.getAddress(),
                         node.getRack(),
                         NodeWarnings.formatState(node),
-                        formatLoad(node, Integer.toString(node.getLoad().getStreamCount())),
+                        formatStreamCount(node),
                         formatLoad(node, Units.formatSize(node.getLoad().getUsedBytes())),
                         formatLoad(node, Units.formatSize(node.getLoad().getCapacityBytes()))))
             .toList());
     html.appendMarkup("</details>");
+  }
+
+  private static String formatStreamCount(NodeInfo node) {
+    return node.getState() == NodeState.NODE_UNREACHABLE || node.getState() == NodeState.NODE_DEAD
+        ? "-"
+        : formatLoad(node, Integer.toString(node.getLoad().getStreamCount()));
   }
 
   /** The load of a node that has sent this leader no heartbeat is unknown. */
@@ -108,7 +110,7 @@ final class NodeSection {
   private static void appendUnhealthyNodes(HtmlWriter html, List<NodeInfo> nodes) {
     html.appendTable(
         StatusPage.formatTitle("Unhealthy nodes", MAX_TABLE_ROWS, nodes.size()),
-        List.of("Host", "Address", "Rack", "State", "Last heartbeat", "Failed disks", "Reason"),
+        List.of("Host", "Address", "Rack", "State", "Last heartbeat", "Reason"),
         nodes.stream()
             .limit(MAX_TABLE_ROWS)
             .map(
@@ -121,7 +123,6 @@ final class NodeSection {
                         node.getHeartbeatAgeMillis() < 0
                             ? "before the election"
                             : node.getHeartbeatAgeMillis() / 1000 + " s ago",
-                        node.getLoad().getFailedDiskCount(),
                         formatReason(node.getStateReason())))
             .toList());
   }

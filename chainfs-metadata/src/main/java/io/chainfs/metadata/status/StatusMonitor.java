@@ -81,8 +81,7 @@ public final class StatusMonitor {
   public CompletableFuture<String> renderPage(String filePath) {
     CompletableFuture<FileSearch> search =
         filePath.isEmpty() || report == null
-            ? CompletableFuture.completedFuture(
-                new FileSearch(filePath, null, "No leader answers."))
+            ? CompletableFuture.completedFuture(FileSearch.createWithoutLeader(filePath))
             : FileSearch.findFile(rpc, report.getSummary().getLeaderAddress(), filePath);
     return search.thenApply(result -> StatusPage.renderPage(createView(), result));
   }

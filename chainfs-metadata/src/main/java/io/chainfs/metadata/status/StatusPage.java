@@ -59,8 +59,8 @@ final class StatusPage {
   private static void appendReport(HtmlWriter html, ClusterView view, StatusReport report) {
     html.appendMarkup(
         view.current()
-            ? "<p class=\"muted\">Figures of {} ({} s old) from the leader {}</p><main>"
-            : "<h2>Outdated figures of {} ({} s old) from the former leader {}</h2><main class=\"outdated\">",
+            ? "<p class=\"muted\">Figures of {} (<span id=\"age\">{}</span> s old) from the leader {}</p><main>"
+            : "<h2>Outdated figures of {} (<span id=\"age\">{}</span> s old) from the former leader {}</h2><main class=\"outdated\">",
         Figures.formatTime(view.timeMillis() - view.reportAge().toMillis()),
         view.reportAge().toSeconds(),
         report.getSummary().getLeaderAddress());
@@ -132,10 +132,9 @@ final class StatusPage {
   }
 
   private static void appendSearch(HtmlWriter html, FileSearch search) {
-    OpenFileInfo file = search.file();
-    if (file != null) {
-      appendWriters(
-          html, file.getRecovering() ? "Writer, under lease recovery" : "Writer", List.of(file));
+    if (!search.files().isEmpty()) {
+      boolean recovering = search.files().stream().allMatch(OpenFileInfo::getRecovering);
+      appendWriters(html, recovering ? "Writer, under lease recovery" : "Writer", search.files());
     } else if (!search.path().isEmpty()) {
       html.appendMarkup("<h2>Writer</h2><p>{}</p>\n", search.reason());
     }
@@ -153,19 +152,21 @@ final class StatusPage {
             "Longest flush",
             "Chain",
             "Reported"),
-        files.stream()
-            .map(
-                file ->
-                    List.<Object>of(
-                        file.getPath(),
-                        file.getHost(),
-                        file.getUser(),
-                        Figures.formatRate(file.getFlushesPerSecond()),
-                        Figures.formatLatency(file.getMeanFlushMicros()),
-                        Figures.formatLatency(file.getMaxFlushMicros()),
-                        String.join(", ", file.getChainAddressesList()),
-                        file.getLeaseAgeMillis() / 1000 + " s ago"))
-            .toList());
+        files.stream().map(StatusPage::describeWriter).toList());
+  }
+
+  private static List<Object> describeWriter(OpenFileInfo file) {
+    boolean reported = !file.getAwaitsReport();
+    String absenceText = file.getRecovering() ? "-" : "not yet";
+    return List.of(
+        file.getPath(),
+        reported ? file.getHost() : "-",
+        file.getUser(),
+        reported ? Figures.formatRate(file.getFlushesPerSecond()) : "-",
+        Figures.formatLatency(file.getMeanFlushMicros()),
+        Figures.formatLatency(file.getMaxFlushMicros()),
+        String.join(", ", file.getChainAddressesList()),
+        reported ? file.getLeaseAgeMillis() / 1000 + " s ago" : absenceText);
   }
 
   private static void appendRecoveries(HtmlWriter html, StatusReport report) {

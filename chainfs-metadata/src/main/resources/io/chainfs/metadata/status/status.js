@@ -4,6 +4,23 @@
 "use strict";
 
 const REFRESH_INTERVAL_MILLIS = 5000;
+const AGE_INTERVAL_MILLIS = 1000;
+
+/** The wall-clock time of the figures, which also passes while the tab or the machine sleeps. */
+let reportTimeMillis = readReportTimeMillis();
+
+/** @returns {number} NaN if the page has no figures */
+function readReportTimeMillis() {
+  return Date.now() - 1000 * Number(document.getElementById("age")?.textContent);
+}
+
+/** Keeps the age true while the figures are not replaced. */
+function updateAge() {
+  const text = document.getElementById("age")?.firstChild;
+  if (text) {
+    text.nodeValue = String(Math.round((Date.now() - reportTimeMillis) / 1000));
+  }
+}
 
 /** @returns {Promise<Document | null>} null if the member does not answer */
 async function fetchPage() {
@@ -41,7 +58,7 @@ async function refreshPage() {
   const paused = page !== null && hasSelection(content);
   getElement(document, "paused").hidden = !paused;
   getElement(document, "expired").hidden = page !== null;
-  content.classList.toggle("outdated", page === null);
+  content.classList.toggle("outdated", page === null || paused);
   if (page !== null && !paused) {
     const expanded = content.querySelector("details")?.open;
     const replacement = getElement(page, "content");
@@ -50,9 +67,11 @@ async function refreshPage() {
       details.open = expanded;
     }
     content.replaceWith(replacement);
+    reportTimeMillis = readReportTimeMillis();
     getElement(document, "expired").replaceWith(getElement(page, "expired"));
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MILLIS);
 }
 
 setTimeout(refreshPage, REFRESH_INTERVAL_MILLIS);
+setInterval(updateAge, AGE_INTERVAL_MILLIS);

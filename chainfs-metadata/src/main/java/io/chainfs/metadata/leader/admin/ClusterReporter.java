@@ -15,6 +15,7 @@ import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.StateView;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.ListOpenFilesResponse;
@@ -22,9 +23,12 @@ import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenFileInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the cluster for operators, the status page and the gauges. */
@@ -118,12 +122,33 @@ public final class ClusterReporter {
     return files;
   }
 
-  ListOpenFilesResponse listOpenFiles(ListOpenFilesRequest request, int limit) {
+  ListOpenFilesResponse listOpenFiles(ListOpenFilesRequest request, int limit)
+      throws ChainFsException {
+    NavigableMap<Long, OpenFile> files = runtime.getView().getOpenFiles();
+    if (!request.getPath().isEmpty()) {
+      files = new TreeMap<>();
+      for (OpenFile file : runtime.getView().listOpenFiles(request.getPath())) {
+        files.put(file.getFileId(), file);
+      }
+    }
+    return describeFiles(
+        files.tailMap(request.getStartAfterFileId(), false).values(),
+        request.getOnlyRecovering(),
+        limit);
+  }
+
+  List<OpenFileInfo> listRecoveringFiles(int limit) {
+    return describeFiles(
+            runtime.getView().getOpenFiles().values(), /* onlyRecovering= */ true, limit)
+        .getFilesList();
+  }
+
+  private ListOpenFilesResponse describeFiles(
+      Collection<OpenFile> files, boolean onlyRecovering, int limit) {
     ListOpenFilesResponse.Builder response = ListOpenFilesResponse.newBuilder();
-    for (OpenFile file :
-        runtime.getView().getOpenFiles().tailMap(request.getStartAfterFileId(), false).values()) {
+    for (OpenFile file : files) {
       boolean recovering = file.getRecoveryStamp() != 0;
-      String path = recovering || !request.getOnlyRecovering() ? findPath(file.getFileId()) : null;
+      String path = recovering || !onlyRecovering ? findPath(file.getFileId()) : null;
       if (path == null) {
         continue;
       }

@@ -7,9 +7,8 @@ import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.NodeWarnings;
 import io.chainfs.protocol.message.ClusterSummary;
-import io.chainfs.protocol.message.ListOpenFilesRequest;
-import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.StatusReport;
 import java.util.Comparator;
 import java.util.List;
@@ -57,8 +56,6 @@ public final class StatusReporter {
 
   private StatusReport createReport() {
     ClusterSummary summary = reporter.summarizeCluster();
-    ListOpenFilesRequest recovering =
-        ListOpenFilesRequest.newBuilder().setOnlyRecovering(true).build();
     StatusReport.Builder report = StatusReport.newBuilder();
     flushes.summarizeFlushes().ifPresent(report::setFlushes);
     return report
@@ -74,18 +71,14 @@ public final class StatusReporter {
         .addAllNodes(
             registry.getNodes().stream()
                 .map(registry::describeNode)
-                .sorted(
-                    Comparator.comparing(
-                        node ->
-                            node.getState() == NodeState.NODE_HEALTHY
-                                && node.getLoad().getFailedDiskCount() == 0))
+                .sorted(Comparator.comparing(NodeWarnings::isHealthy))
                 .limit(MAX_NODE_COUNT)
                 .toList())
         .addAllSlowestWriters(reporter.listSlowestWriters(MAX_WRITER_COUNT))
         .addAllRecoveringFiles(
             summary.getPendingRecoveryCount() == 0
                 ? List.of()
-                : reporter.listOpenFiles(recovering, MAX_RECOVERING_FILE_COUNT).getFilesList())
+                : reporter.listRecoveringFiles(MAX_RECOVERING_FILE_COUNT))
         .addAllPipelineRecoveries(recoveryLog.listRecentRecoveries())
         .build();
   }

@@ -38,8 +38,10 @@ public final class WriterReports {
   }
 
   public OpenFileInfo.Builder describeWriter(long fileId) {
-    Report report =
-        reportsByFileId.getOrDefault(fileId, new Report("", WriterStatistics.getDefaultInstance()));
+    Report report = reportsByFileId.get(fileId);
+    if (report == null) {
+      return OpenFileInfo.newBuilder().setAwaitsReport(true);
+    }
     WriterStatistics statistics = report.statistics();
     return OpenFileInfo.newBuilder()
         .setHost(report.host())

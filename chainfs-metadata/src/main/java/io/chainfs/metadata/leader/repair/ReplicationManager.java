@@ -62,7 +62,10 @@ public final class ReplicationManager {
   public RepairStatus describeRepair() {
     ReplicationJobs started = jobs;
     List<Node> awaitedNodes =
-        registry.getNodes().stream().filter(node -> !node.isReachable() && !node.isDead()).toList();
+        registry.getNodes().stream()
+            .filter(node -> !node.isReachable() && !node.isDead() && !node.isDecommissioning())
+            .filter(node -> runtime.getView().getReplicaCount(node.getStorageId()) > 0)
+            .toList();
     RepairStatus.Builder status =
         RepairStatus.newBuilder()
             .setRunningCopyCount(started == null ? 0 : started.scheduler.getRunningCopyCount())
