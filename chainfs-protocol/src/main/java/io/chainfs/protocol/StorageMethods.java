@@ -24,9 +24,7 @@ public final class StorageMethods {
   public static final RpcMethod<Empty, Empty> PING =
       new RpcMethod<>(500, "Ping", Role.USER, Empty.parser(), Empty.parser());
 
-  /** Has no effect. A writer of 0.2.0 calls it before {@code OpenStream}, which does the copy. */
-  public static final RpcMethod<Empty, Empty> PRECOPY_REPLICA =
-      new RpcMethod<>(501, "PrecopyReplica", Role.USER, Empty.parser(), Empty.parser());
+  // The ID 501 is reserved: writers of 0.2.0 call it.
 
   public static final RpcMethod<ReadReplicaRequest, ReadReplicaResponse> READ_REPLICA =
       new RpcMethod<>(

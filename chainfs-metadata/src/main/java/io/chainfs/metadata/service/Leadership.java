@@ -136,7 +136,7 @@ final class Leadership {
   }
 
   void completeEntry(LogEntry entry, List<CommandResult> results) {
-    maintenance.recordEntryTime(entry.getTimeMillis());
+
     context.completeBatch(entry, results);
     reclaimDriver.continueReclaim();
   }

@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
-import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Role;
-import io.chainfs.protocol.TemporaryPaths;
-import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenWriterResponse;
@@ -21,7 +18,6 @@ import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
@@ -40,28 +36,6 @@ class LeaseTest {
     assertThat(cluster.getSummary().getOpenFileCount()).isEqualTo(1);
     assertThat(cluster.getEventCount(LeaderEvent.LEASE_RECOVERED)).isEqualTo(2000);
     cluster.assertReplicated("/1999", 300);
-  }
-
-  @Test
-  void expiryDeletesTheTemporaryFileOfAKilledUploader() {
-    LeaderFixture oldCluster =
-        new LeaderFixture(
-            3,
-            Map.of(),
-            new FeatureSet(new VersionRange(2, 2), FeatureSet.CURRENT.commandLevels()));
-    oldCluster.writeOpenFile("/file", 1, 1, 1);
-    oldCluster.writeOpenFile(TemporaryPaths.createSibling("/file"), 1, 1, 1);
-    oldCluster.runForSeconds(70);
-    assertThat(oldCluster.getSummary().getFileCount()).isOne();
-    oldCluster.assertReplicated("/file", 1);
-  }
-
-  @Test
-  void expiryKeepsAFileWithATemporaryNameOnceUploadsAreStaged() {
-    String path = TemporaryPaths.createSibling("/file");
-    cluster.writeOpenFile(path, 1, 1, 1);
-    cluster.runForSeconds(70);
-    cluster.assertReplicated(path, 1);
   }
 
   @Test

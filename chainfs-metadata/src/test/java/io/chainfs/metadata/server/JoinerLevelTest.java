@@ -8,10 +8,8 @@ import io.chainfs.metadata.log.MemberAddresses;
 import io.chainfs.metadata.log.peer.GroupPeers;
 import io.chainfs.metadata.log.peer.RaftMethods;
 import io.chainfs.metadata.message.PeerState;
-import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
-import io.chainfs.protocol.message.ServerLevel;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcServer;
 import java.io.IOException;
@@ -28,7 +26,7 @@ class JoinerLevelTest {
 
   /** Release 0.3.0 has no level in its peer state. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 3})
+  @ValueSource(ints = {0, 4})
   void serverBelowTheCommittedLevelIsRefused(int peerStateLevel) throws IOException {
     try (ServerFixture fixture = new ServerFixture(directory, 1)) {
       MetadataServer.format(fixture.getSettings(0));
@@ -40,7 +38,7 @@ class JoinerLevelTest {
             ReplaceMemberRequest.newBuilder().setNewAddress(address).build();
 
         assertThatThrownBy(() -> fixture.callLeader(GroupMethods.REPLACE_MEMBER, request))
-            .hasMessageContaining(address + " supports only featureLevel=3");
+            .hasMessageContaining(address + " does not support the cluster's featureLevel=5");
 
         fixture.createDirectory("/after");
         assertThat(fixture.getStatus(0).getMemberAddressesList()).isEqualTo(fixture.getAddresses());
@@ -56,13 +54,11 @@ class JoinerLevelTest {
             .setMemberId("joiner")
             .setMaxFeatureLevel(peerStateLevel)
             .build();
-    ServerLevel level = ServerLevel.newBuilder().setFeatureLevel(3).build();
+
     RpcServer server = new RpcServer(network.getEventLoop());
     server.register(
         RaftMethods.GET_PEER_STATE, (peer, request) -> CompletableFuture.completedFuture(state));
-    server.register(
-        ServiceMethods.GET_FEATURE_LEVEL,
-        (peer, request) -> CompletableFuture.completedFuture(level));
+
     network.listen(address, server::accept);
     network.listen(GroupPeers.toRaftAddress(address), server::accept);
     return address;

@@ -180,7 +180,11 @@ class FinalizationDuringJoinTest {
   private String startJoiner(CompletableFuture<Void> catchUpStarted) throws IOException {
     String joinerAddress = MemberAddresses.findFreeAddress();
     PeerState state =
-        PeerState.newBuilder().setAddress(joinerAddress).setMemberId("joiner").build();
+        PeerState.newBuilder()
+            .setAddress(joinerAddress)
+            .setMemberId("joiner")
+            .setMaxFeatureLevel(OLD_LEVEL)
+            .build();
     ServerLevel level = ServerLevel.newBuilder().setFeatureLevel(OLD_LEVEL).build();
     RpcServer server = new RpcServer(network.getEventLoop());
     server.register(

@@ -493,7 +493,7 @@ class MetadataServiceTest {
   }
 
   @Test
-  void followerRedirectsACallThatAnOlderLeaderDoesNotAcceptFromARelay() {
+  void followerReportsThatAnOlderLeaderLacksTheRelayedMethod() {
     var relay =
         new RpcMethod<>(
             470, "RelayCall", Role.NODE, RelayedCall.parser(), RelayedResponse.parser());
@@ -518,7 +518,7 @@ class MetadataServiceTest {
                 request,
                 Duration.ofSeconds(5)));
 
-    assertThat(error.toResponse().getLeaderAddress()).isEqualTo(group.getLeaderAddress());
+    assertThat(error.getCode()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
   }
 
   @Test

@@ -135,12 +135,7 @@ class TrashTest {
     setRetention("/logs/kept", 60_000);
     long expiryMillis = fixture.locateBlocks("/other").getFile().getModificationTimeMillis() + 5000;
 
-    assertThat(
-            fixture
-                .state
-                .getReader()
-                .createRetentionScan()
-                .findExpiredFileIds(maxAgeMillis -> expiryMillis, 0))
+    assertThat(fixture.state.getReader().createRetentionScan().findExpiredFileIds(expiryMillis, 0))
         .map(fixture.state::getPath)
         .containsExactly("/logs/2027/old");
     fixture.advanceClock(Duration.ofSeconds(5));

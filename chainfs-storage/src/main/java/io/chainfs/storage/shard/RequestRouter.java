@@ -61,9 +61,7 @@ public final class RequestRouter {
         StorageMethods.GET_REPLICA_LENGTH,
         (peer, request) ->
             callShard(request.getBlockId(), shard -> shard.getReads().awaitLength(peer, request)));
-    server.register(
-        StorageMethods.PRECOPY_REPLICA,
-        (peer, request) -> CompletableFuture.completedFuture(request));
+
     server.register(
         StorageMethods.COPY_REPLICA,
         (peer, request) ->

@@ -123,10 +123,6 @@ final class LengthResolution {
               (length, refusal) -> {
                 if (refusal == null) {
                   finishBlock(block, length);
-                } else if (ChainFsException.from(refusal).getCode()
-                    == ErrorCode.UNSUPPORTED_VERSION) {
-                  retryRound(
-                      error); // A leader of 0.3.0 cannot check the others, so they must answer.
                 } else {
                   retryRound(ChainFsException.from(refusal));
                 }

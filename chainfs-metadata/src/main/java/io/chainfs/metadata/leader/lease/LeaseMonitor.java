@@ -14,8 +14,6 @@ import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
-import io.chainfs.protocol.TemporaryPaths;
-import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.RenewLeasesRequest;
 import io.chainfs.protocol.message.RenewLeasesResponse;
 import io.chainfs.protocol.message.WriterHandle;
@@ -34,9 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class LeaseMonitor {
   private static final Logger logger = LoggerFactory.getLogger(LeaseMonitor.class);
   private static final int MAX_EXPIRIES_PER_TICK = 256;
-
-  /** From this level on, no upload uses a temporary name. */
-  private static final int STAGING_FEATURE_LEVEL = 3;
 
   private final LeaderRuntime runtime;
   private final long timeoutMillis;
@@ -170,14 +165,6 @@ public final class LeaseMonitor {
     runtime.countEvent(LeaderEvent.LEASE_EXPIRED);
     // The start of the recovery cancels the timer. If the proposal fails, the lease expires again.
     restartTimer(fileId);
-    String path = runtime.getView().getPath(fileId);
-    if (runtime.getView().getSummary().getFormatVersion() < STAGING_FEATURE_LEVEL
-        && path != null
-        && TemporaryPaths.isTemporary(path)) {
-      runtime.propose(
-          Command.newBuilder().setDelete(DeleteRequest.newBuilder().setPath(path)),
-          RequestClass.RECOVERY);
-    }
     runtime.propose(
         Command.newBuilder()
             .setStartRecovery(

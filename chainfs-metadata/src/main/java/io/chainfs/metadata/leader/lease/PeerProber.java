@@ -3,9 +3,7 @@ package io.chainfs.metadata.leader.lease;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
-import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.StorageMethods;
-import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,7 +77,6 @@ public final class PeerProber {
     candidates = nodes.stream().filter(Node::isHealthy).limit(CANDIDATE_COUNT).toList();
   }
 
-  /** A node of an earlier release cannot probe, so its links are presumed to work. */
   private CompletableFuture<Boolean> probeLink(Link link) {
     if (link.source().equals(link.peer())) {
       return CompletableFuture.completedFuture(true);
@@ -92,9 +89,6 @@ public final class PeerProber {
         .getContext()
         .getRpcClient()
         .call(link.source().getAddress(), StorageMethods.PING_PEER, peer, CALL_TIMEOUT)
-        .handle(
-            (pong, error) ->
-                error == null
-                    || ChainFsException.from(error).getCode() == ErrorCode.UNSUPPORTED_VERSION);
+        .handle((pong, error) -> error == null);
   }
 }

@@ -76,9 +76,6 @@ public final class ChainPlanner {
   private static final double MAX_SUCCESSOR_COST_RATIO = 1.2;
   private static final int MAX_SUSPECT_COUNT = 64;
 
-  /** Older nodes would verify a token over a field that they do not know. */
-  private static final int SPARE_FEATURE_LEVEL = 3;
-
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
@@ -171,7 +168,7 @@ public final class ChainPlanner {
     List<Node> chain = new ArrayList<>();
     for (ReplicaLocation member : pipeline.getMembersList()) {
       Node node = registry.findNode(member.getStorageId());
-      if (node == null || runtime.getView().getSummary().getFormatVersion() < SPARE_FEATURE_LEVEL) {
+      if (node == null) {
         return List.of();
       }
       chain.add(node);

@@ -132,17 +132,15 @@ final class MembershipChanges {
 
   /** A server exits when it applies an entry of a level that it does not support. */
   private CompletableFuture<Void> checkFeatureLevel(PeerState joiner) {
-    return peerClient
-        .queryFeatureLevel(joiner)
-        .thenAcceptBoth(
-            Tasks.submit(context.serviceLoop(), context.clusterView()::getFeatureLevel),
-            (supportedLevel, committedLevel) -> {
-              if (supportedLevel < committedLevel) {
+    return Tasks.submit(context.serviceLoop(), context.clusterView()::getFeatureLevel)
+        .thenAccept(
+            committedLevel -> {
+              if (joiner.getMaxFeatureLevel() < committedLevel) {
                 throw new CompletionException(
                     new ChainFsException(
                         ErrorCode.INVALID_ARGUMENT,
-                        "%s supports only featureLevel=%d, but the cluster has featureLevel=%d; upgrade it first"
-                            .formatted(joiner.getAddress(), supportedLevel, committedLevel)));
+                        "%s does not support the cluster's featureLevel=%d; upgrade it first"
+                            .formatted(joiner.getAddress(), committedLevel)));
               }
             });
   }

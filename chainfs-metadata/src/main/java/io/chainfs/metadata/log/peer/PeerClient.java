@@ -4,14 +4,12 @@ import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.message.GroupPeer;
 import io.chainfs.metadata.message.PeerState;
-import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.protocol.message.ServerLevel;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcClient;
@@ -49,22 +47,6 @@ public final class PeerClient {
         address, RaftMethods.GET_PEER_STATE, GroupPeer.getDefaultInstance(), QUERY_TIMEOUT);
   }
 
-  /** Releases before 0.4.0 report their highest level only on the client RPC port. */
-  public CompletableFuture<Integer> queryFeatureLevel(PeerState member) {
-    if (member.getMaxFeatureLevel() > 0) {
-      return CompletableFuture.completedFuture(member.getMaxFeatureLevel());
-    }
-    return Tasks.startCall(
-            loop,
-            () ->
-                rpcClient.call(
-                    member.getAddress(),
-                    ServiceMethods.GET_FEATURE_LEVEL,
-                    Empty.getDefaultInstance(),
-                    QUERY_TIMEOUT))
-        .thenApply(ServerLevel::getFeatureLevel);
-  }
-
   /** Makes {@code own} known to voters that have missed the change which added it. */
   public CompletableFuture<?> announceMember(GroupPeer own, List<GroupPeer> voters) {
     return CompletableFuture.allOf(
@@ -97,7 +79,8 @@ public final class PeerClient {
       }
       return true;
     } catch (ChainFsException e) {
-      // A member of 0.3.0 has no history IDs to compare.
+      // A member of 0.3.0 lacks the method. Waiting for it would hide the refusal of
+      // LevelMigration.
       return e.getCode() == ErrorCode.UNSUPPORTED_VERSION;
     }
   }

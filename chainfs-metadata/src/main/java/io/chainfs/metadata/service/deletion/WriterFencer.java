@@ -13,8 +13,6 @@ import io.chainfs.metadata.service.context.LeadershipContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.deletion.UnfencedDeletions;
-import io.chainfs.metadata.state.node.NodeTable;
-import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.WriterHandle;
@@ -47,12 +45,6 @@ public final class WriterFencer {
     state
         .getUnfencedDeletions()
         .attachLeader(deletion -> scheduleAttempt(deletion, listWriters(deletion), Duration.ZERO));
-    if (!FeatureLevel.of(state.getSummary()).storesUnfencedDeletions()) {
-      state.addUnknownDeletions();
-      if (state.getNodes().stream().anyMatch(NodeTable::needsRegistration)) {
-        state.getUnfencedDeletions().addRestore();
-      }
-    }
   }
 
   /** Completes once no writer of the deletion can complete another flush, or fails for now. */
@@ -74,7 +66,7 @@ public final class WriterFencer {
     return UnfencedDeletions.listInodeIds(deletion).stream()
         .flatMap(inodeId -> state.listOpenFiles(inodeId).stream())
         .distinct()
-        .filter(file -> id < 0 || file.getLeaseEpoch() < id || file.getRecoveryStamp() != 0)
+        .filter(file -> file.getLeaseEpoch() < id || file.getRecoveryStamp() != 0)
         .toList();
   }
 
@@ -106,11 +98,6 @@ public final class WriterFencer {
 
   private void finishDeletion(UnfencedDeletion deletion) {
     long id = deletion.getDeletionId();
-    if (id < 0) {
-      state.getUnfencedDeletions().removeDeletion(id);
-      attempts.remove(id);
-      return;
-    }
     context
         .propose(Command.newBuilder().setFinishDeletion(id).build(), RequestClass.NAMESPACE)
         .whenComplete(

@@ -249,10 +249,7 @@ public final class CallRelay {
       return;
     }
     removeCall(call);
-    if (error != null && error.getCode() == ErrorCode.UNSUPPORTED_VERSION) {
-      // An older leader serves this method only to direct callers.
-      call.future.completeExceptionally(dependencies.createNotLeaderError());
-    } else if (error != null) {
+    if (error != null) {
       call.future.completeExceptionally(error);
     } else if (response.hasError()) {
       call.future.completeExceptionally(new ChainFsException(response.getError()));

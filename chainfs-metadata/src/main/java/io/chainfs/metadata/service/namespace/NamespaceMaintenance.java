@@ -6,7 +6,6 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.ExpireFilesCommand;
 import io.chainfs.metadata.message.ExpireTrashCommand;
-import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.service.context.LeadershipContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
@@ -14,7 +13,6 @@ import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.deletion.RetentionScan;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.metadata.state.store.Counters;
-import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
@@ -39,7 +37,7 @@ public final class NamespaceMaintenance {
   private final NamespaceReader reader;
   private final Duration interval;
   private final Duration trashRetention;
-  private final RetentionClock clock;
+
   private final List<Job> jobs;
   private @Nullable RetentionScan retentionScan;
   private long clockCheckIndex = -1;
@@ -50,17 +48,13 @@ public final class NamespaceMaintenance {
     this.reader = reader;
     interval = context.getSettings().get(ServiceSettings.EXPIRY_INTERVAL);
     trashRetention = context.getSettings().get(ServiceSettings.TRASH_RETENTION);
-    clock = new RetentionClock(context.getEventLoop());
+
     jobs =
         List.of(
             new Job(this::countUsage),
             new Job(this::expireTrash),
             new Job(this::expireFiles),
             new Job(this::advanceClock));
-  }
-
-  public void recordEntryTime(long timeMillis) {
-    clock.recordEntryTime(timeMillis);
   }
 
   public void close() {
@@ -92,35 +86,16 @@ public final class NamespaceMaintenance {
       retentionScan = reader.createRetentionScan();
     }
     boolean hasRules = !retentionScan.isFinished();
-    StateSummary summary = context.getView().getSummary();
-    boolean onlyLeaderChecksAge = !FeatureLevel.of(summary).recordsFileAges();
     List<Long> fileIds =
-        onlyLeaderChecksAge
-            ? retentionScan.findExpiredFileIds(clock::getTimeMillis, clock.getLeadershipMillis())
-            : retentionScan.findExpiredFileIds(
-                maxAgeMillis -> context.getEventLoop().currentTimeMillis(),
-                Counters.getMinUnrecordedAgeMillis(summary));
+        retentionScan.findExpiredFileIds(
+            context.getEventLoop().currentTimeMillis(),
+            Counters.getMinUnrecordedAgeMillis(context.getView().getSummary()));
     Duration delay = retentionScan.isFinished() ? interval : SCAN_PAGE_DELAY;
     // Each pass ends with a command, because only log entries advance the state's clock.
     if (fileIds.isEmpty() && !(hasRules && retentionScan.isFinished())) {
       return completedFuture(delay);
     }
-    CompletableFuture<CommandResult> proposal =
-        onlyLeaderChecksAge && !fileIds.isEmpty()
-            ? proposeRecheckedExpiry(retentionScan, fileIds)
-            : proposeCommand(createExpiryCommand(fileIds));
-    return proposal.thenApply(result -> delay);
-  }
-
-  /** The entries in flight may change a file or its rule after the scan. */
-  private CompletableFuture<CommandResult> proposeRecheckedExpiry(
-      RetentionScan scan, List<Long> fileIds) {
-    return context.proposeAfterDrain(
-        () ->
-            createExpiryCommand(
-                    scan.filterExpiredFileIds(
-                        fileIds, clock::getTimeMillis, clock.getLeadershipMillis()))
-                .build());
+    return proposeCommand(createExpiryCommand(fileIds)).thenApply(result -> delay);
   }
 
   private Command.Builder createExpiryCommand(List<Long> fileIds) {
@@ -136,7 +111,7 @@ public final class NamespaceMaintenance {
     StateView view = context.getView();
     boolean idle = view.getAppliedIndex() == clockCheckIndex;
     clockCheckIndex = view.getAppliedIndex();
-    if (!idle || !FeatureLevel.of(view.getSummary()).recordsFileAges()) {
+    if (!idle) {
       return completedFuture(CLOCK_CHECK_INTERVAL);
     }
     return proposeCommand(

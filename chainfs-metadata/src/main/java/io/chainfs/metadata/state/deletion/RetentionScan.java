@@ -7,7 +7,6 @@ import io.chainfs.metadata.state.namespace.SubtreeWalk;
 import io.chainfs.protocol.message.RetentionRule;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 
 /** One pass of the leader over the directories that have retention rules. */
 public final class RetentionScan {
@@ -31,8 +30,7 @@ public final class RetentionScan {
    * Returns the IDs of the closed and expired files in the next page of entries. A file without a
    * recorded age counts as at most {@code minUnrecordedAgeMillis} old.
    */
-  public List<Long> findExpiredFileIds(
-      LongUnaryOperator timeByMaxAge, long minUnrecordedAgeMillis) {
+  public List<Long> findExpiredFileIds(long timeMillis, long minUnrecordedAgeMillis) {
     List<Long> fileIds = new ArrayList<>();
     RetentionRule rule = tables.retention.findRule(directoryId);
     walk.visitEntries(
@@ -41,7 +39,7 @@ public final class RetentionScan {
           if (rule == null) {
             return false;
           }
-          if (isOldEnough(child.inode(), rule, timeByMaxAge, minUnrecordedAgeMillis)
+          if (isOldEnough(child.inode(), rule, timeMillis, minUnrecordedAgeMillis)
               && tables.leases.findWriter(child.getFileId()) == null) {
             fileIds.add(child.getFileId());
           }
@@ -53,31 +51,9 @@ public final class RetentionScan {
     return fileIds;
   }
 
-  /** Returns those of {@code fileIds} that are still old enough under their current rule. */
-  public List<Long> filterExpiredFileIds(
-      List<Long> fileIds, LongUnaryOperator timeByMaxAge, long minUnrecordedAgeMillis) {
-    List<Long> expiredFileIds = new ArrayList<>();
-    for (long fileId : fileIds) {
-      ResolvedPath resolved = tables.namespace.findPath(fileId);
-      if (resolved == null || resolved.isInTrash()) {
-        continue;
-      }
-      RetentionRule rule = tables.retention.findEffectiveRule(resolved);
-      if (rule != null
-          && isOldEnough(
-              resolved.getLastEntry().inode(), rule, timeByMaxAge, minUnrecordedAgeMillis)) {
-        expiredFileIds.add(fileId);
-      }
-    }
-    return expiredFileIds;
-  }
-
   private static boolean isOldEnough(
-      Inode inode,
-      RetentionRule rule,
-      LongUnaryOperator timeByMaxAge,
-      long minUnrecordedAgeMillis) {
-    return RetentionTable.isExpired(inode, rule, timeByMaxAge.applyAsLong(rule.getMaxAgeMillis()))
+      Inode inode, RetentionRule rule, long timeMillis, long minUnrecordedAgeMillis) {
+    return RetentionTable.isExpired(inode, rule, timeMillis)
         && !RetentionTable.mayBeTooYoung(inode, rule, minUnrecordedAgeMillis);
   }
 

@@ -23,10 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The deletions of open files whose writers may still get acks, indexed by path. Below feature
- * level 3 they cannot be stored: they have negative IDs and exist only in the leader's memory.
- */
+/** The deletions of open files whose writers may still get acks, indexed by path. */
 public final class UnfencedDeletions {
   /** The {@code fileId} of a deletion that stands for all that were never stored. */
   public static final long ALL_FILES = 0;
@@ -44,7 +41,6 @@ public final class UnfencedDeletions {
   private final Map<Long, UnfencedDeletion> deletions = new HashMap<>();
   private final NavigableMap<String, Set<Long>> idsByPath = new TreeMap<>();
   private @Nullable Consumer<UnfencedDeletion> leader;
-  private long lastTransientId;
 
   public UnfencedDeletions(RecordStore records, Counters counters) {
     this.records = records;
@@ -60,7 +56,6 @@ public final class UnfencedDeletions {
 
   public void detachLeader() {
     leader = null;
-    List.copyOf(deletions.keySet()).stream().filter(id -> id < 0).forEach(this::removeDeletion);
   }
 
   public boolean isEmpty() {
@@ -81,13 +76,12 @@ public final class UnfencedDeletions {
   }
 
   private void addDeletion(long fileId, String path) {
-    boolean stored = counters.getFeatureLevel().storesUnfencedDeletions();
-    if (!stored && leader == null) {
+    if (!counters.getFeatureLevel().storesUnfencedDeletions()) {
       return;
     }
     UnfencedDeletion deletion =
         UnfencedDeletion.newBuilder()
-            .setDeletionId(stored ? counters.issueStamp() : --lastTransientId)
+            .setDeletionId(counters.issueStamp())
             .setFileId(fileId)
             .addPaths(path)
             .build();
@@ -146,9 +140,7 @@ public final class UnfencedDeletions {
       idsByPath.computeIfPresent(
           path, (unused, ids) -> ids.remove(deletionId) && ids.isEmpty() ? null : ids);
     }
-    if (deletionId > 0) {
-      records.delete(Table.UNFENCED_DELETIONS.createKey(deletionId));
-    }
+    records.delete(Table.UNFENCED_DELETIONS.createKey(deletionId));
   }
 
   /** Returns the IDs of the deletions at or above {@code path}. */
@@ -190,10 +182,8 @@ public final class UnfencedDeletions {
     return Collections.unmodifiableSet(idsByPath.getOrDefault(UNKNOWN_PATH, Set.of()));
   }
 
-  /** Considers only the stored deletions, so that all members agree. */
   boolean containsFile(long fileId) {
     return deletions.values().stream()
-        .filter(deletion -> deletion.getDeletionId() > 0)
         .anyMatch(deletion -> deletion.getFileId() == fileId || deletion.getFileId() == ALL_FILES);
   }
 
@@ -205,9 +195,7 @@ public final class UnfencedDeletions {
   private void storeDeletion(UnfencedDeletion deletion) {
     indexDeletion(deletion);
     long id = deletion.getDeletionId();
-    if (id > 0) {
-      records.put(Table.UNFENCED_DELETIONS, Table.UNFENCED_DELETIONS.createKey(id), deletion);
-    }
+    records.put(Table.UNFENCED_DELETIONS, Table.UNFENCED_DELETIONS.createKey(id), deletion);
   }
 
   private void indexDeletion(UnfencedDeletion deletion) {
