@@ -1,5 +1,6 @@
 package io.chainfs.transport;
 
+import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.util.List;
 
@@ -30,6 +31,17 @@ public interface HostCache {
   default ReplicaLocation addHint(ReplicaLocation location) {
     String ipAddress = findIpAddress(location.getAddress());
     return ipAddress.isEmpty() ? location : location.toBuilder().setIpAddress(ipAddress).build();
+  }
+
+  default Pipeline addHints(Pipeline pipeline) {
+    return pipeline.toBuilder()
+        .clearMembers()
+        .addAllMembers(addHints(pipeline.getMembersList()))
+        .clearSources()
+        .addAllSources(addHints(pipeline.getSourcesList()))
+        .clearSpares()
+        .addAllSpares(addHints(pipeline.getSparesList()))
+        .build();
   }
 
   default List<ReplicaLocation> addHints(List<ReplicaLocation> locations) {

@@ -21,6 +21,7 @@ import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link MetadataService} on the service's event loop, and its RPC port on another. */
 final class ServiceHost implements GroupMember.Service {
+  private static final Duration RESOLUTION_INTERVAL = Duration.ofSeconds(1);
+
   private final Settings settings;
   private final Network network;
   private final Network clientNetwork;
@@ -39,6 +42,7 @@ final class ServiceHost implements GroupMember.Service {
   private final ReloadHandler reloadHandler;
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private volatile @Nullable MetadataService service;
+  private EventLoop.@Nullable Timer resolutionTimer;
   private volatile @Nullable ClientPort port;
 
   ServiceHost(
@@ -84,6 +88,8 @@ final class ServiceHost implements GroupMember.Service {
     service = newService;
     newService.start();
     closeActions.push(newService::close);
+    resolveStorageHosts();
+    closeActions.push(() -> requireNonNull(resolutionTimer).cancel());
     backups.start(rpcServer, newService);
     newService.registerRelayedMethod(
         rpcServer, GroupMethods.REPLACE_MEMBER, (peer, request) -> member.replaceMember(request));
@@ -121,6 +127,12 @@ final class ServiceHost implements GroupMember.Service {
                     rpcServer,
                     () -> !member.isCatchingUp(),
                     member::isStalled));
+  }
+
+  /** Every member keeps the nodes' IP addresses, so that a new leader needs no name service. */
+  private void resolveStorageHosts() {
+    resolutionTimer = loop.schedule(RESOLUTION_INTERVAL, this::resolveStorageHosts);
+    getStorageAddresses().forEach(network.getHostCache()::findIpAddress);
   }
 
   @Override

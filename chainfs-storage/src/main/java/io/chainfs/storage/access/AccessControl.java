@@ -28,6 +28,7 @@ public final class AccessControl {
   private long witnessedLogTerm;
   private boolean journalLost;
   private volatile ClusterReference cluster;
+  private volatile boolean commandReceived;
 
   /** Null while the node does not serve. */
   private volatile @Nullable ThreadLocal<BlockTokens> tokens;
@@ -137,6 +138,12 @@ public final class AccessControl {
     }
     checkCluster(authority);
     checkAddressee(authority.getStorageId());
+    commandReceived = true;
+  }
+
+  /** Returns whether the leader has reached this process at its advertised address. */
+  public boolean hasReceivedCommand() {
+    return commandReceived;
   }
 
   public ClusterReference getCluster() {

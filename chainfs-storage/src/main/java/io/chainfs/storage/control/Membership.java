@@ -51,8 +51,10 @@ final class Membership {
 
   private EventLoop.@Nullable Timer registrationTimer;
   private volatile boolean registered;
+  private volatile boolean leaderIgnoresProbeRequests;
   private volatile NodeLoad lastLoad = NodeLoad.getDefaultInstance();
   private long bootId;
+  private long clockOffsetMillis;
   private long nextWitnessRecordNanos;
   private long nextIdleReportNanos;
   private boolean heartbeatRequested;
@@ -99,6 +101,11 @@ final class Membership {
   /** Thread-safe. */
   boolean isReady() {
     return registered && store.isJournalAvailable();
+  }
+
+  /** Returns whether a call of the leader has arrived, or none will. Thread-safe. */
+  boolean isReachable() {
+    return access.hasReceivedCommand() || leaderIgnoresProbeRequests;
   }
 
   /** Completes when no stream is left, no stream can move, or the drain has timed out. */
@@ -213,7 +220,10 @@ final class Membership {
     if (closed) {
       return;
     }
-    lastLoad = NodeLoads.mergeLoads(reports.stream().map(HeartbeatRequest::getLoad).toList());
+    lastLoad =
+        NodeLoads.mergeLoads(reports.stream().map(HeartbeatRequest::getLoad).toList()).toBuilder()
+            .setClockOffsetMillis(clockOffsetMillis)
+            .build();
     Authority witnessed = access.getWitnessedHistory();
     HeartbeatRequest request =
         HeartbeatRequest.newBuilder()
@@ -226,6 +236,7 @@ final class Membership {
             .setWitnessedLogTerm(witnessed.getLogTerm())
             .setLoad(lastLoad)
             .setDraining(draining)
+            .setRequestsProbe(!access.hasReceivedCommand())
             .addAllDirectories(store.listDirectories())
             .addAllMountedDirectories(store.listMountedDirectories())
             .setJournalFileSystem(store.getJournalFileSystem())
@@ -235,6 +246,7 @@ final class Membership {
             .build();
     reportedIdle =
         request.getLoad().getStreamCount() == 0 && request.getLoad().getPacketCount() == 0;
+    long sendMillis = loop.currentTimeMillis();
     metadata
         .call(MembershipMethods.HEARTBEAT, request, HEARTBEAT_TIMEOUT)
         .whenComplete(
@@ -244,11 +256,21 @@ final class Membership {
                     return;
                   }
                   if (error == null) {
+                    compareClocks(sendMillis, response);
                     applyResponse(request, response);
                   } else {
                     handleHeartbeatError(ChainFsException.from(error));
                   }
                 }));
+  }
+
+  /** The leader read its clock during the call, so a slow call is never taken for an offset. */
+  private void compareClocks(long sendMillis, HeartbeatResponse response) {
+    long leaderMillis = response.getTimeMillis();
+    clockOffsetMillis =
+        response.hasTimeMillis()
+            ? Math.max(sendMillis, Math.min(leaderMillis, loop.currentTimeMillis())) - leaderMillis
+            : 0;
   }
 
   private static List<Long> mergeIds(
@@ -271,6 +293,7 @@ final class Membership {
     if (response.getAuthority().getLogIndex() >= access.getWitnessedLogIndex()) {
       access.startServing(response.getTokenKeysList());
     }
+    leaderIgnoresProbeRequests = !response.hasTimeMillis();
     witnessHistory(response.getAuthority());
     shards.runOnAll(shard -> shard.applyResponse(request, response));
     if (request.getDraining()

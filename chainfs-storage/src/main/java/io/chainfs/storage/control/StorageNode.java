@@ -101,12 +101,14 @@ public final class StorageNode {
     shards = new ShardSet(loop, shardList);
     registerHandler(
         StorageMethods.PING_PEER,
-        (peer, location) ->
-            rpcClient.call(
-                location.getAddress(),
-                StorageMethods.PING,
-                Empty.getDefaultInstance(),
-                PEER_PING_TIMEOUT));
+        (peer, location) -> {
+          rpcClient.getHostCache().recordHint(location);
+          return rpcClient.call(
+              location.getAddress(),
+              StorageMethods.PING,
+              Empty.getDefaultInstance(),
+              PEER_PING_TIMEOUT);
+        });
     var registration = new Registration(metadata, firstStore, shards, access, settings);
     registerHandler(
         StorageMethods.SURVEY_NODE, (peer, request) -> registration.surveyNode(request));
@@ -118,6 +120,14 @@ public final class StorageNode {
         "chainfs.storage.flush.p99.seconds",
         membership,
         source -> source.getLastLoad().getFlushP99Micros() / 1e6);
+    meters.gauge(
+        "chainfs.storage.failed.disks",
+        membership,
+        source -> source.getLastLoad().getFailedDiskCount());
+    meters.gauge(
+        "chainfs.storage.clock.offset.seconds",
+        membership,
+        source -> source.getLastLoad().getClockOffsetMillis() / 1e3);
   }
 
   /** Adds a method of the surrounding server to the first shard, before {@link #start}. */
@@ -160,6 +170,11 @@ public final class StorageNode {
   /** Returns whether the node has registered and serves requests. Thread-safe. */
   public boolean isReady() {
     return membership.isReady();
+  }
+
+  /** Also requires that the leader has reached the node's advertised address. Thread-safe. */
+  public boolean isReadyAndReachable() {
+    return isReady() && membership.isReachable();
   }
 
   /** Asks the writers to replace this node, and completes when it can stop. */

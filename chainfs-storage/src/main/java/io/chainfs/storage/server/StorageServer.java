@@ -65,7 +65,9 @@ public final class StorageServer implements AutoCloseable {
     CompletableFuture<StorageNode> startedNode = new CompletableFuture<>();
     http =
         HttpEndpoint.start(
-            settings, transport, () -> startedNode.isDone() && startedNode.join().isReady());
+            settings,
+            transport,
+            () -> startedNode.isDone() && startedNode.join().isReadyAndReachable());
     MeterRegistry meters = http.getMeterRegistry();
     CompletableFuture<Void> warmUp =
         settings.get(NodeSettings.WARM_UP)

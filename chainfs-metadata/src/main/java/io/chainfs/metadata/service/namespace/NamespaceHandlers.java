@@ -41,6 +41,7 @@ import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.protocol.message.StateVersion;
+import io.chainfs.transport.HostCache;
 import io.chainfs.transport.PeerIdentity;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -467,8 +468,10 @@ public final class NamespaceHandlers {
 
   /** Adds the spares and the token. */
   private Pipeline signPipeline(Pipeline pipeline, boolean bulk) {
+    HostCache hosts = context.getRpcClient().getHostCache();
     Pipeline extended =
-        pipeline.toBuilder().addAllSpares(leader.chooseSpares(pipeline, bulk)).build();
+        hosts.addHints(
+            pipeline.toBuilder().addAllSpares(leader.chooseSpares(pipeline, bulk)).build());
     return getTokens().signPipeline(extended, context.getEventLoop().currentTimeMillis());
   }
 
