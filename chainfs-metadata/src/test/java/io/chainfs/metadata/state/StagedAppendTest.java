@@ -45,7 +45,8 @@ class StagedAppendTest {
     FileInfo original = fixture.locateBlocks(PATH).getFile();
     OpenWriterResponse writer = stageAppend(10);
     fixture.reloadState();
-    assertThat(fixture.locateBlocks(PATH).getFile()).isEqualTo(original);
+    assertThat(fixture.locateBlocks(PATH).getFile())
+        .isEqualTo(original.toBuilder().setOpen(true).build());
     assertThat(fixture.getUsage("/directory").getReservedBytes()).isEqualTo(10);
 
     fixture.applyCommand(publishFile(writer));

@@ -405,7 +405,9 @@ public final class NamespaceReader {
   }
 
   private FileInfo createFileInfo(String path, Inode inode) {
-    return Namespace.createFileInfo(path, inode, tables.leases.isOpen(inode.getFileId()));
+    // With a staged append the file counts as open, so that no follower takes its length as final.
+    return Namespace.createFileInfo(
+        path, inode, tables.leases.findWriter(inode.getFileId()) != null);
   }
 
   /** File IDs are guessable, so a lookup by ID must not reveal what a listing would not. */
