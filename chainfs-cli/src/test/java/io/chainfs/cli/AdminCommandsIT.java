@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.chainfs.bench.support.Directories;
 import io.chainfs.cli.cluster.LocalCluster;
+import io.chainfs.cli.faults.ClusterRestore;
 import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.CommandRunner.Result;
@@ -126,12 +127,18 @@ class AdminCommandsIT {
     cluster.kill();
     Directories.deleteRecursively(dataDirectory);
 
-    runner.expectSuccess(
-        "metadata",
-        "--config",
-        dataDirectory.resolveSibling("node.properties"),
-        "--restore",
-        backupDirectory);
+    CommandRunner.Result withoutList =
+        runner.runCommand(
+            "metadata",
+            "--config",
+            dataDirectory.resolveSibling("node.properties"),
+            "--restore",
+            backupDirectory);
+    assertThat(withoutList.exitCode()).isEqualTo(2);
+    assertThat(withoutList.output()).contains(cluster.getNode("storage-0").getAddress());
+
+    assertThat(ClusterRestore.restoreFirstMember(cluster, backupDirectory))
+        .contains("modes, owners, quotas and retention policies return", "block-ID");
     cluster.start();
 
     assertThat(runner.expectSuccess("cat", "/saved")).isEqualTo("x");

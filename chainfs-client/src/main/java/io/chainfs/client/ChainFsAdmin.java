@@ -7,6 +7,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.CheckFileRequest;
@@ -25,6 +26,7 @@ import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.OpenFileInfo;
 import io.chainfs.protocol.message.QuarantinedReplica;
 import io.chainfs.protocol.message.ReadReplicaRequest;
+import io.chainfs.protocol.message.RecoverLeaseRequest;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
 import io.chainfs.protocol.message.SetMaintenanceRequest;
 import io.chainfs.transport.EventLoop;
@@ -110,6 +112,19 @@ public final class ChainFsAdmin {
                         .setNode(node)
                         .setCancel(cancel)
                         .build()));
+  }
+
+  /**
+   * Lets the recovery of a file that was open in a restore use its longest readable replica, if the
+   * replicas decide no readable length. Needs only write access. A change of the leader cancels it.
+   */
+  public void acceptLongestReplica(String path) throws IOException {
+    RecoverLeaseRequest.Builder request =
+        RecoverLeaseRequest.newBuilder().setPath(path).setAcceptLongest(true);
+    LoopCalls.callCancelable(
+        client,
+        scope ->
+            scope.mutate(NamespaceMethods.RECOVER_LEASE, call -> request.setCall(call).build()));
   }
 
   /**

@@ -34,11 +34,20 @@ public final class RecoverLeaseCommand extends ClientCommand {
           "How long to wait. The recovery continues afterward. Default: ${DEFAULT-VALUE}.")
   String timeout = TIMEOUT.defaultText();
 
+  @Option(
+      names = "--longest",
+      description =
+          "For a file that was open in a restore, and whose recovery is undecided or lacks a chunk: use the longest readable replica. It may lack flushed bytes or have those of a fenced writer.")
+  boolean longest;
+
   @Mixin OutputOptions output;
 
   @Override
   protected void runCommand() throws IOException {
     RemotePath file = parsePath(path);
+    if (longest) {
+      file.client().getAdmin().acceptLongestReplica(file.path());
+    }
     LeaseRecoveryStatus recovery = file.client().recoverLease(file.path(), TIMEOUT.parse(timeout));
     if (!recovery.closed()) {
       throw new IOException(

@@ -3,18 +3,15 @@ package io.chainfs.cli.server;
 import io.chainfs.bench.support.Cleanup;
 import io.chainfs.cli.support.Logging;
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.server.MetadataBackup;
-import io.chainfs.metadata.server.MetadataRestore;
 import io.chainfs.metadata.server.MetadataServer;
 import io.chainfs.metadata.warmup.WarmUp;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
@@ -24,7 +21,8 @@ import picocli.CommandLine.ParameterException;
     description = "Run one metadata member in the foreground.",
     footer = {
       "  chainfs metadata --config metadata.properties --format",
-      "  chainfs metadata --config metadata.properties"
+      "  chainfs metadata --config metadata.properties",
+      "  chainfs metadata --config metadata.properties --restore backup --storage-nodes nodes.txt"
     })
 public final class MetadataCommand extends ServerCommand {
   /** A warm-up waits for an idle member, so that it does not compete with a restart's writers. */
@@ -41,12 +39,7 @@ public final class MetadataCommand extends ServerCommand {
           "Initialize the directory as a member of a new group, then exit. Use it only to create a cluster, and for the other members in a restore.")
   boolean format;
 
-  @Option(
-      names = "--restore",
-      paramLabel = "DIRECTORY",
-      description =
-          "Initialize the directory from the output of 'admin backup' or from the directory of a stopped member, then exit.")
-  @Nullable Path backupDirectory;
+  @Mixin RestoreOptions restore;
 
   public MetadataCommand() {
     super(ServerRole.METADATA);
@@ -54,26 +47,13 @@ public final class MetadataCommand extends ServerCommand {
 
   @Override
   void runServer(Settings settings) throws IOException, InterruptedException {
-    if (backupDirectory != null) {
+    if (restore.isRequested()) {
       if (format) {
         throw new ParameterException(
             spec.commandLine(), "--format and --restore are mutually exclusive");
       }
       Logging.disableAuditLog();
-      MetadataRestore.Report report = MetadataBackup.restore(settings, backupDirectory);
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "Restored cluster %s (%s) at %slog index %d: %d files, %d directories, %d blocks, %d storage nodes%n",
-              report.clusterId(),
-              report.clusterUuid(),
-              report.logTerm() == 0 ? "" : "term " + report.logTerm() + ", ",
-              report.logIndex(),
-              report.fileCount(),
-              report.directoryCount(),
-              report.blockCount(),
-              report.storageNodeCount())
-          .flush();
+      restore.runRestore(settings, spec.commandLine());
       return;
     }
     if (format) {

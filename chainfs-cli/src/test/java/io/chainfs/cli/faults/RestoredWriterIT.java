@@ -12,7 +12,6 @@ import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.error.LeaseLostException;
-import io.chainfs.metadata.server.MetadataBackup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,7 +47,7 @@ class RestoredWriterIT {
       cluster.kill();
       LocalNode member = cluster.getNode("metadata-0");
       Directories.deleteRecursively(member.getDataDirectory());
-      MetadataBackup.restore(member.getSettings(), backupDirectory);
+      ClusterRestore.restoreFirstMember(cluster, backupDirectory);
       cluster.start();
 
       assertThatThrownBy(

@@ -22,7 +22,6 @@ import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.LeaseHeldException;
 import io.chainfs.client.error.PathExistsException;
 import io.chainfs.client.error.PathNotFoundException;
-import io.chainfs.metadata.server.MetadataBackup;
 import io.chainfs.metadata.server.MetadataServer;
 import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
@@ -154,7 +153,7 @@ class UpgradeIT {
     for (LocalNode member : members) {
       Directories.deleteRecursively(member.getDataDirectory());
     }
-    MetadataBackup.restore(members.get(0).getSettings(), directory.resolve("backup"));
+    ClusterRestore.restoreFirstMember(cluster, directory.resolve("backup"));
     for (LocalNode member : members.subList(1, members.size())) {
       MetadataServer.format(member.getSettings());
     }

@@ -60,7 +60,6 @@ class WrongRestoreIT {
       open.abort();
     }
 
-    long wrongRestoreFloor = getCurrentRestoreFloor();
     Path currentDirectory = restoreMetadata(backupDirectory, "current");
     Result fsck = runner.runCommand("fsck", "/deleted");
     assertThat(fsck.exitCode()).isEqualTo(1);
@@ -82,7 +81,6 @@ class WrongRestoreIT {
     // The three blocks of /open are the newest, and the last of them is not sealed.
     assertThat(exported.toByteArray()).hasSize(4 * content.length).endsWith(content);
 
-    long undoRestoreFloor = getCurrentRestoreFloor();
     restoreMetadata(currentDirectory, "wrong");
     try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri())) {
       client.recoverLease("/open");
@@ -93,14 +91,8 @@ class WrongRestoreIT {
       }
     }
     await().atMost(TIMEOUT).until(() -> runner.runCommand("fsck").exitCode() == 0);
-    // The wrongly restored group may have copied a block while two of its holders were starting.
-    assertThat(listQuarantinedReplicaIds())
-        .allMatch(id -> id > wrongRestoreFloor && id < undoRestoreFloor);
-  }
-
-  /** Returns the value from which a restore at this time would continue the replica IDs. */
-  private static long getCurrentRestoreFloor() {
-    return System.currentTimeMillis() * 1024;
+    // What remains are the wrong history's copies, and the source of the open block of /open.
+    assertThat(listQuarantinedReplicaIds()).filteredOn(id -> id < 1L << 40).hasSize(3);
   }
 
   private List<Long> listQuarantinedReplicaIds() throws IOException {
@@ -125,8 +117,7 @@ class WrongRestoreIT {
     Path directory = CLUSTER.getCluster().getNode("metadata-0").getDataDirectory();
     CLUSTER.getCluster().kill();
     Path replacedDirectory = Files.move(directory, directory.resolveSibling(replacedDirectoryName));
-    runner.expectSuccess(
-        "metadata", "--config", directory.resolveSibling("node.properties"), "--restore", source);
+    ClusterRestore.restoreFirstMember(CLUSTER.getCluster(), source);
     CLUSTER.getCluster().start();
     return replacedDirectory;
   }

@@ -17,7 +17,6 @@ import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeMirror;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.health.RegistrationWait;
-import io.chainfs.metadata.leader.health.RestoreFence;
 import io.chainfs.metadata.leader.health.SuspicionCheck;
 import io.chainfs.metadata.leader.lease.CloseRebuilder;
 import io.chainfs.metadata.leader.lease.DeletedBlockFencer;
@@ -30,6 +29,7 @@ import io.chainfs.metadata.leader.lease.RecoveryContext;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
 import io.chainfs.metadata.leader.placement.NodeSelector;
 import io.chainfs.metadata.leader.repair.ReplicationManager;
+import io.chainfs.metadata.leader.restore.RestoreGate;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderMetrics;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
@@ -60,6 +60,7 @@ final class ClusterLeader implements Leader {
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
   private final HistoryCheck history;
+  private final RestoreGate restoreGate;
   private final ChainPlanner planner;
   private final SuspicionCheck suspicions;
   private final MemberConfirmation memberConfirmation;
@@ -115,6 +116,7 @@ final class ClusterLeader implements Leader {
         .registerHandlers();
 
     HealthMonitor health = new HealthMonitor(runtime, registry, graph, settings);
+    restoreGate = new RestoreGate(registry);
     history = new HistoryCheck(runtime, registry, historyConfirmed);
     new MembershipService(runtime, registry, liveness, health, history, settings)
         .registerHandlers();
@@ -202,7 +204,7 @@ final class ClusterLeader implements Leader {
 
   @Override
   public CompletableFuture<Void> fenceDiscardedHistory() {
-    return new RestoreFence(runtime, registry, liveness).checkChainsStopped();
+    return restoreGate.checkNodesRegistered();
   }
 
   @Override

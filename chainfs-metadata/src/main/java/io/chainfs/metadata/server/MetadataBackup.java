@@ -1,7 +1,6 @@
 package io.chainfs.metadata.server;
 
 import com.google.protobuf.ByteString;
-import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.CheckpointFiles;
 import io.chainfs.metadata.kv.CheckpointWriter;
 import io.chainfs.metadata.kv.ChecksumTrailer;
@@ -111,12 +110,6 @@ public final class MetadataBackup {
             client.close();
           });
     }
-  }
-
-  /** Formats {@code metadata.directory} from a backup or from a stopped member's directory. */
-  public static MetadataRestore.Report restore(Settings settings, Path sourceDirectory)
-      throws IOException {
-    return MetadataRestore.restoreDirectory(settings, sourceDirectory);
   }
 
   static RestoreSource readBackup(Path backupDirectory) throws IOException {

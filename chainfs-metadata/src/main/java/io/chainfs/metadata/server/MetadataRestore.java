@@ -6,8 +6,10 @@ import com.google.protobuf.ByteString;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.log.GroupSettings;
+import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.directory.MemberFormatter;
 import io.chainfs.metadata.log.directory.RestoreSource;
+import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.ClusterIdentity;
@@ -17,15 +19,26 @@ import io.chainfs.metadata.state.StateListener;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.netty.NettyTransport;
+import io.chainfs.transport.rpc.RpcClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Formats {@code metadata.directory} from a backup or from a stopped member's directory. */
 public final class MetadataRestore implements MemberFormatter.Restorer {
 
-  /** What was restored, up to the last entry of the source. {@code logTerm} is 0 for a backup. */
+  /**
+   * What was restored, up to the last entry of the source.
+   *
+   * @param logTerm 0 for a backup
+   * @param witnessedLogIndex the highest index that a storage node has seen
+   */
   public record Report(
       String clusterId,
       String clusterUuid,
@@ -34,20 +47,51 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
       long fileCount,
       long directoryCount,
       long blockCount,
-      int storageNodeCount) {}
+      int openFileCount,
+      int storageNodeCount,
+      long lostHostCount,
+      long witnessedLogIndex) {}
+
+  /** Ends a restore that has no list of nodes, and has those of its source. */
+  public static final class MissingNodeListException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final transient List<String> addresses;
+
+    private MissingNodeListException(List<String> addresses) {
+      super("a restore needs the addresses of all storage nodes");
+      this.addresses = addresses;
+    }
+
+    public List<String> getAddresses() {
+      return addresses;
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataRestore.class);
+  private static final long FLOOR_INCREMENT = 1L << 40;
 
   private final Settings settings;
   private final Path sourceDirectory;
+  private final RestoreSurvey.@Nullable NodeList nodeList;
   private @Nullable Report report;
 
-  private MetadataRestore(Settings settings, Path sourceDirectory) {
+  private MetadataRestore(
+      Settings settings, Path sourceDirectory, RestoreSurvey.@Nullable NodeList nodeList) {
+    this.nodeList = nodeList;
     this.settings = settings;
     this.sourceDirectory = sourceDirectory;
   }
 
-  /** Leaves the source unchanged. */
-  static Report restoreDirectory(Settings settings, Path sourceDirectory) throws IOException {
-    MetadataRestore restore = new MetadataRestore(settings, sourceDirectory);
+  /**
+   * Leaves the source and the storage nodes unchanged. Blocks.
+   *
+   * @throws MissingNodeListException if {@code nodeList} is null
+   */
+  public static Report restoreDirectory(
+      Settings settings, Path sourceDirectory, RestoreSurvey.@Nullable NodeList nodeList)
+      throws IOException {
+    MetadataRestore restore = new MetadataRestore(settings, sourceDirectory, nodeList);
     try {
       MemberFormatter.restore(settings, restore);
     } catch (IOException e) {
@@ -89,6 +133,7 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
           sourceDirectory
               + " was never complete: it holds no log entry; restore from another member or from a backup");
     }
+    RestoreSurvey.Result survey = surveyNodes(state, source.clusterId());
     StateSummary summary = state.getSummary();
     report =
         new Report(
@@ -99,14 +144,35 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
             summary.getFileCount(),
             summary.getDirectoryCount(),
             summary.getBlockCount(),
-            state.getNodes().size());
+            state.getOpenFiles().size(),
+            survey.nodes().size(),
+            survey.countLostHosts(),
+            survey.witnessedLogIndex());
     byte[] tokenKey = new byte[BlockTokens.KEY_BYTES];
     new SecureRandom().nextBytes(tokenKey);
     RestorePreparation.prepareStore(
         store,
-        RestoreFloor.chooseFloor(state, settings),
+        survey.floor(),
+        survey.nodes(),
         ByteString.copyFrom(tokenKey),
         System.currentTimeMillis());
     return ClusterIdentity.getUuid(summary);
+  }
+
+  private RestoreSurvey.Result surveyNodes(MetadataState state, String clusterId)
+      throws IOException {
+    if (nodeList == null) {
+      throw new MissingNodeListException(
+          state.getNodes().stream().map(NodeRecord::getAddress).distinct().sorted().toList());
+    }
+    RestoreSurvey survey = new RestoreSurvey(state, clusterId, nodeList);
+    try (NettyTransport transport =
+        NettyTransport.create(
+            "restore", 1, settings, error -> LOG.warn("A query of a storage node failed", error))) {
+      Network network = transport.createNetwork(settings);
+      Tasks.await(
+          Tasks.startCall(network.getEventLoop(), () -> survey.queryNodes(new RpcClient(network))));
+    }
+    return survey.createResult(FLOOR_INCREMENT);
   }
 }

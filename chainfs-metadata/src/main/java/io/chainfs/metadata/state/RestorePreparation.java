@@ -5,6 +5,7 @@ import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.LogEntry;
+import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
@@ -16,17 +17,32 @@ import java.util.List;
 
 /**
  * Separates a restored offline store from the history that the restore discards. The two share no
- * identifier, registration, lease, queued deletion or token key.
+ * identifier, registration, lease, open block, queued deletion or token key.
  */
 public final class RestorePreparation {
   private RestorePreparation() {}
 
-  /** {@code floor} becomes the applied index and the value of every identifier counter. */
+  /**
+   * Raises the store to the current feature level. {@code floor} becomes the applied index and the
+   * value of every identifier counter, and {@code nodes} add or replace node records.
+   */
   public static void prepareStore(
-      KeyValueStore store, long floor, ByteString tokenKey, long timeMillis) {
+      KeyValueStore store,
+      long floor,
+      List<NodeRecord> nodes,
+      ByteString tokenKey,
+      long timeMillis) {
+    new MetadataState(store, 0)
+        .applyEntry(
+            store.getAppliedIndex() + 1,
+            LogEntry.newBuilder()
+                .setFormatVersion(MetadataState.FORMAT_VERSION)
+                .setTimeMillis(timeMillis)
+                .build(),
+            new StateListener() {});
     Tables tables = new Tables(store, 0);
     tables.counters.recordRestore(floor);
-    tables.nodes.recordRestore(floor, tables.counters.getFeatureLevel());
+    tables.nodes.recordRestore(floor, nodes);
     tables.unfencedDeletions.addRestore();
     LogEntry.Builder entry =
         LogEntry.newBuilder()
@@ -61,6 +77,7 @@ public final class RestorePreparation {
     return Command.newBuilder()
         .setStartRecovery(
             StartRecoveryCommand.newBuilder()
+                .setSupersededStamp(file.getRecoveryStamp())
                 .setHandle(
                     WriterHandle.newBuilder()
                         .setFileId(file.getFileId())

@@ -23,7 +23,6 @@ import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.CreateBackupRequest;
-import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.PathRequest;
@@ -31,6 +30,7 @@ import io.chainfs.protocol.message.ReadBackupRequest;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.RenewLeasesRequest;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
+import io.chainfs.protocol.message.SurveyNodeResponse;
 import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.Network;
@@ -206,7 +206,19 @@ class GroupOperationsTest {
     startGroup(1);
     registerNode();
     servers.get(0).close();
-    MetadataBackup.restore(fixture.getSettings(0), moveDirectory(0));
+    Network network = fixture.createNetwork(Settings.empty());
+    RpcServer node = new RpcServer(network.getEventLoop());
+    node.register(
+        StorageMethods.SURVEY_NODE,
+        (peer, request) ->
+            CompletableFuture.completedFuture(
+                SurveyNodeResponse.newBuilder()
+                    .setHistory(witnessed)
+                    .setAddress(storageAddress)
+                    .setHost("host")
+                    .build()));
+    network.listen(storageAddress, node::accept);
+    restoreDirectory(0, List.of());
     createDirectoryAndRollBack();
 
     startServer(0);
@@ -231,10 +243,8 @@ class GroupOperationsTest {
                       .hasMessageContaining("--restore"));
     }
 
-    restoreMember(0);
-    fixture.callLeader(
-        AdminMethods.DECOMMISSION_NODE,
-        DecommissionNodeRequest.newBuilder().setNode(storageAddress).build());
+    restoreDirectory(0, List.of(storageAddress));
+    startServer(0);
 
     assertThat(fixture.listRoot()).containsExactly("/first");
   }
@@ -415,8 +425,15 @@ class GroupOperationsTest {
   }
 
   private void restoreMember(int memberIndex) throws IOException {
-    MetadataBackup.restore(fixture.getSettings(memberIndex), moveDirectory(memberIndex));
+    restoreDirectory(memberIndex, List.of());
     startServer(memberIndex);
+  }
+
+  private void restoreDirectory(int memberIndex, List<String> lostNames) throws IOException {
+    MetadataRestore.restoreDirectory(
+        fixture.getSettings(memberIndex),
+        moveDirectory(memberIndex),
+        new RestoreSurvey.NodeList(List.of(), lostNames, List.of(), /* acceptDataLoss= */ false));
   }
 
   /** Returns the old directory. */

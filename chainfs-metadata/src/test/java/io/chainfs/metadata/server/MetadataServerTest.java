@@ -33,8 +33,8 @@ import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.SurveyNodeResponse;
 import io.chainfs.protocol.message.UpgradeRequest;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.netty.Addresses;
 import io.chainfs.transport.netty.TlsContext;
@@ -79,7 +79,8 @@ class MetadataServerTest {
   private final List<String> storageAddresses =
       Stream.generate(MemberAddresses::findFreeAddress).limit(3).toList();
   private ServerFixture fixture;
-  private long witnessedIndex;
+  private volatile long witnessedIndex;
+  private volatile boolean nodesSilent;
   private volatile long reportedIndex;
   private volatile long storedReplicaId;
   private volatile long registeringStorageId;
@@ -152,8 +153,7 @@ class MetadataServerTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restoreWithAClockThatIsBehindReissuesNoIdentifier(boolean onlyReplicaIsAhead)
-      throws IOException {
+  void restoreSkipsTheIdentifiersThatANodeReports(boolean onlyReplicaIsAhead) throws IOException {
     startGroup(3);
     createFile("/before");
     Path backup = downloadBackup();
@@ -168,7 +168,7 @@ class MetadataServerTest {
   }
 
   @Test
-  void restoreWithAClockThatIsBehindAndNoWitnessReissuesNoIdentifier() throws IOException {
+  void secondRestoreOfOneBackupReissuesNoIdentifier() throws IOException {
     startGroup(3);
     createFile("/before");
     Path earlierBackup = downloadBackup();
@@ -177,43 +177,42 @@ class MetadataServerTest {
     restoreGroup(earlierBackup);
     registerNodes();
     FileUtils.deleteFully(earlierBackup);
-    // The clock is a day behind this backup's identifiers.
     Path backup = downloadBackup();
     stopServers();
     restoreGroup(backup);
-    long discardedBlockId = createFile("/discarded").getBlockId();
+    Pipeline discarded = createFile("/discarded");
     stopServers();
-    // No node that has seen the discarded history answers or registers.
-    witnessedIndex = 0;
 
-    restoreGroup(backup);
+    restoreGroupOnceNodesAnswer(backup);
 
-    assertThat(discardedBlockId).isPositive();
-    assertThat(createFile("/after").getBlockId())
-        .as("block ID after the second restore")
-        .isNotEqualTo(discardedBlockId);
+    assertIdentifiersIncrease(discarded, createFile("/after"));
   }
 
   @Test
-  @ExpectedFailure("block ID without a witness")
-  void restoreOfAnOlderBackupWithoutAWitnessSkipsTheDiscardedIdentifiers() throws IOException {
+  void restoreOfAnOlderBackupWaitsForAWitnessAndSkipsTheDiscardedIdentifiers() throws IOException {
     startGroup(3);
     createFile("/before");
     Path backup = downloadBackup();
     stopServers();
-    // This has the effect of a first restore with a clock that is a day ahead.
+    // Release 0.4.0 took such a floor from a clock that was a day ahead.
     storedReplicaId = (System.currentTimeMillis() + Duration.ofDays(1).toMillis()) * 1024;
     restoreGroup(backup);
-    long discardedBlockId = createFile("/discarded").getBlockId();
+    Pipeline discarded = createFile("/discarded");
     stopServers();
     storedReplicaId = 0;
-    witnessedIndex = 0;
 
+    restoreGroupOnceNodesAnswer(backup);
+
+    assertIdentifiersIncrease(discarded, createFile("/after"));
+  }
+
+  private void restoreGroupOnceNodesAnswer(Path backup) throws IOException {
+    nodesSilent = true;
+    assertThatThrownBy(() -> restoreGroup(backup))
+        .hasMessageContaining("nothing was restored")
+        .hasMessageContainingAll(storageAddresses.toArray(String[]::new));
+    nodesSilent = false;
     restoreGroup(backup);
-
-    assertThat(createFile("/after").getBlockId())
-        .as("block ID without a witness")
-        .isGreaterThan(discardedBlockId);
   }
 
   @Test
@@ -270,7 +269,7 @@ class MetadataServerTest {
         Files.write(file, content);
       }
     }
-    MetadataRestore.Report report = MetadataBackup.restore(fixture.getSettings(0), backup);
+    MetadataRestore.Report report = restoreMember(0, backup);
     assertThat(report.fileCount()).isEqualTo(1);
     assertThat(report.storageNodeCount()).isEqualTo(3);
   }
@@ -429,6 +428,15 @@ class MetadataServerTest {
   private void startGroup(int memberCount, Map<String, String> overrides) throws IOException {
     fixture = new ServerFixture(directory, memberCount);
     Network storageNetwork = fixture.createNetwork(Settings.empty());
+    for (int index = 0; index < storageAddresses.size(); index++) {
+      storageNetwork.listen(
+          storageAddresses.get(index), createStorageServer(storageNetwork, index)::accept);
+    }
+    formatAndStart(overrides);
+    fixture.awaitLeader();
+  }
+
+  private RpcServer createStorageServer(Network storageNetwork, int nodeIndex) {
     RpcServer storageServer = new RpcServer(storageNetwork.getEventLoop());
     storageServer.register(
         StorageMethods.CHECK_READY,
@@ -456,11 +464,23 @@ class MetadataServerTest {
           }
           return CompletableFuture.completedFuture(page.build());
         });
-    for (String address : storageAddresses) {
-      storageNetwork.listen(address, storageServer::accept);
-    }
-    formatAndStart(overrides);
-    fixture.awaitLeader();
+    storageServer.register(
+        StorageMethods.SURVEY_NODE,
+        (peer, request) ->
+            nodesSilent
+                ? CompletableFuture.failedFuture(
+                    new ChainFsException(ErrorCode.UNAVAILABLE, "silent"))
+                : CompletableFuture.completedFuture(
+                    SurveyNodeResponse.newBuilder()
+                        .setHistory(
+                            authority.toBuilder()
+                                .setStorageId(nodeIndex + 1L)
+                                .setLogIndex(Math.max(reportedIndex, witnessedIndex)))
+                        .setAddress(storageAddresses.get(nodeIndex))
+                        .setHost("host-" + nodeIndex)
+                        .setMaxIdentifier(storedReplicaId)
+                        .build()));
+    return storageServer;
   }
 
   private void formatAndStart(Map<String, String> overrides) throws IOException {
@@ -487,9 +507,20 @@ class MetadataServerTest {
     }
     MetadataServer.format(fixture.getSettings(0));
     MetadataServer.format(fixture.getSettings(1));
-    MetadataRestore.Report report = MetadataBackup.restore(fixture.getSettings(2), source);
+    MetadataRestore.Report report = restoreMember(2, source);
     startServers();
     return report;
+  }
+
+  private MetadataRestore.Report restoreMember(int memberIndex, Path source) throws IOException {
+    return MetadataRestore.restoreDirectory(
+        fixture.getSettings(memberIndex),
+        source,
+        new RestoreSurvey.NodeList(
+            authority.getLogIndex() == 0 ? List.of() : storageAddresses,
+            List.of(),
+            List.of(),
+            /* acceptDataLoss= */ false));
   }
 
   private Path downloadBackup() throws IOException {
@@ -545,7 +576,7 @@ class MetadataServerTest {
   }
 
   private void assertRestoreFails(Path source, String expectedMessage) {
-    assertThatThrownBy(() -> MetadataBackup.restore(fixture.getSettings(0), source))
+    assertThatThrownBy(() -> restoreMember(0, source))
         .isInstanceOf(IOException.class)
         .hasMessageContaining(expectedMessage);
   }

@@ -15,6 +15,7 @@ import io.chainfs.protocol.message.DeclareLostResponse;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.RecoverLeaseRequest;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.rpc.ClusterLocator;
 import io.chainfs.transport.rpc.PinnedNetwork;
@@ -81,6 +82,12 @@ public final class ClientHost extends SimulatedHost {
   /** Completes when the file is closed. */
   public CompletableFuture<?> recoverLease(String path) {
     return client.recoverLease(path, RECOVERY_TIMEOUT);
+  }
+
+  public CompletableFuture<?> acceptLongestReplica(String path) {
+    RecoverLeaseRequest.Builder request =
+        RecoverLeaseRequest.newBuilder().setPath(path).setAcceptLongest(true);
+    return client.mutate(NamespaceMethods.RECOVER_LEASE, call -> request.setCall(call).build());
   }
 
   public CompletableFuture<List<LocatedBlock>> locateBlocks(String path) {

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A production metadata service on a simulated log and an in-memory store. */
 public final class MetadataHost extends SimulatedHost {
-  private static final String CLUSTER_ID = "simulation";
+  static final String CLUSTER_ID = "simulation";
 
   private final SimulatedLogGroup logGroup;
   private Settings settings;

@@ -2,12 +2,10 @@ package io.chainfs.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.message.StateSummary;
-import io.chainfs.metadata.state.RestorePreparation;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.message.LocatedBlock;
@@ -42,7 +40,6 @@ public final class SimulatedCluster {
   private final List<ClientHost> clientHosts = new ArrayList<>();
   private final Map<String, StorageHost> copiesByName = new LinkedHashMap<>();
   private final ClientHost defaultClient;
-  private long restoreFloor;
 
   private SimulatedCluster(Simulation simulation, ClusterOptions options) {
     this.simulation = simulation;
@@ -175,11 +172,16 @@ public final class SimulatedCluster {
     return backup;
   }
 
-  /** Restarts the metadata members from {@code backup}. All other hosts keep running. */
+  /** Restarts the metadata members from {@code backup}. All other hosts keep their state. */
   public void restoreMetadata(InMemoryKeyValueStore backup) {
+    restoreMetadata(backup, List.of());
+  }
+
+  /** Like {@link #restoreMetadata(InMemoryKeyValueStore)}, with {@code --lost} for some hosts. */
+  public void restoreMetadata(InMemoryKeyValueStore backup, List<StorageHost> lostHosts) {
     metadataHosts.forEach(SimulatedHost::crash);
     simulation.runFor(Duration.ofSeconds(1));
-    logGroup.replaceDisks(prepareRestore(backup));
+    logGroup.replaceDisks(prepareRestore(backup, lostHosts));
     metadataHosts.forEach(SimulatedHost::start);
   }
 
@@ -195,20 +197,15 @@ public final class SimulatedCluster {
     String name = "metadata-copy";
     SimulatedLogGroup group =
         new SimulatedLogGroup(simulation, List.of(SimulatedHost.toAddress(name)));
-    group.replaceDisks(prepareRestore(backup));
+    group.replaceDisks(prepareRestore(backup, List.of()));
     new MetadataHost(simulation, name, group, settings, new SimpleMeterRegistry()).start();
   }
 
-  private InMemoryKeyValueStore prepareRestore(InMemoryKeyValueStore backup) {
-    InMemoryKeyValueStore restored = new InMemoryKeyValueStore();
-    restored.installSnapshot(backup);
-    restoreFloor += 100_000;
-    RestorePreparation.prepareStore(
-        restored,
-        restoreFloor,
-        ByteString.copyFromUtf8("key-" + restoreFloor),
-        defaultClient.getProcess().getEventLoop().currentTimeMillis());
-    return restored;
+  private InMemoryKeyValueStore prepareRestore(
+      InMemoryKeyValueStore backup, List<StorageHost> lostHosts) {
+    List<StorageHost> hosts = new ArrayList<>(storageHosts);
+    copiesByName.values().stream().filter(SimulatedHost::isRunning).forEach(hosts::add);
+    return new SimulatedRestore(simulation, defaultClient, backup).prepareStore(hosts, lostHosts);
   }
 
   /** Makes a random follower stand for election. */

@@ -7,6 +7,7 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.repair.PurgeCheck;
+import io.chainfs.metadata.leader.restore.RestoredFileRecovery;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.Command;
@@ -17,6 +18,7 @@ import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.metadata.state.replica.Quarantine;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
@@ -32,6 +34,7 @@ import io.chainfs.protocol.message.QuarantinedReplica;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,7 +81,8 @@ public final class QuarantineService {
             context
                 .awaitReadBarrier(RequestClass.BULK)
                 .thenCompose(confirmed -> checkInventoriesCompared())
-                .thenCompose(compared -> purgeBatch(request)));
+                .thenCompose(compared -> checkRestoreComplete())
+                .thenCompose(complete -> purgeBatch(request)));
   }
 
   /** A page has the replicas of one node. */
@@ -127,6 +131,36 @@ public final class QuarantineService {
                   .formatted(uncomparedNodes.size(), uncomparedNodes.get(0).getAddress())));
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** The first purge lets replicas expire, so its count must include those of every node. */
+  private CompletableFuture<Void> checkRestoreComplete() {
+    if (!view.getSummary().hasReversibleRestoreMillis()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Stream<String> nodeProblems =
+        view.getNodes().stream()
+            .filter(node -> node.getRestoredReplicaId() != 0 && !NodeTable.isRetired(node))
+            .map(
+                node ->
+                    "the replicas of %s have not been listed since the restore; start that node, or run 'chainfs admin decommission'"
+                        .formatted(node.getAddress()));
+    Stream<String> fileProblems =
+        view.getOpenFiles().values().stream()
+            .filter(
+                file -> file.getRecoveryStamp() != 0 && RestoredFileRecovery.isRestored(view, file))
+            .map(
+                file ->
+                    "the lease recovery of fileId=%d needs the quarantine; see 'chainfs admin recoveries'"
+                        .formatted(file.getFileId()));
+    return Stream.concat(nodeProblems, fileProblems)
+        .findFirst()
+        .map(
+            problem ->
+                CompletableFuture.<Void>failedFuture(
+                    new ChainFsException(
+                        ErrorCode.INVALID_ARGUMENT, "nothing was purged: " + problem)))
+        .orElse(CompletableFuture.completedFuture(null));
   }
 
   private CompletableFuture<PurgeQuarantineResponse> purgeBatch(PurgeQuarantineRequest request) {

@@ -19,6 +19,8 @@ import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.SurveyNodeRequest;
+import io.chainfs.protocol.message.SurveyNodeResponse;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
 import java.time.Duration;
 import java.util.HashMap;
@@ -35,6 +37,7 @@ import java.util.function.Supplier;
  */
 public final class NodeClient implements NodeListener<NodeView> {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_HISTORY_RETRY_COUNT = 3;
 
   /** A copy that stalls fails by itself, so its timeout only has to exceed every working copy. */
@@ -116,6 +119,17 @@ public final class NodeClient implements NodeListener<NodeView> {
         request.setAuthority(createAuthority(node)).build(),
         COMMAND_TIMEOUT.plusSeconds(
             request.getVerifiedSuffixBytes() / MIN_VERIFIED_BYTES_PER_SECOND));
+  }
+
+  public CompletableFuture<SurveyNodeResponse> surveyNode(Node node, SurveyNodeRequest request) {
+    return callNode(node, StorageMethods.SURVEY_NODE, request, SURVEY_TIMEOUT)
+        .thenCompose(
+            response ->
+                response.getHistory().getStorageId() == node.getStorageId()
+                    ? CompletableFuture.completedFuture(response)
+                    : CompletableFuture.failedFuture(
+                        new ChainFsException(
+                            ErrorCode.UNAVAILABLE, "another node answers in place of " + node)));
   }
 
   public CompletableFuture<Empty> updateReplicas(

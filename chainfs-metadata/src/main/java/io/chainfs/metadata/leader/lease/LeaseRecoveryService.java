@@ -1,6 +1,8 @@
 package io.chainfs.metadata.leader.lease;
 
 import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.restore.RestoredFileRecovery;
+import io.chainfs.metadata.leader.restore.SourceSearch;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.Command;
@@ -39,6 +41,7 @@ public final class LeaseRecoveryService {
 
   private static final class Recovery {
     final long startMillis;
+    final @Nullable RestoredFileRecovery restored;
     final Set<Node> suspects = new LinkedHashSet<>();
     final Set<Runnable> waiters = new LinkedHashSet<>();
     final CompletableFuture<Void> fenced = new CompletableFuture<>();
@@ -47,18 +50,27 @@ public final class LeaseRecoveryService {
     int abandonedCopyCount;
     int failureCount;
 
-    Recovery(long startMillis) {
+    Recovery(long startMillis, @Nullable RestoredFileRecovery restored) {
+      this.restored = restored;
       this.startMillis = startMillis;
     }
   }
 
   private final RecoveryContext context;
+  private final RestoredFileRecovery.Context restoreContext;
   private final LeaderRuntime runtime;
   private final Map<Long, Recovery> recoveries = new HashMap<>();
 
   public LeaseRecoveryService(RecoveryContext context) {
     this.context = context;
     runtime = context.runtime();
+    restoreContext =
+        new RestoredFileRecovery.Context(
+            runtime,
+            context.registry(),
+            context.nodeClient(),
+            context.planner(),
+            new SourceSearch(runtime, context.registry(), context.nodeClient()));
     for (OpenFile file : runtime.getView().getOpenFiles().values()) {
       if (file.getRecoveryStamp() != 0) {
         runtime.countEvent(LeaderEvent.LEASE_RECOVERY_RESUMED);
@@ -92,17 +104,10 @@ public final class LeaseRecoveryService {
   /** Runs the attempt whose stamp has just been committed. */
   public void startAttempt(OpenFile file) {
     Recovery recovery = getOrAddRecovery(file);
-    RecoveryAttempt attempt =
-        new RecoveryAttempt(
-            context,
-            file,
-            recovery.suspects,
-            recovery.fenced,
-            recovery.partition,
-            recovery.abandonedCopyCount);
-    recovery.pendingReason = attempt::getPendingReason;
     runtime.handleResult(
-        attempt.start(),
+        recovery.restored == null
+            ? runAttempt(file, recovery)
+            : runAttempt(file, recovery, recovery.restored),
         closed -> {
           runtime.countEvent(LeaderEvent.LEASE_RECOVERED);
           logger.info(
@@ -112,11 +117,34 @@ public final class LeaseRecoveryService {
               recovery.failureCount + 1,
               runtime.getTimeMillis() - recovery.startMillis);
         },
-        error -> {
-          recovery.partition = attempt.getPartition();
-          recovery.abandonedCopyCount = attempt.getAbandonedCopyCount();
-          handleFailure(file, recovery, error);
-        });
+        error -> handleFailure(file, recovery, error));
+  }
+
+  private CompletableFuture<Void> runAttempt(OpenFile file, Recovery recovery) {
+    RecoveryAttempt attempt =
+        new RecoveryAttempt(
+            context,
+            file,
+            recovery.suspects,
+            recovery.fenced,
+            recovery.partition,
+            recovery.abandonedCopyCount);
+    recovery.pendingReason = attempt::getPendingReason;
+    return attempt
+        .start()
+        .whenComplete(
+            (closed, error) -> {
+              recovery.partition = attempt.getPartition();
+              recovery.abandonedCopyCount = attempt.getAbandonedCopyCount();
+            });
+  }
+
+  private static CompletableFuture<Void> runAttempt(
+      OpenFile file, Recovery recovery, RestoredFileRecovery restored) {
+    // The registrations after the restore have stopped the writer.
+    recovery.fenced.complete(null);
+    recovery.pendingReason = restored::getPendingReason;
+    return restored.startAttempt(file);
   }
 
   /** Answers the waiters of a file that was closed or deleted. */
@@ -159,7 +187,13 @@ public final class LeaseRecoveryService {
 
   private Recovery getOrAddRecovery(OpenFile file) {
     return recoveries.computeIfAbsent(
-        file.getFileId(), unused -> new Recovery(runtime.getTimeMillis()));
+        file.getFileId(),
+        unused ->
+            new Recovery(
+                runtime.getTimeMillis(),
+                RestoredFileRecovery.isRestored(runtime.getView(), file)
+                    ? new RestoredFileRecovery(restoreContext)
+                    : null));
   }
 
   private void handleFailure(OpenFile file, Recovery recovery, ChainFsException error) {
@@ -225,7 +259,17 @@ public final class LeaseRecoveryService {
     return runtime
         .propose(command, RequestClass.RECOVERY)
         .thenCompose(
-            result -> awaitRecovery(createHandle(result.getOpenFile()), request.getWaitMillis()));
+            result -> {
+              Recovery recovery = recoveries.get(result.getOpenFile().getFileId());
+              if (request.getAcceptLongest() && recovery != null && recovery.restored != null) {
+                logger.warn(
+                    "user={} accepts the longest replica of fileId={}",
+                    command.getCaller().getUser(),
+                    result.getOpenFile().getFileId());
+                recovery.restored.acceptLongest();
+              }
+              return awaitRecovery(createHandle(result.getOpenFile()), request.getWaitMillis());
+            });
   }
 
   /** The command checks only the epoch, whose holder never changes. */

@@ -47,7 +47,9 @@ final class NodeRemover {
   }
 
   private boolean isRemovable(Node node) {
+    // The recoveries after a restore count the lost nodes.
     return node.isDead()
+        && !runtime.getView().getSummary().hasReversibleRestoreMillis()
         && (node.getRecord().getDecommissioning()
             ? FeatureLevel.of(runtime.getView().getSummary()).keepsNodeTombstones()
             : node.getRecord().getReplaced())

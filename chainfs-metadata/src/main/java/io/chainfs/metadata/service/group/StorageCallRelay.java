@@ -23,7 +23,8 @@ public final class StorageCallRelay {
       List.of(
           StorageMethods.GET_REPLICA_LENGTH,
           StorageMethods.FENCE_REPLICA,
-          StorageMethods.COPY_REPLICA);
+          StorageMethods.COPY_REPLICA,
+          StorageMethods.SURVEY_NODE);
 
   private final RpcClient rpcClient;
 

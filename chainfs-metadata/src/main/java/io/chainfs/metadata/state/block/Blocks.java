@@ -37,6 +37,18 @@ public final class Blocks {
     return block.getStamp() <= summary.getRestoreFloor();
   }
 
+  /**
+   * Returns whether no writer has committed any of a file's open blocks since the latest restore.
+   */
+  public static boolean areRestored(List<BlockRecord> blocks, StateSummary summary) {
+    return !blocks.isEmpty()
+        && blocks.stream()
+            .allMatch(
+                block ->
+                    block.getSourceBlockIdsCount() > 0
+                        || (block.getStamp() != 0 && isRestored(block, summary)));
+  }
+
   public static @Nullable ReplicaRecord findReplica(List<ReplicaRecord> replicas, long replicaId) {
     for (ReplicaRecord replica : replicas) {
       if (replica.getReplicaId() == replicaId) {
@@ -128,7 +140,8 @@ public final class Blocks {
 
   /** Returns an open block without its pending pipeline and copy targets. */
   public static BlockRecord dropUncommittedReplicas(BlockRecord block) {
-    int committedCount = block.getStamp() == 0 ? 0 : Limits.REPLICA_COUNT;
+    int committedCount =
+        block.getStamp() == 0 || block.getSourceBlockIdsCount() > 0 ? 0 : Limits.REPLICA_COUNT;
     return replaceReplicas(block, block.getReplicasList().subList(0, committedCount)).build();
   }
 

@@ -18,11 +18,13 @@ import io.chainfs.metadata.message.RecoveredBlock;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.message.StartRecoveryCommand;
+import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.Tables;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.deletion.Reclaimer;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.DeclareLostResponse;
 import io.chainfs.protocol.message.ReplicaReport;
@@ -97,14 +99,17 @@ public final class RecoveryCommands {
                 .formatted(file.getFileId(), block.getBlockId()));
       }
       RecoveredBlock recovered = command.getBlocks(index);
-      if (recovered.getLength() == 0 && areMembersDeclaredLost(block)) {
+      if (recovered.getLength() == 0
+          && (areMembersDeclaredLost(block) || block.getSourceBlockIdsCount() > 0)) {
         break;
       }
       BlockRecord extended = Blocks.commitLength(block, recovered.getLength());
       if (recovered.getLength() > 0) {
         sealedBlocks.add(
             Blocks.commitReplicas(
-                extended, recovered.getReplicaIdsList(), file.getRecoveryStamp()));
+                extended.toBuilder().clearSourceBlockIds().clearSourceStamp().build(),
+                recovered.getReplicaIdsList(),
+                file.getRecoveryStamp()));
       }
       if (recovered.getLength() < block.getCapacity()) {
         break;
@@ -268,14 +273,44 @@ public final class RecoveryCommands {
     if (file.getRecoveryStamp() == 0) {
       builder.setLeaseEpoch(stamp);
     }
+    StateSummary summary = tables.counters.getSummary();
+    boolean restored =
+        FeatureLevel.of(summary).replacesRestoredBlocks()
+            && Blocks.areRestored(committedBlocks, summary);
     for (BlockRecord block : committedBlocks) {
       tables.blocks.updateBlock(Blocks.dropUncommittedReplicas(block));
-      builder.addBlockIds(block.getBlockId());
+      builder.addBlockIds(
+          restored && Blocks.isRestored(block, summary)
+              ? replaceRestoredBlock(block, stamp)
+              : block.getBlockId());
     }
     OpenFile recovering = builder.build();
     tables.leases.updateFile(recovering);
     tables.notifications.add(listener -> listener.onRecoveryStarted(recovering));
     return recovering;
+  }
+
+  /**
+   * Returns the ID of a new block without members. The replicas of {@code block} enter the
+   * quarantine, so this history never fences or seals them.
+   */
+  private long replaceRestoredBlock(BlockRecord block, long stamp) {
+    BlockRecord replacement =
+        BlockRecord.newBuilder()
+            .setBlockId(tables.counters.issueBlockId())
+            .setFileId(block.getFileId())
+            .setBlockIndex(block.getBlockIndex())
+            .setCapacity(block.getCapacity())
+            .setLength(block.getLength())
+            .setStamp(stamp)
+            .addAllSourceBlockIds(block.getSourceBlockIdsList())
+            .addSourceBlockIds(block.getBlockId())
+            .setSourceStamp(block.getSourceStamp() == 0 ? block.getStamp() : block.getSourceStamp())
+            .build();
+    tables.counters.retainQuarantine();
+    tables.blocks.removeBlock(block.getBlockId());
+    tables.blocks.addBlock(replacement);
+    return replacement.getBlockId();
   }
 
   private OpenFile requireAttempt(long fileId, long recoveryStamp) throws ChainFsException {

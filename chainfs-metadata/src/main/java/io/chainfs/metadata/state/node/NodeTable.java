@@ -4,13 +4,13 @@ import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
 import static io.chainfs.protocol.message.ErrorCode.NOT_REGISTERED;
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.metadata.message.NodeAbsence;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.NodeSequence;
 import io.chainfs.metadata.message.RecordLivenessCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.SetMaintenanceCommand;
 import io.chainfs.metadata.state.Notifications;
-import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
@@ -184,21 +184,39 @@ public final class NodeTable {
 
   /** Returns whether an operator's action declares that the node is gone if it is silent. */
   public static boolean isRetired(NodeRecord node) {
-    return node.getReplaced() || (node.getDecommissioning() && !node.getDecommissioningRestored());
+    return node.getReplaced()
+        || (node.getDecommissioning() && !node.getDecommissioningRestored())
+        || getAbsence(node) != NodeAbsence.ABSENCE_NONE;
   }
 
-  /** Ends every registration, and marks the replicas up to {@code floor} as unverified. */
-  public void recordRestore(long floor, FeatureLevel featureLevel) {
-    List.copyOf(nodes.values())
-        .forEach(
-            node ->
-                storeNode(
-                    node.toBuilder()
-                        .clearBootId()
-                        .setRestoredReplicaId(floor)
-                        .setDecommissioningRestored(
-                            node.getDecommissioning() && featureLevel.marksRestoredDecommissions())
-                        .build()));
+  /** Returns whether the node is retired, and may have taken replicas with it. */
+  public static boolean isLostIfSilent(NodeRecord node) {
+    return isRetired(node) && getAbsence(node) != NodeAbsence.ABSENCE_RETIRED;
+  }
+
+  private static NodeAbsence getAbsence(NodeRecord node) {
+    return needsRegistration(node) ? node.getAbsence() : NodeAbsence.ABSENCE_NONE;
+  }
+
+  /**
+   * Stores {@code surveyedNodes}, ends every registration, and marks the replicas up to {@code
+   * floor} as unverified.
+   */
+  public void recordRestore(long floor, List<NodeRecord> surveyedNodes) {
+    for (NodeRecord node : surveyedNodes) {
+      storeNode(
+          removeTombstone(node.getStorageId())
+              ? node.toBuilder().setDecommissioning(true).build()
+              : node);
+    }
+    for (NodeRecord node : List.copyOf(nodes.values())) {
+      storeNode(
+          node.toBuilder()
+              .clearBootId()
+              .setRestoredReplicaId(floor)
+              .setDecommissioningRestored(node.getDecommissioning())
+              .build());
+    }
   }
 
   private void storeNode(NodeRecord node) {

@@ -74,6 +74,13 @@ public final class Counters {
     }
   }
 
+  /** Keeps the quarantine until the next purge, although one may have followed the restore. */
+  public void retainQuarantine() {
+    if (!isRestoreReversible()) {
+      summary.setReversibleRestoreMillis(summary.getElapsedMillis());
+    }
+  }
+
   public void finishRestore() {
     summary.clearReversibleRestoreMillis();
   }

@@ -144,10 +144,6 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_4);
   }
 
-  public boolean marksRestoredDecommissions() {
-    return isAtLeast(LEVEL_4);
-  }
-
   /** A block that has gained a replica since the proposal is not evaluated. */
   public boolean checksKnownReplicas() {
     return isAtLeast(LEVEL_4);
@@ -169,6 +165,11 @@ public enum FeatureLevel {
 
   /** A rename or a staged file can move the entry that it replaces to the trash. */
   public boolean trashesReplacedEntries() {
+    return isAtLeast(LEVEL_5);
+  }
+
+  /** The lease recovery of a restored file gives its open blocks new IDs. */
+  public boolean replacesRestoredBlocks() {
     return isAtLeast(LEVEL_5);
   }
 }

@@ -1,0 +1,42 @@
+package io.chainfs.metadata.leader.restore;
+
+import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.ReplicaReport;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The answers of all storage nodes that are not lost, about the source blocks of a restore.
+ *
+ * @param directoryFailed whether an answer may be incomplete
+ */
+record SourceEvidence(List<Replica> replicas, int lostHostCount, boolean directoryFailed) {
+  /**
+   * A replica of a source block.
+   *
+   * @param truncated whether damage may have shortened it
+   */
+  record Replica(ReplicaLocation location, String host, ReplicaReport report, boolean truncated) {
+    long getLength() {
+      return report.getLength();
+    }
+
+    String describe() {
+      return "%s has length=%d %s%s"
+          .formatted(
+              location.getAddress(),
+              getLength(),
+              report.getSealed() ? "sealed" : "stamp=" + report.getStamp(),
+              report.getDamaged() ? " damaged" : "");
+    }
+  }
+
+  SourceEvidence selectBlocks(Collection<Long> blockIds) {
+    return new SourceEvidence(
+        replicas.stream()
+            .filter(replica -> blockIds.contains(replica.report.getBlockId()))
+            .toList(),
+        lostHostCount,
+        directoryFailed);
+  }
+}
