@@ -12,7 +12,10 @@ import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** Signs and verifies block tokens: an expiry time followed by an HMAC. Not thread-safe. */
+/**
+ * Signs and verifies block tokens: an expiry time, an HMAC, and for a read token optionally the
+ * readable length. Not thread-safe.
+ */
 public final class BlockTokens {
   public static final int KEY_BYTES = 32;
   public static final Duration LIFETIME = Duration.ofHours(1);
@@ -47,6 +50,14 @@ public final class BlockTokens {
         macs.get(0), READ_SCOPE, encodeLong(blockId), nowMillis + LIFETIME.toMillis());
   }
 
+  /** Returns a token for the first {@code length} bytes. Nodes before release 0.5.0 refuse it. */
+  public ByteString createPrefixToken(long blockId, long length, long nowMillis) {
+    ByteString suffix = ByteString.copyFrom(encodeLong(length));
+    return createToken(
+            macs.get(0), READ_SCOPE, encodeBlock(blockId, suffix), nowMillis + LIFETIME.toMillis())
+        .concat(suffix);
+  }
+
   /** Returns a token that permits asking for the block's length, but not reading it. */
   public ByteString createLengthQueryToken(long blockId, long nowMillis) {
     return createToken(
@@ -73,15 +84,16 @@ public final class BlockTokens {
     verifyToken(length.getSignature(), encodeLength(blockId, length), blockId, 0, LENGTH_SCOPE);
   }
 
-  public void verifyReadToken(ByteString token, long blockId, long nowMillis)
+  /** Returns how many bytes of the block the token covers. */
+  public long verifyReadToken(ByteString token, long blockId, long nowMillis)
       throws ChainFsException {
-    verifyToken(token, encodeLong(blockId), blockId, nowMillis, READ_SCOPE);
+    return verifyBlockToken(token, blockId, nowMillis, READ_SCOPE);
   }
 
   /** Also accepts a read token. */
   public void verifyLengthQueryToken(ByteString token, long blockId, long nowMillis)
       throws ChainFsException {
-    verifyToken(token, encodeLong(blockId), blockId, nowMillis, READ_SCOPE, LENGTH_QUERY_SCOPE);
+    verifyBlockToken(token, blockId, nowMillis, READ_SCOPE, LENGTH_QUERY_SCOPE);
   }
 
   public void verifyPipeline(Pipeline pipeline, long nowMillis) throws ChainFsException {
@@ -91,6 +103,15 @@ public final class BlockTokens {
         pipeline.getBlockId(),
         nowMillis,
         PIPELINE_SCOPE);
+  }
+
+  private long verifyBlockToken(ByteString token, long blockId, long nowMillis, byte... scopes)
+      throws ChainFsException {
+    int suffixIndex = Math.min(token.size(), TOKEN_BYTES);
+    ByteString suffix = token.substring(suffixIndex);
+    verifyToken(
+        token.substring(0, suffixIndex), encodeBlock(blockId, suffix), blockId, nowMillis, scopes);
+    return suffix.isEmpty() ? Long.MAX_VALUE : suffix.asReadOnlyByteBuffer().getLong();
   }
 
   private void verifyToken(
@@ -141,9 +162,11 @@ public final class BlockTokens {
   }
 
   private static byte[] encodeLength(long blockId, ReplicaLength length) {
-    return ByteString.copyFrom(encodeLong(blockId))
-        .concat(length.toBuilder().clearSignature().build().toByteString())
-        .toByteArray();
+    return encodeBlock(blockId, length.toBuilder().clearSignature().build().toByteString());
+  }
+
+  private static byte[] encodeBlock(long blockId, ByteString suffix) {
+    return ByteString.copyFrom(encodeLong(blockId)).concat(suffix).toByteArray();
   }
 
   private static byte[] encodeLong(long value) {

@@ -1,5 +1,6 @@
 package io.chainfs.protocol;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -27,6 +28,25 @@ class BlockTokensTest {
         .hasMessageContaining("invalid");
     assertThatThrownBy(() -> tokens.verifyReadToken(ByteString.EMPTY, 7, NOW_MILLIS))
         .hasMessageContaining("invalid");
+  }
+
+  @Test
+  void prefixTokenIsValidOnlyWithItsLength() throws Exception {
+    ByteString token = tokens.createPrefixToken(7, 100, NOW_MILLIS);
+    int suffixIndex = token.size() - Long.BYTES;
+    ByteString longerSuffix = tokens.createPrefixToken(7, 200, NOW_MILLIS).substring(suffixIndex);
+
+    assertThat(tokens.verifyReadToken(token, 7, NOW_MILLIS)).isEqualTo(100);
+    assertThatThrownBy(
+            () ->
+                tokens.verifyReadToken(
+                    token.substring(0, suffixIndex).concat(longerSuffix), 7, NOW_MILLIS))
+        .hasMessageContaining("invalid");
+    for (int size = 0; size < token.size(); size++) {
+      ByteString prefix = token.substring(0, size);
+      assertThatThrownBy(() -> tokens.verifyReadToken(prefix, 7, NOW_MILLIS))
+          .hasMessageContaining("invalid");
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.error.PermissionDeniedException;
 import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.MembershipMethods;
@@ -30,10 +31,14 @@ import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -203,6 +208,50 @@ class AuthorizationIT extends SecureClusterTestBase {
       }
       head.sendOpenStream(OpenStream.newBuilder().setPipeline(pipeline).build());
       head.receiveFrame(FrameType.ACK);
+    }
+  }
+
+  @Test
+  void tokenEndsWithTheTruncatedFile() throws Exception {
+    ChainFsClient client = connectClient(Role.USER, "ingest", "logs");
+    String path = createDirectory(0777) + "/truncated";
+    byte[] content = new byte[10_000];
+    new Random(1).nextBytes(content);
+    writeFile(client, path, 0644, content);
+    client.truncate(path, 5_000);
+    LocatedBlock block = locateFirstBlock(client, path);
+    ReplicaLocation replica = block.getReplicas(0);
+    ReadReplicaRequest.Builder request =
+        ReadReplicaRequest.newBuilder()
+            .setBlockId(block.getBlockId())
+            .setReplicaId(replica.getReplicaId())
+            .setToken(block.getToken())
+            .setOffset(4_999);
+    String address = Shards.getShardAddress(replica, block.getBlockId());
+
+    assertDenied(
+        "exceeds the token's length=5000",
+        () ->
+            client
+                .getAdmin()
+                .callServer(
+                    address,
+                    StorageMethods.READ_REPLICA,
+                    request.setLength(2).build(),
+                    CALL_TIMEOUT));
+    assertThat(
+            client
+                .getAdmin()
+                .callServer(
+                    address,
+                    StorageMethods.READ_REPLICA,
+                    request.setLength(1).build(),
+                    CALL_TIMEOUT)
+                .getChecksumsList())
+        .as("the checksum of the chunk that the node has sent")
+        .containsExactly(Checksums.compute(Unpooled.wrappedBuffer(content), 4_096, 904));
+    try (InputStream input = client.open(path)) {
+      assertThat(input).hasBinaryContent(Arrays.copyOf(content, 5_000));
     }
   }
 

@@ -82,6 +82,7 @@ public final class AuditLog {
       return MethodPolicies.getPolicy(method).audit() == MethodPolicy.Audit.CALL;
     }
     ErrorCode code = ChainFsException.from(error).getCode();
-    return code == ErrorCode.PERMISSION_DENIED || code == ErrorCode.QUOTA_EXCEEDED;
+    return (code == ErrorCode.PERMISSION_DENIED || code == ErrorCode.QUOTA_EXCEEDED)
+        && MethodPolicies.getPolicy(method).audit() != MethodPolicy.Audit.NEVER;
   }
 }

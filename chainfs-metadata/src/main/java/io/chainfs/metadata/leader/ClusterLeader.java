@@ -68,6 +68,7 @@ final class ClusterLeader implements Leader {
   private final CloseRebuilder closeRebuilder;
   private final LeaseMonitor leases;
   private final LeaseRecoveryService recoveries;
+  private final LengthService lengths;
   private final ReplicationManager replication;
   private final PipelineRecoveryLog recoveryLog;
 
@@ -124,7 +125,8 @@ final class ClusterLeader implements Leader {
     new QuarantineService(runtime, registry, nodeClient, reporter, settings).registerHandlers();
     leases.registerHandlers(history);
     recoveries.registerHandlers();
-    new LengthService(recoveryContext, recoveries).registerHandlers();
+    lengths = new LengthService(recoveryContext, recoveries);
+    lengths.registerHandlers();
     replication.registerHandlers();
     runtime.schedulePeriodic(
         GAUGE_INTERVAL,
@@ -169,6 +171,11 @@ final class ClusterLeader implements Leader {
   @Override
   public CompletableFuture<CommandResult> closeOnRunningMembers(BlockRecord block, Command close) {
     return closeRebuilder.closeFile(block, close);
+  }
+
+  @Override
+  public CompletableFuture<Long> queryFlushedLength(BlockRecord block) {
+    return lengths.queryFlushedLength(block);
   }
 
   @Override

@@ -144,8 +144,9 @@ public final class MethodPolicies {
           declareMethod(MembershipMethods.REGISTER_NODE, Server.LEADER, NONE),
           declareMethod(MembershipMethods.HEARTBEAT, Server.LEADER, NONE),
           declareMethod(NamespaceMethods.RENEW_LEASES, Server.LEADER, NONE),
-          declareMethod(NamespaceMethods.RECORD_VISIBLE_LENGTH, Server.LEADER, NONE),
-          declareMethod(NamespaceMethods.CONFIRM_LENGTH, Server.LEADER, NONE),
+          declareMethod(
+              NamespaceMethods.RECORD_VISIBLE_LENGTH, Server.LEADER, MethodPolicy.Audit.NEVER),
+          declareMethod(NamespaceMethods.CONFIRM_LENGTH, Server.LEADER, MethodPolicy.Audit.NEVER),
           declareMethod(NamespaceMethods.REPORT_CORRUPT_REPLICA, Server.LEADER, NONE),
           declareMethod(AdminMethods.GET_CLUSTER_SUMMARY, Server.LEADER, NONE),
           declareMethod(AdminMethods.LIST_NODES, Server.LEADER, NONE),

@@ -23,8 +23,10 @@ public record MethodPolicy<Q extends MessageLite>(
     CONFIRMED_LEADER
   }
 
-  /** How a success enters the audit log. Denials always do. */
+  /** How a success enters the audit log. Denials do unless it is {@link #NEVER}. */
   public enum Audit {
+    /** The method checks no permission. Its {@code PERMISSION_DENIED} makes a client ask again. */
+    NEVER,
     NONE,
     /** The member that the client called records it. */
     CALL,

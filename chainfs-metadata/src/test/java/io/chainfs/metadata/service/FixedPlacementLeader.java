@@ -44,6 +44,11 @@ final class FixedPlacementLeader implements Leader {
   }
 
   @Override
+  public CompletableFuture<Long> queryFlushedLength(BlockRecord block) {
+    return CompletableFuture.completedFuture(block.getLength());
+  }
+
+  @Override
   public List<ReplicaLocation> chooseSpares(Pipeline pipeline, boolean bulk) {
     return List.of();
   }

@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.state.namespace.Namespace;
+import io.chainfs.metadata.state.namespace.NamespaceReader.UsageReport;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.SubtreeCheck;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.CallId;
+import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.RetentionRule;
@@ -241,16 +243,25 @@ class PermissionsTest {
   }
 
   @Test
-  void lengthBehindADeniedPathNeedsAccessToTheUsageOfAnAncestor() throws ChainFsException {
+  void usageRevealsNoOpenFileBehindADeniedPath() throws ChainFsException {
     fixture.applyCommand(Commands.createDirectories("/home/logs"));
-    long fileId = fixture.createFile("/home/logs/file").getHandle().getFileId();
+    long fileId = fixture.createCommittedFile("/home/logs/file", 5).getHandle().getFileId();
     fixture.applyCommand(Commands.setAttributes("/home/logs", "owner", "guests", 0750));
-    fixture.applyCommand(Commands.setAttributes("/", "chainfs", "chainfs", 0711));
     LocateBlocksRequest.Builder request =
         LocateBlocksRequest.newBuilder().setFileId(fileId).setLengthOnly(true);
 
-    assertThat(fixture.locateBlocks(MEMBER, request).getFile().getFileId()).isEqualTo(fileId);
-    assertThatThrownBy(() -> fixture.locateBlocks(OTHER, request))
+    UsageReport report =
+        fixture
+            .state
+            .getReader()
+            .reportUsage(
+                MEMBER, GetUsageRequest.newBuilder().setPath("/").setListOpenFiles(true).build());
+
+    assertThat(report.info().hasOpenFiles()).isTrue();
+    assertThat(report.info().getOpenFiles().getFilesList())
+        .noneMatch(file -> file.getFileId() == fileId);
+    assertThat(report.privateOpenBlocks()).hasSize(1);
+    assertThatThrownBy(() -> fixture.locateBlocks(MEMBER, request))
         .hasMessageContaining("no such open file");
   }
 

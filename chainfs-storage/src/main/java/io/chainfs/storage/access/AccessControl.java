@@ -91,11 +91,12 @@ public final class AccessControl {
     }
   }
 
-  public void checkRead(PeerIdentity peer, long blockId, ByteString token) throws ChainFsException {
+  /** Returns how many bytes of the block the peer may read. */
+  public long checkRead(PeerIdentity peer, long blockId, ByteString token) throws ChainFsException {
     BlockTokens verifier = checkServing();
-    if (peer.role() != Role.NODE) {
-      verifier.verifyReadToken(token, blockId, loop.currentTimeMillis());
-    }
+    return peer.role() == Role.NODE
+        ? Long.MAX_VALUE
+        : verifier.verifyReadToken(token, blockId, loop.currentTimeMillis());
   }
 
   public void checkLengthQuery(PeerIdentity peer, long blockId, ByteString token)

@@ -1,6 +1,7 @@
 package io.chainfs.storage.read;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ChecksumReplicaResponse;
@@ -18,8 +19,10 @@ import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.RpcReply;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -70,10 +73,16 @@ public final class ReadService {
 
   public CompletableFuture<RpcReply<ReadReplicaResponse>> readReplica(
       PeerIdentity peer, ReadReplicaRequest request) throws ChainFsException {
-    access.checkRead(peer, request.getBlockId(), request.getToken());
+    long readableLength = access.checkRead(peer, request.getBlockId(), request.getToken());
     checkRange(request);
     long offset = request.getOffset();
     int length = request.getLength();
+    if (offset > readableLength - length) {
+      throw new ChainFsException(
+          ErrorCode.PERMISSION_DENIED,
+          "offset=%d length=%d exceeds the token's length=%d of blockId=%d"
+              .formatted(offset, length, readableLength, request.getBlockId()));
+    }
     Replica replica =
         request.getIncludeWithheld() && peer.role() == Role.NODE
             ? ReplicaTable.requireStamp(
@@ -86,7 +95,24 @@ public final class ReadService {
               .formatted(offset, length, replica.getDurableLength(), request.getReplicaId()));
     }
     readBytes.increment(length);
-    return replica.read(offset, length).thenApply(ReadService::createReply);
+    return replica
+        .read(offset, length)
+        .thenApply(chunks -> createReply(truncateChunks(chunks, readableLength)));
+  }
+
+  /** The last chunk can hold bytes that a truncation has removed from the file. */
+  private static Replica.Chunks truncateChunks(Replica.Chunks chunks, long endOffset) {
+    ByteBuf data = chunks.data();
+    if (endOffset - chunks.offset() >= data.readableBytes()) {
+      return chunks;
+    }
+    int length = (int) (endOffset - chunks.offset());
+    int lastIndex = (length - 1) / Checksums.CHUNK_BYTES;
+    int lastOffset = lastIndex * Checksums.CHUNK_BYTES;
+    int[] checksums = Arrays.copyOf(chunks.checksums(), lastIndex + 1);
+    checksums[lastIndex] =
+        Checksums.compute(data, data.readerIndex() + lastOffset, length - lastOffset);
+    return new Replica.Chunks(chunks.offset(), data.slice(data.readerIndex(), length), checksums);
   }
 
   /** The intact chunks of a damaged replica may be the last ones, so a copy can read them. */

@@ -48,6 +48,46 @@ public final class LengthService {
             (peer, request) -> recordLength(request, /* uncertain= */ true));
   }
 
+  /** Completes with a length that covers every flush. Its error names no block and no node. */
+  public CompletableFuture<Long> queryFlushedLength(BlockRecord block) {
+    long minLength = Math.max(block.getLength(), block.getVisibleLength());
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    CompletableFuture<Long> longestLength = CompletableFuture.completedFuture(minLength);
+    for (ReplicaRecord replica : Blocks.getValidReplicas(block)) {
+      CompletableFuture<Long> length =
+          queries
+              .queryMember(block, replica)
+              .thenApply(answer -> answer.filter(member -> !member.getLost()))
+              .thenApply(
+                  answer -> {
+                    long memberLength = answer.map(ReplicaLength::getLength).orElse(0L);
+                    if (answer.isPresent() && !answer.get().getRestarted()) {
+                      result.complete(Math.max(minLength, memberLength));
+                    }
+                    return memberLength;
+                  });
+      longestLength = longestLength.thenCombine(length, Math::max);
+    }
+    longestLength
+        .thenCompose(
+            length ->
+                result.isDone()
+                    ? result
+                    : checkLength(block.getBlockId(), length).thenApply(confirmed -> length))
+        .whenComplete(
+            (length, error) -> {
+              if (error == null) {
+                result.complete(length);
+              } else {
+                result.completeExceptionally(
+                    new ChainFsException(
+                        ErrorCode.BLOCK_UNAVAILABLE,
+                        "the storage nodes of a private open file do not report its length"));
+              }
+            });
+    return result;
+  }
+
   private CompletableFuture<Empty> recordLength(
       RecordVisibleLengthRequest request, boolean uncertain) throws ChainFsException {
     long blockId = request.getBlockId();

@@ -70,6 +70,9 @@ public interface Leader extends StateListener {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Completes with a length that covers every flush of an open block, from its members. */
+  CompletableFuture<Long> queryFlushedLength(BlockRecord block);
+
   /** Returns the value of {@code Pipeline.spares}. */
   List<ReplicaLocation> chooseSpares(Pipeline pipeline, boolean bulk);
 

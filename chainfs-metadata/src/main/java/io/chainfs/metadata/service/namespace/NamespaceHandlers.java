@@ -20,6 +20,7 @@ import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.metadata.state.namespace.Permissions;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -31,9 +32,13 @@ import io.chainfs.protocol.message.CommitRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.ListDirectoryRequest;
+import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.LocatedBlockOrBuilder;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.PurgeTrashRequest;
@@ -173,7 +178,9 @@ public final class NamespaceHandlers {
     context.register(
         NamespaceMethods.GET_USAGE,
         (peer, request) ->
-            queryBatcher.submitQuery(() -> runQuery(reader::getUsage, peer, request)));
+            queryBatcher
+                .submitQuery(() -> runQuery(reader::reportUsage, peer, request))
+                .thenCompose(new PrivateLengths(leader)::addFlushedBytes));
     context.register(
         NamespaceMethods.LIST_TRASH,
         (peer, request) ->
@@ -189,7 +196,7 @@ public final class NamespaceHandlers {
         (peer, request) ->
             context
                 .awaitReadBarrier(RequestClass.BULK)
-                .thenCompose(confirmed -> runQuery(reader::listDirectory, peer, request)));
+                .thenCompose(confirmed -> runQuery(this::listDirectory, peer, request)));
     context.register(
         NamespaceMethods.GET_STATE_VERSION,
         (peer, request) ->
@@ -207,6 +214,29 @@ public final class NamespaceHandlers {
         .build();
   }
 
+  private ListDirectoryResponse listDirectory(Caller caller, ListDirectoryRequest request)
+      throws ChainFsException {
+    ListDirectoryResponse page = state.getReader().listDirectory(caller, request);
+    if (!request.getListOpenBlocks()) {
+      return page;
+    }
+    ListDirectoryResponse.Builder response = page.toBuilder();
+    int byteCount = page.getSerializedSize();
+    for (FileInfo file : page.getEntriesList()) {
+      if (file.getOpen() && byteCount < Limits.MAX_FRAME_BYTES / 2) {
+        LocateBlocksResponse blocks =
+            state
+                .getReader()
+                .findOpenBlocks(file)
+                .createResponse(
+                    leader::isDegraded, block -> createToken(block, /* lengthOnly= */ true));
+        response.putOpenBlocks(file.getFileId(), blocks);
+        byteCount += blocks.getSerializedSize();
+      }
+    }
+    return response.build();
+  }
+
   private CompletableFuture<LocateBlocksResponse> locateBlocks(
       PeerIdentity peer, LocateBlocksRequest request) {
     if (request.getLengthOnly() && state.getSummary().getFormatVersion() < LENGTH_ONLY_LEVEL) {
@@ -217,7 +247,7 @@ public final class NamespaceHandlers {
         .thenApply(
             page ->
                 page.createResponse(
-                    leader::isDegraded, blockId -> createToken(blockId, request.getLengthOnly())))
+                    leader::isDegraded, block -> createToken(block, request.getLengthOnly())))
         .thenCompose(
             page ->
                 request.getSupportsContinuations()
@@ -475,11 +505,15 @@ public final class NamespaceHandlers {
     return getTokens().signPipeline(extended, context.getEventLoop().currentTimeMillis());
   }
 
-  private ByteString createToken(long blockId, boolean lengthOnly) {
+  private ByteString createToken(LocatedBlockOrBuilder block, boolean lengthOnly) {
     long nowMillis = context.getEventLoop().currentTimeMillis();
-    return lengthOnly
-        ? getTokens().createLengthQueryToken(blockId, nowMillis)
-        : getTokens().createReadToken(blockId, nowMillis);
+    if (lengthOnly) {
+      return getTokens().createLengthQueryToken(block.getBlockId(), nowMillis);
+    }
+    // The replicas of a truncated file keep the bytes that were cut.
+    return block.getSealed() && FeatureLevel.of(state.getSummary()).boundsReadTokens()
+        ? getTokens().createPrefixToken(block.getBlockId(), block.getLength(), nowMillis)
+        : getTokens().createReadToken(block.getBlockId(), nowMillis);
   }
 
   /** The first log entry sets the key, so it exists whenever a block does. */

@@ -29,6 +29,7 @@ import io.chainfs.protocol.message.ListTrashResponse;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.LocatedBlockOrBuilder;
 import io.chainfs.protocol.message.OpenFileList;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
@@ -37,9 +38,11 @@ import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.protocol.message.UsageInfo;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -52,14 +55,16 @@ public final class NamespaceReader {
      * Adds the locations and tokens.
      *
      * @param isDegraded tests a storage ID
-     * @param tokenFactory creates the read token for a block ID
+     * @param tokenFactory creates the token for a block
      */
     LocateBlocksResponse createResponse(
-        LongPredicate isDegraded, LongFunction<ByteString> tokenFactory);
+        LongPredicate isDegraded, Function<LocatedBlockOrBuilder, ByteString> tokenFactory);
   }
 
+  /** A usage, and the open blocks of each file in it that the caller cannot reach. */
+  public record UsageReport(UsageInfo info, List<List<BlockRecord>> privateOpenBlocks) {}
+
   private static final int MAX_LISTED_OPEN_FILES = 16_384;
-  private static final Caller UNRESTRICTED_CALLER = Caller.getDefaultInstance();
 
   private final Tables tables;
 
@@ -96,11 +101,7 @@ public final class NamespaceReader {
   public BlockPage findBlocks(Caller caller, LocateBlocksRequest request) throws ChainFsException {
     int pageSize = getPageSize(request.getLimit());
     Arguments.checkRange("offset", request.getOffset(), 0, Long.MAX_VALUE);
-    // A directory's usage includes the open files in subdirectories that the caller cannot enter.
-    boolean anonymous = request.getLengthOnly() && isPathDenied(caller, request.getFileId());
-    if (anonymous
-        && !(tables.leases.isOpen(request.getFileId())
-            && isInReadableUsage(caller, request.getFileId()))) {
+    if (request.getLengthOnly() && isPathDenied(caller, request.getFileId())) {
       throw new ChainFsException(
           FILE_NOT_FOUND, "no such open file: fileId=" + request.getFileId());
     }
@@ -108,9 +109,7 @@ public final class NamespaceReader {
         request.getFileId() == 0
             ? tables.namespace.resolvePath(caller, request.getPath())
             : hideUnlistableNames(
-                caller,
-                tables.namespace.resolveFileId(
-                    anonymous ? UNRESTRICTED_CALLER : caller, request.getFileId()));
+                caller, tables.namespace.resolveFileId(caller, request.getFileId()));
     Inode file =
         request.getLengthOnly()
             ? resolved.requireFile().inode()
@@ -121,39 +120,63 @@ public final class NamespaceReader {
     }
     List<FileBlockIndex.Extent> extents =
         new ArrayList<>(tables.fileBlocks.listExtents(file, request.getOffset(), pageSize + 1));
-    long fileOffset = file.getSealedLength();
     // No offset selects an open block other than the first, so a page holds all of them or none.
     boolean hasMore = extents.size() > pageSize;
     if (hasMore) {
       extents.remove(pageSize);
     } else {
-      List<BlockRecord> openBlocks =
-          getOpenBlocks(file).stream().takeWhile(block -> block.getStamp() != 0).toList();
-      hasMore = !extents.isEmpty() && extents.size() + openBlocks.size() > pageSize;
-      for (BlockRecord block : hasMore ? List.<BlockRecord>of() : openBlocks) {
-        extents.add(new FileBlockIndex.Extent(fileOffset, block.getLength(), block));
-        fileOffset += block.getCapacity();
+      List<FileBlockIndex.Extent> openExtents =
+          listOpenExtents(file.getFileId(), file.getSealedLength());
+      hasMore = !extents.isEmpty() && extents.size() + openExtents.size() > pageSize;
+      if (!hasMore) {
+        extents.addAll(openExtents);
       }
     }
-    LocateBlocksResponse.Builder response =
+    return createBlockPage(
         LocateBlocksResponse.newBuilder()
-            .setFile(
-                anonymous
-                    ? describeOpenFile(file)
-                    : createFileInfo(resolved.path().toString(), file))
-            .setHasMore(hasMore);
+            .setFile(createFileInfo(resolved.path().toString(), file))
+            .setHasMore(hasMore),
+        extents);
+  }
+
+  /** Returns the open blocks of an entry of a listing from the same state. */
+  public BlockPage findOpenBlocks(FileInfo file) {
+    return createBlockPage(
+        LocateBlocksResponse.newBuilder(),
+        listOpenExtents(file.getFileId(), file.getSealedLength()));
+  }
+
+  private List<FileBlockIndex.Extent> listOpenExtents(long fileId, long sealedLength) {
+    List<FileBlockIndex.Extent> extents = new ArrayList<>();
+    long fileOffset = sealedLength;
+    for (BlockRecord block : listCommittedOpenBlocks(fileId)) {
+      extents.add(new FileBlockIndex.Extent(fileOffset, block.getLength(), block));
+      fileOffset += block.getCapacity();
+    }
+    return extents;
+  }
+
+  private List<BlockRecord> listCommittedOpenBlocks(long fileId) {
+    return getOpenBlocks(fileId).stream().takeWhile(block -> block.getStamp() != 0).toList();
+  }
+
+  private BlockPage createBlockPage(
+      LocateBlocksResponse.Builder response, List<FileBlockIndex.Extent> extents) {
     return (isDegraded, tokenFactory) -> {
       response.clearBlocks();
       for (FileBlockIndex.Extent extent : extents) {
-        response.addBlocks(
-            locateBlock(extent, isDegraded)
-                .setToken(tokenFactory.apply(extent.block().getBlockId())));
+        LocatedBlock.Builder block = locateBlock(extent, isDegraded);
+        response.addBlocks(block.setToken(tokenFactory.apply(block)));
       }
       return response.build();
     };
   }
 
   public UsageInfo getUsage(Caller caller, GetUsageRequest request) throws ChainFsException {
+    return reportUsage(caller, request).info();
+  }
+
+  public UsageReport reportUsage(Caller caller, GetUsageRequest request) throws ChainFsException {
     tables.usage.checkComplete();
     ResolvedPath resolved = tables.namespace.resolvePath(caller, request.getPath());
     Inode inode = resolved.requireEntry().inode();
@@ -175,26 +198,31 @@ public final class NamespaceReader {
             .setLastFileId(tables.counters.getSummary().getLastFileId())
             .setQuota(usage.getQuota());
     Optional.ofNullable(tables.retention.findRule(inode.getFileId())).ifPresent(info::setRetention);
-    if (request.getListOpenFiles()) {
-      List<Long> fileIds = tables.leases.getTree().listOpenFileIds(inode.getFileId());
-      if (fileIds.size() <= MAX_LISTED_OPEN_FILES) {
-        info.setOpenFiles(describeOpenFiles(fileIds));
-      }
-    }
-    return info.build();
+    List<Long> fileIds =
+        request.getListOpenFiles()
+            ? tables.leases.getTree().listOpenFileIds(inode.getFileId())
+            : List.of();
+    return request.getListOpenFiles() && fileIds.size() <= MAX_LISTED_OPEN_FILES
+        ? addOpenFiles(caller, info, fileIds)
+        : new UsageReport(info.build(), List.of());
   }
 
-  private OpenFileList.Builder describeOpenFiles(List<Long> fileIds) {
+  private UsageReport addOpenFiles(Caller caller, UsageInfo.Builder info, List<Long> fileIds) {
     OpenFileList.Builder list = OpenFileList.newBuilder();
+    List<List<BlockRecord>> privateOpenBlocks = new ArrayList<>();
+    Map<Long, Boolean> denialsByParentId = new HashMap<>();
     for (long fileId : fileIds) {
       DirectoryEntry entry = tables.namespace.findEntry(fileId);
-      if (entry != null && entry.parentId() != Namespace.NO_PARENT_ID) {
-        list.addFiles(describeOpenFile(entry.inode()));
-      } else {
+      if (entry == null || entry.parentId() == Namespace.NO_PARENT_ID) {
         list.addStagedFileIds(fileId);
+      } else if (denialsByParentId.computeIfAbsent(
+          entry.parentId(), unused -> isPathDenied(caller, fileId))) {
+        privateOpenBlocks.add(listCommittedOpenBlocks(fileId));
+      } else {
+        list.addFiles(describeOpenFile(entry.inode()));
       }
     }
-    return list;
+    return new UsageReport(info.setOpenFiles(list).build(), privateOpenBlocks);
   }
 
   /** Omits names and attributes, which the caller may not be allowed to see. */
@@ -217,14 +245,6 @@ public final class NamespaceReader {
     } catch (ChainFsException e) {
       return e.getCode() == PERMISSION_DENIED;
     }
-  }
-
-  /** Returns whether the caller may get the usage of an ancestor of the file. */
-  private boolean isInReadableUsage(Caller caller, long fileId) throws ChainFsException {
-    return tables.namespace.resolveFileId(UNRESTRICTED_CALLER, fileId).entries().stream()
-        .map(DirectoryEntry::inode)
-        .takeWhile(inode -> Permissions.getMissingAccess(caller, inode, Permissions.EXECUTE) == 0)
-        .anyMatch(inode -> Permissions.getMissingAccess(caller, inode, Permissions.READ) == 0);
   }
 
   public ListTrashResponse listTrash(Caller caller, TrashSelection selection)
@@ -294,7 +314,7 @@ public final class NamespaceReader {
     return Stream.concat(
             tables.fileBlocks.listExtents(file, offset, limit).stream()
                 .map(FileBlockIndex.Extent::block),
-            getOpenBlocks(file).stream()
+            getOpenBlocks(file.getFileId()).stream()
                 .filter(block -> !block.getPendingContinuation())
                 .filter(block -> block.getBlockIndex() >= startBlockIndex))
         .limit(limit)
@@ -399,8 +419,8 @@ public final class NamespaceReader {
     return located.addAllReplicas(trailingReplicas);
   }
 
-  private List<BlockRecord> getOpenBlocks(Inode inode) {
-    OpenFile file = tables.leases.getFiles().get(inode.getFileId());
+  private List<BlockRecord> getOpenBlocks(long fileId) {
+    OpenFile file = tables.leases.getFiles().get(fileId);
     return file == null ? List.of() : tables.blocks.getOpenBlocks(file);
   }
 

@@ -172,4 +172,9 @@ public enum FeatureLevel {
   public boolean replacesRestoredBlocks() {
     return isAtLeast(LEVEL_5);
   }
+
+  /** Every node accepts a read token that ends with its extent. */
+  public boolean boundsReadTokens() {
+    return isAtLeast(LEVEL_5);
+  }
 }
