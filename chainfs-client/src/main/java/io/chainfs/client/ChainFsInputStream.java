@@ -2,6 +2,7 @@ package io.chainfs.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.chainfs.client.internal.CallTimeout;
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.read.BufferFill;
 import io.chainfs.client.internal.read.FileReader;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 
 /**
  * Reads a file, verifies its checksums and fails over between replicas. Thread-safe: sequential
@@ -100,7 +102,7 @@ public final class ChainFsInputStream extends InputStream {
         buffer.data =
             LoopCalls.call(
                 loop,
-                reader.getReadTimeout(),
+                cursor.startCallTimeout(),
                 () -> cursor.read(offset, expectedBytes),
                 ByteBuf::release);
       }
@@ -134,7 +136,7 @@ public final class ChainFsInputStream extends InputStream {
             copyAndRelease(
                 LoopCalls.call(
                     loop,
-                    reader.getReadTimeout(),
+                    rangeCursor.startCallTimeout(),
                     () -> rangeCursor.read(offset, expectedBytes),
                     ByteBuf::release),
                 target);
@@ -244,10 +246,8 @@ public final class ChainFsInputStream extends InputStream {
       throw createEofException(offset);
     }
     long endOffset = offset + Math.min(length, Long.MAX_VALUE - offset);
-    return LoopCalls.call(
-        loop,
-        reader.getReadTimeout(),
-        () -> reader.listBlocks(offset, endOffset, maxCount, AsyncClient::createBlockLocation));
+    return callReader(
+        view -> view.listBlocks(offset, endOffset, maxCount, AsyncClient::createBlockLocation));
   }
 
   /** Returns whether the file had a lease when this stream last read its metadata. */
@@ -257,7 +257,7 @@ public final class ChainFsInputStream extends InputStream {
 
   /** Extends the length to every flush that returned before this call, and returns it. */
   public long refreshLength() throws IOException {
-    return LoopCalls.call(loop, reader.getReadTimeout(), reader::refreshLength);
+    return callReader(FileReader::refreshLength);
   }
 
   /**
@@ -320,6 +320,13 @@ public final class ChainFsInputStream extends InputStream {
     }
   }
 
+  private <T> T callReader(Function<FileReader, CompletableFuture<T>> operation)
+      throws IOException {
+    CallTimeout timeout = new CallTimeout(reader.getReadTimeout());
+    return LoopCalls.call(
+        loop, timeout, () -> operation.apply(reader.withCallTimeout(timeout)), result -> {});
+  }
+
   private ReadCursor createRangeCursor(long fileOffset, ByteBuffer target) throws IOException {
     checkOpen();
     if (fileOffset < 0) {
@@ -342,7 +349,7 @@ public final class ChainFsInputStream extends InputStream {
     LoopCalls.translateFailure(
             LoopCalls.submit(
                 loop,
-                reader.getReadTimeout(),
+                rangeCursor.startCallTimeout(),
                 () ->
                     fill.isDone()
                         ? completedFuture(Unpooled.EMPTY_BUFFER)

@@ -3,8 +3,8 @@ package io.chainfs.client;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.client.error.Errors;
+import io.chainfs.client.internal.CallTimeout;
 import io.chainfs.client.internal.async.AsyncClient;
-import io.chainfs.client.internal.async.CallTimeout;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.EventLoop;
@@ -62,7 +62,7 @@ final class LoopCalls {
     return call(loop, new CallTimeout(timeout), operation, disposer);
   }
 
-  private static <T> T call(
+  static <T> T call(
       EventLoop loop,
       CallTimeout timeout,
       Supplier<CompletableFuture<T>> operation,
@@ -105,7 +105,12 @@ final class LoopCalls {
 
   static <T> CompletableFuture<T> submit(
       EventLoop loop, Duration timeout, Supplier<CompletableFuture<T>> operation) {
-    CompletableFuture<T> result = start(loop, new CallTimeout(timeout), operation).trackedResult();
+    return submit(loop, new CallTimeout(timeout), operation);
+  }
+
+  static <T> CompletableFuture<T> submit(
+      EventLoop loop, CallTimeout timeout, Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = start(loop, timeout, operation).trackedResult();
     LoopMonitor.watchOperation(loop, result, () -> {}, result::completeExceptionally);
     return result;
   }
@@ -143,17 +148,17 @@ final class LoopCalls {
   }
 
   /**
-   * Runs once per second. A future swallows the {@link OutOfMemoryError} of its callback, so if
-   * {@code heapWasFull}, a call may have lost both its completion and its timer.
+   * Runs once per second. A future swallows an {@link Error} of its callback, so a call can lose
+   * both its completion and its timer without a trace.
    */
-  static void checkTimeouts(boolean heapWasFull) {
+  static void checkTimeouts() {
     pendingCalls.forEach(
         (call, timeout) -> {
-          if (timeout.countSecond() && heapWasFull) {
+          if (timeout.countSecond()) {
             call.completeExceptionally(
                 new ChainFsException(
                     ErrorCode.TIMEOUT,
-                    "the call has outlasted its timeout, probably because the heap was full; it may still take effect"));
+                    "the call has outlasted its timeout, probably because the client ran out of memory; it may still take effect"));
           }
         });
   }

@@ -3,7 +3,6 @@ package io.chainfs.client;
 import io.chainfs.client.error.Errors;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.transport.EventLoop;
-import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,15 +12,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
- * Fails the operations whose timeouts can no longer expire, because of a terminated event loop or a
- * full heap.
+ * Fails the operations whose timeouts can no longer expire, because of a terminated event loop or
+ * an {@link Error}.
  */
 final class LoopMonitor {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Map<Object, Operation> operations = new ConcurrentHashMap<>();
-
-  /** The JVM clears it before it throws an {@link OutOfMemoryError} for the heap. */
-  private static final SoftReference<Object> heapMarker = new SoftReference<>(new Object());
 
   private record Operation(
       EventLoop loop, Runnable progressCheck, Consumer<ChainFsException> failureHandler) {}
@@ -55,7 +51,7 @@ final class LoopMonitor {
     while (true) {
       LockSupport.parkNanos(INTERVAL_NANOS);
       try {
-        LoopCalls.checkTimeouts(/* heapWasFull= */ heapMarker.get() == null);
+        LoopCalls.checkTimeouts();
         operations.values().forEach(LoopMonitor::checkOperation);
       } catch (OutOfMemoryError e) {
         // The next check repeats the work. An executor would cancel it instead.

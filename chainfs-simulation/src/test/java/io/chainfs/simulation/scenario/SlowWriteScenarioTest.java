@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.protocol.FrameType;
 import io.chainfs.simulation.cluster.ClusterOptions;
-import io.chainfs.testing.ExpectedFailure;
+import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.simulation.BandwidthLimit;
 import java.time.Duration;
 import java.util.HashMap;
@@ -25,9 +25,22 @@ class SlowWriteScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("(?s).*no disk progress.*")
-  void writeFinishesWithAJournalSlowerThanTheLongestTimeout() {
-    assertWriteFinishesWithJournalLatency(12);
+  void writeFailsWithoutLossIfNoThirdJournalAnswersInTime() {
+    file.writeAndFlush(100);
+    StorageHost slowHost = cluster.getStorageHosts().get(0);
+    slowHost.getJournalDisk().setAddedLatency(Duration.ofSeconds(12));
+    ScenarioFile bulkFile = new ScenarioFile(cluster, "bulk", 32 << 20, 3 << 20);
+    bulkFile.scheduleProgressChecks();
+    var close = bulkFile.startWrite(3 << 20).thenCompose(written -> bulkFile.startClose());
+
+    simulation.runUntil(close::isDone, Duration.ofMinutes(20));
+
+    assertThat(simulation.awaitFailure(close)).hasMessageContaining("no disk progress");
+    slowHost.getJournalDisk().setAddedLatency(Duration.ZERO);
+    simulation.runFor(REPAIR_DURATION);
+    simulation.await(bulkFile.startLeaseRecovery());
+    bulkFile.verifyReplicas();
+    assertThat(file.verifyContent()).isEqualTo(100);
   }
 
   private void assertWriteFinishesWithJournalLatency(int latencySeconds) {

@@ -148,15 +148,19 @@ final class ClientConnection implements ConnectionHandler {
       call.runningSinceNanos = nowNanos;
     }
     if (!call.running || maxAttachmentSendNanos - call.runningSinceNanos < call.timeout.toNanos()) {
-      restartTimeout(callId, call, lastReceiveNanos);
+      // An overtaken response is queued only while bytes keep arriving.
+      long silenceNanos =
+          call.running
+              ? Math.min(UNRESPONSIVE_NANOS, call.timeout.toNanos())
+              : call.timeout.toNanos();
+      extendDeadline(callId, call, lastReceiveNanos + silenceNanos);
     } else if (!call.overdue) {
       call.deadlineNanos = nowNanos;
     }
   }
 
   /** The responses to the calls that a server runs concurrently are queued in any order. */
-  private void restartTimeout(long callId, PendingCall<?, ?> call, long progressNanos) {
-    long deadlineNanos = progressNanos + call.timeout.toNanos();
+  private void extendDeadline(long callId, PendingCall<?, ?> call, long deadlineNanos) {
     if (maxAnsweredCallId < callId + ServerConnection.MAX_RUNNING_ATTACHMENT_CALLS
         && deadlineNanos - call.deadlineNanos > 0) {
       call.deadlineNanos = deadlineNanos;
@@ -194,7 +198,7 @@ final class ClientConnection implements ConnectionHandler {
       var entry = calls.next();
       PendingCall<?, ?> call = entry.getValue();
       if (call.restartsTimeout) {
-        restartTimeout(entry.getKey(), call, lastResponseNanos);
+        extendDeadline(entry.getKey(), call, lastResponseNanos + call.timeout.toNanos());
       } else if (call.restartsOnProgress.getAsBoolean()) {
         checkProgress(entry.getKey(), call, nowNanos);
       }

@@ -15,10 +15,10 @@ import io.chainfs.client.LeaseRecoveryStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.Quota;
 import io.chainfs.client.RetentionPolicy;
+import io.chainfs.client.internal.CallTimeout;
 import io.chainfs.client.internal.read.FileReader;
 import io.chainfs.client.internal.read.ReadResources;
 import io.chainfs.client.internal.read.ReadSession;
-import io.chainfs.client.internal.read.ReadSettings;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.client.internal.write.WriteSession;
@@ -77,7 +77,6 @@ public final class AsyncClient {
   private final RpcClient rpc;
   private final MetadataChannel metadata;
   private final Duration metadataTimeout;
-  private final Duration readTimeout;
   private final CallTimeout callTimeout;
   private final WriteSession writeSession;
   private final ReadSession readSession;
@@ -94,11 +93,10 @@ public final class AsyncClient {
     rpc = new RpcClient(network);
     metadata = new MetadataChannel(network, rpc);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
-    readTimeout = settings.get(ReadSettings.READ_TIMEOUT);
     callTimeout = new CallTimeout(metadataTimeout);
     writeSession = new WriteSession(network, metadata, settings, writeResources);
     readSession = new ReadSession(network, rpc, metadata, settings, readResources);
-    statusReader = new StatusReader(loop, metadata, metadataTimeout, readSession);
+    statusReader = new StatusReader(this, readSession);
     loop.execute(metadata::refreshMembers);
   }
 
@@ -108,11 +106,10 @@ public final class AsyncClient {
     rpc = parent.rpc;
     metadata = parent.metadata;
     metadataTimeout = parent.metadataTimeout;
-    readTimeout = parent.readTimeout;
     callTimeout = new CallTimeout(metadataTimeout);
     writeSession = parent.writeSession;
-    readSession = parent.readSession;
-    statusReader = parent.statusReader;
+    readSession = parent.readSession.withCallTimeout(callTimeout);
+    statusReader = new StatusReader(this, readSession);
   }
 
   /** Returns a view of this client with its own {@link #cancelCalls}. Thread-safe. */
@@ -209,48 +206,41 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<FileReader> open(String path) {
-    callTimeout.extendTo(readTimeout);
     return readSession.openReader(path);
   }
 
   public CompletableFuture<FileReader> open(long fileId) {
-    callTimeout.extendTo(readTimeout);
     return readSession.openReader(fileId);
   }
 
   public CompletableFuture<FileStatus> getStatus(String path, LengthMode lengthMode) {
-    callTimeout.extendTo(readTimeout);
     return statusReader.getStatus(path, lengthMode);
   }
 
   public CompletableFuture<DirectoryPage> listDirectory(
       String path, String startAfter, int limit, LengthMode lengthMode) {
-    callTimeout.extendTo(readTimeout);
     return statusReader.listDirectory(path, startAfter, limit, lengthMode);
   }
 
   public CompletableFuture<List<BlockLocation>> getBlockLocations(
       String path, long offset, long length) {
     long endOffset = offset + Math.min(length, Long.MAX_VALUE - offset);
-    callTimeout.extendTo(readTimeout);
     return readSession.queryFile(
         path, reader -> reader.listBlocks(offset, endOffset, AsyncClient::createBlockLocation));
   }
 
   public CompletableFuture<FileChecksum> getChecksum(String path, long maxLength) {
-    callTimeout.extendTo(readTimeout);
     return readSession.queryFile(
         path,
         reader -> {
           cancellation.thenRun(reader::close);
           return reader
-              .computeChecksum(maxLength, () -> callTimeout.extendTo(readTimeout))
+              .computeChecksum(maxLength)
               .whenComplete((checksum, error) -> reader.close());
         });
   }
 
   public CompletableFuture<List<List<BlockLocation>>> getBlockLocations(List<FileStatus> files) {
-    callTimeout.extendTo(readTimeout);
     return readSession.locateFiles(files, AsyncClient::createBlockLocation);
   }
 
@@ -340,7 +330,6 @@ public final class AsyncClient {
   /** With {@code awaitLengths}, an unavailable length fails the call after the read timeout. */
   public CompletableFuture<Optional<DirectoryUsage>> findFlushedUsage(
       String path, boolean awaitLengths) {
-    callTimeout.extendTo(readTimeout);
     return statusReader.findFlushedUsage(path, awaitLengths);
   }
 

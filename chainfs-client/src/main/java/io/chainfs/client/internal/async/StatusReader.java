@@ -16,10 +16,10 @@ import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
+import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.UsageInfo;
 import io.chainfs.transport.EventLoop;
-import io.chainfs.transport.rpc.MetadataChannel;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -38,10 +38,12 @@ final class StatusReader {
    */
   private static final Duration LISTING_LENGTH_TIMEOUT = Duration.ofMillis(500);
 
+  private static final Duration USAGE_RETRY_DELAY = Duration.ofMillis(250);
+
   /** A directory with short-lived files may change during every attempt. */
   private static final int MAX_ATTEMPT_COUNT = 4;
 
-  private static final long UNKNOWN_LENGTH = -1;
+  private static final ResolvedLength UNKNOWN_LENGTH = new ResolvedLength(-1, 0);
 
   /** A length that was resolved before a truncate is not reused after it. */
   private record FileVersion(long fileId, long truncationCount) {
@@ -54,21 +56,16 @@ final class StatusReader {
     CompletableFuture<ResolvedLength> queryLength(FileInfo file);
   }
 
-  private final EventLoop loop;
-  private final MetadataChannel metadata;
-  private final Duration timeout;
+  private final AsyncClient client;
   private final ReadSession readSession;
 
-  StatusReader(
-      EventLoop loop, MetadataChannel metadata, Duration timeout, ReadSession readSession) {
-    this.loop = loop;
-    this.metadata = metadata;
-    this.timeout = timeout;
+  StatusReader(AsyncClient client, ReadSession readSession) {
+    this.client = client;
     this.readSession = readSession;
   }
 
   CompletableFuture<FileStatus> getStatus(String path, LengthMode lengthMode) {
-    return readStatus(path, lengthMode, new HashMap<>(), loop.nanoTime());
+    return readStatus(path, lengthMode, new HashMap<>(), client.getEventLoop().nanoTime());
   }
 
   CompletableFuture<DirectoryPage> listDirectory(
@@ -78,16 +75,41 @@ final class StatusReader {
             .setPath(path)
             .setStartAfter(startAfter)
             .setLimit(limit)
+            .setListOpenBlocks(lengthMode == LengthMode.FLUSHED)
             .build();
-    return readPage(request, lengthMode, new HashMap<>(), 1, Long.MAX_VALUE);
+    return readPage(request, lengthMode, 1);
   }
 
   CompletableFuture<Optional<DirectoryUsage>> findFlushedUsage(String path, boolean awaitLengths) {
-    return readUsage(
+    return findFlushedUsage(
         GetUsageRequest.newBuilder().setPath(path).setListOpenFiles(true).build(),
-        awaitLengths ? readSession::resolveLength : this::queryListedLength,
-        new HashMap<>(),
-        1);
+        awaitLengths,
+        client.getEventLoop().nanoTime() + readSession.getReadTimeout().toNanos());
+  }
+
+  /** The leader tries only once to get the length of a file that this user cannot reach. */
+  private CompletableFuture<Optional<DirectoryUsage>> findFlushedUsage(
+      GetUsageRequest request, boolean awaitLengths, long deadlineNanos) {
+    EventLoop loop = client.getEventLoop();
+    LengthSource source =
+        awaitLengths
+            ? readSession::resolveLength
+            : file ->
+                tolerateUnavailability(readSession.resolveLength(file, LISTING_LENGTH_TIMEOUT));
+    return readUsage(request, source, new HashMap<>(), 1)
+        .exceptionallyCompose(
+            error -> {
+              if (!hasCode(error, ErrorCode.BLOCK_UNAVAILABLE)) {
+                return failedFuture(error);
+              }
+              if (!awaitLengths) {
+                return completedFuture(Optional.empty());
+              }
+              return deadlineNanos - loop.nanoTime() <= 0
+                  ? failedFuture(error)
+                  : loop.sleep(USAGE_RETRY_DELAY)
+                      .thenCompose(elapsed -> findFlushedUsage(request, true, deadlineNanos));
+            });
   }
 
   private CompletableFuture<FileStatus> readStatus(
@@ -95,8 +117,8 @@ final class StatusReader {
       LengthMode lengthMode,
       Map<FileVersion, ResolvedLength> lengths,
       long startNanos) {
-    return metadata
-        .call(NamespaceMethods.GET_STATUS, PathRequest.newBuilder().setPath(path).build(), timeout)
+    return client
+        .call(NamespaceMethods.GET_STATUS, PathRequest.newBuilder().setPath(path).build())
         .thenCompose(
             file ->
                 resolveLengths(List.of(file), lengthMode, readSession::resolveLength, lengths)
@@ -115,8 +137,8 @@ final class StatusReader {
       LengthSource source,
       Map<FileVersion, ResolvedLength> lengths,
       int attempt) {
-    return metadata
-        .call(NamespaceMethods.GET_USAGE, request, timeout)
+    return client
+        .call(NamespaceMethods.GET_USAGE, request)
         .thenCompose(
             usage ->
                 resolveLengths(
@@ -135,8 +157,8 @@ final class StatusReader {
     }
     long length = usage.getSealedLength();
     for (FileInfo file : usage.getOpenFiles().getFilesList()) {
-      long fileLength = findLength(file, lengths).orElse(UNKNOWN_LENGTH);
-      if (fileLength == UNKNOWN_LENGTH) {
+      long fileLength = findLength(file, lengths).orElse(UNKNOWN_LENGTH.length());
+      if (fileLength < 0) {
         return Optional.empty();
       }
       length += Math.max(0, fileLength - file.getSealedLength());
@@ -146,70 +168,41 @@ final class StatusReader {
   }
 
   /**
-   * Lists again if an open file changes before its length is known, because that length and the
-   * other entries may never have existed together. Each attempt queries all lengths, so that none
-   * is older than the names. An earlier length is used only for a file that has changed again.
-   *
-   * @param lastFileId no file with a higher ID existed when the call started
+   * Every length is measured after the names. If an open file is deleted or truncated in between,
+   * the page is listed again, and the last attempt reports a lower bound.
    */
   private CompletableFuture<DirectoryPage> readPage(
-      ListDirectoryRequest request,
-      LengthMode lengthMode,
-      Map<FileVersion, ResolvedLength> lengths,
-      int attempt,
-      long lastFileId) {
-    return metadata
-        .call(NamespaceMethods.LIST_DIRECTORY, request, timeout)
+      ListDirectoryRequest request, LengthMode lengthMode, int attempt) {
+    Map<FileVersion, ResolvedLength> lengths = new HashMap<>();
+    return client
+        .call(NamespaceMethods.LIST_DIRECTORY, request)
         .thenCompose(
             page ->
-                refreshLengths(page.getEntriesList(), lengthMode, lengths)
+                resolveLengths(
+                        page.getEntriesList(),
+                        lengthMode,
+                        file -> queryListedLength(page, file),
+                        lengths)
                     .thenCompose(
-                        complete -> {
-                          if (!complete && attempt < MAX_ATTEMPT_COUNT) {
-                            return readPage(
-                                request,
-                                lengthMode,
-                                lengths,
-                                attempt + 1,
-                                page.hasLastFileId()
-                                    ? Math.min(lastFileId, page.getLastFileId())
-                                    : lastFileId);
-                          }
-                          addLengthsOfNewFiles(page, lastFileId, lengths);
-                          return completedFuture(createPage(request, page, lengths));
-                        }));
+                        complete ->
+                            complete || attempt == MAX_ATTEMPT_COUNT
+                                ? completedFuture(createPage(request, page, lengths))
+                                : readPage(request, lengthMode, attempt + 1)));
   }
 
-  /** Like {@link #resolveLengths}, but also replaces the known lengths. */
-  private CompletableFuture<Boolean> refreshLengths(
-      List<FileInfo> files, LengthMode lengthMode, Map<FileVersion, ResolvedLength> lengths) {
-    Map<FileVersion, ResolvedLength> newLengths = new HashMap<>();
-    return resolveLengths(files, lengthMode, this::queryListedLength, newLengths)
-        .thenApply(
-            complete -> {
-              // A length from newer metadata serves the next attempt, unless it displaces a usable
-              // one.
-              files.stream()
-                  .filter(file -> !lacksLength(file, newLengths) || lacksLength(file, lengths))
-                  .map(FileVersion::new)
-                  .filter(newLengths::containsKey)
-                  .forEach(version -> lengths.put(version, newLengths.get(version)));
-              return complete || files.stream().noneMatch(file -> lacksLength(file, lengths));
-            });
+  /** A page lacks the open blocks if they do not fit, or if its server is of release 0.4.0. */
+  private CompletableFuture<ResolvedLength> queryListedLength(
+      ListDirectoryResponse page, FileInfo file) {
+    LocateBlocksResponse blocks = page.getOpenBlocksMap().get(file.getFileId());
+    return tolerateUnavailability(
+        blocks == null
+            ? readSession.resolveLength(file, LISTING_LENGTH_TIMEOUT)
+            : readSession.resolveListedLength(
+                blocks.toBuilder().setFile(file).build(), LISTING_LENGTH_TIMEOUT));
   }
 
   private static boolean lacksLength(FileInfo file, Map<FileVersion, ResolvedLength> lengths) {
     return file.getOpen() && findLength(file, lengths).isEmpty();
-  }
-
-  /** No flush of a file that is newer than the call has preceded the call. */
-  private static void addLengthsOfNewFiles(
-      ListDirectoryResponse page, long lastFileId, Map<FileVersion, ResolvedLength> lengths) {
-    page.getEntriesList().stream()
-        .filter(file -> file.getFileId() > lastFileId && findLength(file, lengths).isEmpty())
-        .forEach(
-            file ->
-                lengths.put(new FileVersion(file), new ResolvedLength(file.getSealedLength(), 0)));
   }
 
   /**
@@ -248,12 +241,6 @@ final class StatusReader {
       FileInfo file, LengthSource source, Map<FileVersion, ResolvedLength> lengths) {
     return source
         .queryLength(file)
-        // Below feature level 3, only clients that may read the file get its length.
-        .exceptionallyCompose(
-            error ->
-                hasCode(error, ErrorCode.PERMISSION_DENIED)
-                    ? completedFuture(new ResolvedLength(UNKNOWN_LENGTH, 0))
-                    : failedFuture(error))
         .thenAccept(length -> lengths.put(new FileVersion(file), length))
         .exceptionallyCompose(
             error ->
@@ -263,14 +250,13 @@ final class StatusReader {
   }
 
   /** One unavailable file must not fail the listing of its directory. */
-  private CompletableFuture<ResolvedLength> queryListedLength(FileInfo file) {
-    return readSession
-        .resolveLength(file, LISTING_LENGTH_TIMEOUT)
-        .exceptionallyCompose(
-            error ->
-                hasCode(error, ErrorCode.BLOCK_UNAVAILABLE)
-                    ? completedFuture(new ResolvedLength(UNKNOWN_LENGTH, 0))
-                    : failedFuture(error));
+  private static CompletableFuture<ResolvedLength> tolerateUnavailability(
+      CompletableFuture<ResolvedLength> length) {
+    return length.exceptionallyCompose(
+        error ->
+            hasCode(error, ErrorCode.BLOCK_UNAVAILABLE)
+                ? completedFuture(UNKNOWN_LENGTH)
+                : failedFuture(error));
   }
 
   /** Ignores a length from metadata newer than {@code file}, which may include a concat. */
@@ -304,13 +290,15 @@ final class StatusReader {
   private static FileStatus createStatus(
       String path, FileInfo file, Map<FileVersion, ResolvedLength> lengths) {
     long length =
-        file.getOpen() ? findLength(file, lengths).orElse(UNKNOWN_LENGTH) : file.getSealedLength();
+        file.getOpen()
+            ? findLength(file, lengths).orElse(UNKNOWN_LENGTH.length())
+            : file.getSealedLength();
     return new FileStatus(
         path,
         file.getFileId(),
         file.getDirectory(),
         Math.max(length, file.getSealedLength()),
-        length == UNKNOWN_LENGTH,
+        length < 0,
         file.getOpen(),
         file.getBlockSize(),
         Instant.ofEpochMilli(file.getModificationTimeMillis()),

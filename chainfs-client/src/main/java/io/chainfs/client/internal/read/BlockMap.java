@@ -11,6 +11,7 @@ import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.LocatedBlock;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,6 +47,7 @@ final class BlockMap {
   private volatile long replicatedLength;
   private volatile boolean following;
   private volatile int maxCachedBlockCount = SEQUENTIAL_CACHED_BLOCK_COUNT;
+  private boolean listedBlocksOnly;
   private long consumedLength;
   private int truncationCount;
   private long startedTailFetchCount;
@@ -68,6 +70,14 @@ final class BlockMap {
               return lacksOpenBlocks(page) ? blocks.fetchTail() : completedFuture(null);
             })
         .thenApply(loaded -> blocks);
+  }
+
+  /** Returns a map that ends with the listed open blocks, so it includes no later concat. */
+  static BlockMap createFromListing(ReadContext context, LocateBlocksResponse listing) {
+    BlockMap blocks = new BlockMap(context, /* lengthOnly= */ true);
+    blocks.listedBlocksOnly = true;
+    blocks.applyTailPage(listing);
+    return blocks;
   }
 
   FileInfo getFile() {
@@ -201,6 +211,7 @@ final class BlockMap {
   private CompletableFuture<Void> fetchTail() {
     long fetchNumber = ++startedTailFetchCount;
     return fetchPage(file.getSealedLength())
+        .thenApply(page -> listedBlocksOnly ? omitLaterBlocks(page) : page)
         .thenCompose(
             page -> {
               checkSurvivingLength(getSurvivingLength(page));
@@ -214,6 +225,22 @@ final class BlockMap {
               lastAppliedTailFetch = fetchNumber;
               return completedFuture(null);
             });
+  }
+
+  /** Keeps the blocks that were open until now, and their continuations. */
+  private LocateBlocksResponse omitLaterBlocks(LocateBlocksResponse page) {
+    LocateBlocksResponse.Builder kept = LocateBlocksResponse.newBuilder();
+    long sealedLength = file.getSealedLength();
+    boolean continuation = false;
+    for (LocatedBlock block : page.getBlocksList()) {
+      if (!continuation && !isOpen(block)) {
+        break;
+      }
+      kept.addBlocks(block);
+      sealedLength += block.getSealed() ? block.getLength() : 0;
+      continuation = block.getContinuationStamp() != 0;
+    }
+    return kept.setFile(page.getFile().toBuilder().setSealedLength(sealedLength)).build();
   }
 
   private CompletableFuture<LocateBlocksResponse> fetchPage(long offset) {
@@ -231,6 +258,7 @@ final class BlockMap {
   }
 
   private CompletableFuture<LocateBlocksResponse> fetchPage(LocateBlocksRequest.Builder request) {
+    context.startStep(Duration.ZERO);
     return context
         .metadata()
         .call(

@@ -45,10 +45,8 @@ final class ChecksumReader {
   private final ReadContext context;
   private final BlockMap blocks;
   private final long endOffset;
-  private final Runnable progressListener;
 
-  ChecksumReader(ReadContext context, BlockMap blocks, long maxLength, Runnable progressListener) {
-    this.progressListener = progressListener;
+  ChecksumReader(ReadContext context, BlockMap blocks, long maxLength) {
     this.context = context;
     this.blocks = blocks;
     endOffset = Math.min(maxLength, blocks.getLength());
@@ -67,7 +65,6 @@ final class ChecksumReader {
     if (prefix.length() == endOffset) {
       return completedFuture(prefix);
     }
-    progressListener.run();
     List<Range> ranges = requestRanges(prefix.length());
     CompletableFuture<Void> batch =
         ranges.isEmpty()

@@ -3,6 +3,7 @@ package io.chainfs.client.internal.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.chainfs.client.FileChecksum;
+import io.chainfs.client.internal.CallTimeout;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
@@ -23,9 +24,18 @@ public final class FileReader {
   private final Follower follower;
 
   FileReader(ReadContext context, BlockMap blocks) {
+    this(context, blocks, new Follower(context, blocks));
+  }
+
+  private FileReader(ReadContext context, BlockMap blocks, Follower follower) {
     this.context = context;
     this.blocks = blocks;
-    follower = new Follower(context, blocks);
+    this.follower = follower;
+  }
+
+  /** Returns a view whose operations extend {@code timeout} as they progress. Thread-safe. */
+  public FileReader withCallTimeout(CallTimeout timeout) {
+    return new FileReader(context.withCallTimeout(timeout), blocks, follower);
   }
 
   /** Returns the length at which reads report EOF. Thread-safe. */
@@ -93,13 +103,7 @@ public final class FileReader {
 
   /** Returns the checksum of the first {@code maxLength} bytes, or of all if there are fewer. */
   public CompletableFuture<FileChecksum> computeChecksum(long maxLength) {
-    return computeChecksum(maxLength, () -> {});
-  }
-
-  /** Runs {@code progressListener} before each batch of requests. */
-  public CompletableFuture<FileChecksum> computeChecksum(
-      long maxLength, Runnable progressListener) {
-    return new ChecksumReader(context, blocks, maxLength, progressListener).start();
+    return new ChecksumReader(context, blocks, maxLength).start();
   }
 
   /** Ends retries and following. The owner of each cursor resets it. */
@@ -121,6 +125,7 @@ public final class FileReader {
       LocatedBlock block = blocks.findBlock(offset);
       if (block == null) {
         long missingOffset = offset;
+        context.startStep(Duration.ZERO);
         return blocks
             .locateBlock(missingOffset, null)
             .thenCompose(

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
@@ -26,6 +27,8 @@ final class Follower {
   private final BlockMap blocks;
   private final List<Waiter> waiters = new ArrayList<>();
   private RetrySchedule retries;
+  private CompletableFuture<Void> refresh = completedFuture(null);
+  private boolean blockWritable;
   private boolean polling;
 
   Follower(ReadContext context, BlockMap blocks) {
@@ -69,10 +72,12 @@ final class Follower {
     boolean wasOpen = blocks.getFile().getOpen();
     pollMembers(previousLength)
         .thenCompose(
-            polled ->
-                blocks.getReplicatedLength() > previousLength
-                    ? completedFuture(null)
-                    : blocks.refreshTail())
+            writable -> {
+              blockWritable = writable;
+              return blocks.getReplicatedLength() > previousLength || !refresh.isDone()
+                  ? completedFuture(null)
+                  : refreshBlocks();
+            })
         .whenComplete(
             (polled, error) -> {
               if (error == null) {
@@ -85,20 +90,47 @@ final class Follower {
             });
   }
 
-  /** Completes when bytes have arrived, or when it is time to read metadata again. */
-  private CompletableFuture<Void> pollMembers(long length) {
+  /**
+   * Waits only briefly, because a writable block grows without the metadata service. An outage
+   * fails the waiters only if they need that service to find their next bytes.
+   */
+  private CompletableFuture<Void> refreshBlocks() {
+    refresh = blocks.refreshTail();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    EventLoop.Timer timer = context.loop().schedule(POLL_WAIT, () -> result.complete(null));
+    refresh.whenComplete(
+        (refreshed, error) -> {
+          timer.cancel();
+          if (error != null && !(blockWritable && isOutage(error))) {
+            failWaiters(error);
+          }
+          result.complete(null);
+        });
+    return result;
+  }
+
+  private static boolean isOutage(Throwable error) {
+    ErrorCode code = ChainFsException.from(error).getCode();
+    return code == ErrorCode.TIMEOUT || code == ErrorCode.UNAVAILABLE;
+  }
+
+  /**
+   * Completes when bytes have arrived, or when it is time to read metadata again. The result tells
+   * whether a member has reported an open replica.
+   */
+  private CompletableFuture<Boolean> pollMembers(long length) {
     LocatedBlock block = blocks.findBlock(length);
     if (block == null) {
-      return retries.awaitBackoff();
+      return retries.awaitBackoff().thenApply(elapsed -> false);
     }
     RetrySchedule poll = new RetrySchedule(context.loop());
     return new ReplicatedLengthPoll(context, blocks, block, POLL_WAIT)
         .start()
         .thenCompose(
-            polled ->
+            writable ->
                 blocks.getReplicatedLength() > length || poll.hasElapsed(POLL_WAIT.dividedBy(2))
-                    ? completedFuture(null)
-                    : retries.awaitBackoff());
+                    ? completedFuture(writable)
+                    : retries.awaitBackoff().thenApply(elapsed -> writable));
   }
 
   private void notifyWaiters(long previousLength, boolean wasOpen) {

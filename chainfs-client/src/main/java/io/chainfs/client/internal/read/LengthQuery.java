@@ -106,13 +106,15 @@ final class LengthQuery implements HedgedCall.Operation<ReplicaLength> {
             .setKnownLength(knownLength)
             .setWaitMillis((int) getRemainingWait().toMillis())
             .build();
+    Duration timeout = retries.getCallTimeout(getHedgeDelay(), context.readTimeout());
+    context.startStep(timeout);
     return context
         .rpc()
         .call(
             Shards.getShardAddress(replica, block.getBlockId()),
             StorageMethods.GET_REPLICA_LENGTH,
             request,
-            retries.getCallTimeout(getHedgeDelay()));
+            timeout);
   }
 
   @Override

@@ -107,7 +107,8 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
       return failedFuture(
           new ChainFsException(ErrorCode.TIMEOUT, "its responses were lost in transit"));
     }
-    Duration callTimeout = retries.getCallTimeout(getHedgeDelay());
+    Duration callTimeout = retries.getCallTimeout(getHedgeDelay(), context.readTimeout());
+    context.startStep(callTimeout.multipliedBy(2));
     CompletableFuture<T> attempt = new CompletableFuture<>();
     EventLoop.Timer timer =
         context

@@ -2,6 +2,7 @@ package io.chainfs.client.internal.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.client.internal.CallTimeout;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.message.ErrorCode;
@@ -68,7 +69,7 @@ public final class ReadCursor {
 
   ReadCursor(ReadContext context, BlockMap blocks, Follower follower, long endOffset) {
     this.follower = follower;
-    this.context = context;
+    this.context = context.withCallTimeout(new CallTimeout(Duration.ZERO));
     this.blocks = blocks;
     this.endOffset = endOffset;
     budget = context.readAheadBudget();
@@ -80,6 +81,12 @@ public final class ReadCursor {
    */
   public void setDeliveryReleaser(BooleanSupplier releaser) {
     deliveryReleaser = releaser;
+  }
+
+  /** Returns the timeout for the next read, which its progress extends. Thread-safe. */
+  public CallTimeout startCallTimeout() {
+    context.startStep(Duration.ZERO);
+    return context.callTimeout();
   }
 
   /**
@@ -137,6 +144,7 @@ public final class ReadCursor {
   /** The next bytes may be flushed, which rules out EOF, or may be discarded by a recovery. */
   private void awaitReplication(CompletableFuture<ByteBuf> read) {
     long offset = position;
+    context.startStep(Duration.ZERO);
     follower
         .awaitGrowth(offset, context.readTimeout())
         .whenComplete(
@@ -234,6 +242,7 @@ public final class ReadCursor {
   private void locateBlock(long offset) {
     if (!locating) {
       locating = true;
+      context.startStep(Duration.ZERO);
       blocks
           .locateBlock(offset, null)
           .whenComplete((located, error) -> context.loop().execute(() -> handleLocated(error)));

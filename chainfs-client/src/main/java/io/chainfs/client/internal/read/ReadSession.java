@@ -1,11 +1,13 @@
 package io.chainfs.client.internal.read;
 
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.internal.CallTimeout;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.LocateBlocksRequest;
+import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.MetadataChannel;
@@ -42,7 +44,21 @@ public final class ReadSession {
             new ReplicaTransfers(network, rpc, resources.createTransferNetworks(settings)),
             resources.getReadAheadBudget(),
             settings.get(ReadSettings.READ_TIMEOUT),
-            settings.get(ReadSettings.READ_AHEAD_SIZE));
+            settings.get(ReadSettings.READ_AHEAD_SIZE),
+            new CallTimeout(Duration.ZERO));
+  }
+
+  private ReadSession(ReadContext context) {
+    this.context = context;
+  }
+
+  /** Returns a view whose operations extend {@code timeout} as they progress. Thread-safe. */
+  public ReadSession withCallTimeout(CallTimeout timeout) {
+    return new ReadSession(context.withCallTimeout(timeout));
+  }
+
+  public Duration getReadTimeout() {
+    return context.readTimeout();
   }
 
   /** Returns a reader whose length covers every flush that returned before this call. */
@@ -98,7 +114,6 @@ public final class ReadSession {
    * Like {@link #resolveLength(FileInfo)}, but retries storage nodes for at most {@code timeout}.
    */
   public CompletableFuture<ResolvedLength> resolveLength(FileInfo file, Duration timeout) {
-    Duration retryTimeout = Collections.min(List.of(timeout, context.readTimeout()));
     return BlockMap.load(
             context,
             LocateBlocksRequest.newBuilder()
@@ -106,14 +121,23 @@ public final class ReadSession {
                 .setTruncationCount(file.getTruncationCount())
                 .setOffset(file.getSealedLength())
                 .setLengthOnly(true))
-        .thenCompose(
-            blocks ->
-                new LengthResolution(context, blocks, retryTimeout)
-                    .start()
-                    .thenApply(
-                        resolved ->
-                            new ResolvedLength(
-                                blocks.getLength(), blocks.getFile().getSealedLength())));
+        .thenCompose(blocks -> resolveLength(blocks, timeout));
+  }
+
+  /** Returns the length up to the end of the open blocks that were listed with their file. */
+  public CompletableFuture<ResolvedLength> resolveListedLength(
+      LocateBlocksResponse listing, Duration timeout) {
+    return resolveLength(BlockMap.createFromListing(context, listing), timeout)
+        .thenApply(
+            resolved -> new ResolvedLength(resolved.length(), listing.getFile().getSealedLength()));
+  }
+
+  private CompletableFuture<ResolvedLength> resolveLength(BlockMap blocks, Duration timeout) {
+    Duration retryTimeout = Collections.min(List.of(timeout, context.readTimeout()));
+    return new LengthResolution(context, blocks, retryTimeout)
+        .start()
+        .thenApply(
+            resolved -> new ResolvedLength(blocks.getLength(), blocks.getFile().getSealedLength()));
   }
 
   /** Converts the blocks of each of {@code files}, up to the length in its status. */

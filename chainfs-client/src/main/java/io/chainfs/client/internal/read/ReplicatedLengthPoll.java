@@ -18,6 +18,7 @@ final class ReplicatedLengthPoll {
   private final long knownLength;
   private final LengthQuery query;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private boolean writable;
   private int answerCount;
   private int completedCallCount;
   private long shortestLength = Long.MAX_VALUE;
@@ -30,10 +31,11 @@ final class ReplicatedLengthPoll {
     query = new LengthQuery(context, block, new RetrySchedule(context.loop()), knownLength, wait);
   }
 
-  /** Completes normally, whether or not the replicated length has grown. */
-  CompletableFuture<Void> start() {
+  /** Completes with whether a member has reported an open replica. Never fails. */
+  CompletableFuture<Boolean> start() {
     query
         .start()
+        .whenComplete((answer, error) -> writable = error == null && !answer.getSealed())
         .exceptionally(error -> query.getLongestRestartedAnswer())
         .thenAccept(
             answer -> {
@@ -46,7 +48,7 @@ final class ReplicatedLengthPoll {
                 result.complete(null);
               }
             });
-    return result;
+    return result.thenApply(polled -> writable);
   }
 
   /** No member knows the others' lengths with fan-out, after a restart, or without the head. */

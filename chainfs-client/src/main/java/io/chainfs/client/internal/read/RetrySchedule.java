@@ -25,11 +25,18 @@ final class RetrySchedule {
     return loop.nanoTime() - startNanos >= duration.toNanos();
   }
 
-  /** Grows with the elapsed time, so that a call over a slow link eventually completes. */
-  Duration getCallTimeout(Duration hedgeDelay) {
-    return MIN_CALL_TIMEOUT
-        .plusNanos(Math.min(hedgeDelay.toNanos(), MAX_HEDGE_ALLOWANCE_NANOS))
-        .plusNanos((loop.nanoTime() - startNanos) / 2);
+  /**
+   * Grows with the elapsed time, so that a call over a slow link eventually completes. The last
+   * call ends with {@code totalTimeout}, because no time would remain for another one.
+   */
+  Duration getCallTimeout(Duration hedgeDelay, Duration totalTimeout) {
+    long minNanos =
+        MIN_CALL_TIMEOUT.toNanos() + Math.min(hedgeDelay.toNanos(), MAX_HEDGE_ALLOWANCE_NANOS);
+    long elapsedNanos = loop.nanoTime() - startNanos;
+    long remainingNanos = totalTimeout.toNanos() - elapsedNanos;
+    long grownNanos = minNanos + elapsedNanos / 2;
+    return Duration.ofNanos(
+        Math.max(minNanos, remainingNanos < grownNanos + minNanos ? remainingNanos : grownNanos));
   }
 
   /** The first retry is immediate, because outdated locations are the usual cause of a failure. */

@@ -29,6 +29,9 @@ final class BlockSequence {
     void onDurabilityChanged(long durableLength, boolean changingChain);
   }
 
+  /** A commit outlasts any outage. {@link #checkProgress} limits the waits that depend on it. */
+  private static final Duration COMMIT_TIMEOUT = Duration.ofDays(365);
+
   private final WriteContext context;
   private final WriterHandle handle;
   private final String path;
@@ -50,6 +53,7 @@ final class BlockSequence {
   private boolean releasingLease;
   private boolean advancing;
   private boolean advanceRequested;
+  private int pendingCommitCount;
   private long lastCheckedLength = -1;
   private long stallStartNanos;
   private volatile long maxStreamAckOffset;
@@ -163,7 +167,12 @@ final class BlockSequence {
             .flatMap(block -> Stream.ofNullable(block.getLastError()))
             .findFirst()
             .orElseGet(
-                () -> new ChainFsException(ErrorCode.TIMEOUT, "the cluster does not respond"));
+                () ->
+                    new ChainFsException(
+                        ErrorCode.TIMEOUT,
+                        pendingCommitCount > 0
+                            ? "the metadata service does not answer a commit"
+                            : "the cluster does not respond"));
     Duration stall = Duration.ofNanos(nowNanos - stallStartNanos);
     if (stall.compareTo(context.options().writeTimeout()) >= 0) {
       fail(
@@ -282,11 +291,14 @@ final class BlockSequence {
   }
 
   private CompletableFuture<Empty> sendCommit(CommitRequest.Builder request) {
+    pendingCommitCount++;
     return context
         .metadata()
         .mutate(
             NamespaceMethods.COMMIT,
             call -> request.setCall(call).setHandle(handle).build(),
-            context.options().writeTimeout());
+            request.getCloseFile() ? context.options().writeTimeout() : COMMIT_TIMEOUT,
+            result::isDone)
+        .whenComplete((response, error) -> pendingCommitCount--);
   }
 }

@@ -2,6 +2,7 @@ package io.chainfs.client.internal.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.client.internal.CallTimeout;
 import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.config.Settings;
@@ -124,13 +125,45 @@ class SlowLinkReadTest {
     FileReader reader = cluster.openReader();
     CompletableFuture<ByteBuf> read = reader.createCursor(1000).read(0, 1);
 
-    for (int second = 0; second < 120; second += 5) {
+    for (int second = 0; second < reader.getReadTimeout().toSeconds() + 5; second += 5) {
       cluster.verifyNextRead(reader.createCursor(RANGE_BYTES + 1000), RANGE_BYTES);
       simulation.runFor(Duration.ofSeconds(5));
     }
 
     assertThat(read).isDone();
     assertThat(simulation.awaitFailure(read).getCode()).isEqualTo(ErrorCode.BLOCK_UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void hungReadFailsAtTheReadTimeout(int hungNodeCount) {
+    cluster.nodes.subList(0, hungNodeCount).forEach(node -> node.hungOffset = 0);
+    cluster.nodes.subList(hungNodeCount, 3).forEach(node -> node.replicasByBlockId.clear());
+    FileReader reader = cluster.openReader();
+    long startNanos = simulation.nanoTime();
+
+    CompletableFuture<ByteBuf> read = reader.createCursor(1000).read(0, 1);
+    simulation.runUntil(read::isDone, Duration.ofMinutes(3));
+
+    assertThat(simulation.awaitFailure(read).getCode()).isEqualTo(ErrorCode.BLOCK_UNAVAILABLE);
+    assertThat(Duration.ofNanos(simulation.nanoTime() - startNanos))
+        .isBetween(reader.getReadTimeout(), reader.getReadTimeout().plusSeconds(3));
+  }
+
+  @Test
+  void slowResponseKeepsExtendingTheTimeoutOfItsCall() {
+    bulkLink.bytesPerSecond = 2_000;
+    CallTimeout timeout = cursor.startCallTimeout();
+    CompletableFuture<ByteBuf> read = cursor.read(0, RANGE_BYTES);
+
+    int secondCount = 0;
+    for (; !read.isDone(); secondCount++) {
+      assertThat(timeout.countSecond()).as("overdue after %d s", secondCount).isFalse();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    simulation.await(read).release();
+    assertThat(secondCount).isGreaterThan(500);
   }
 
   /** Allows the time that the link needs for the file's three replicas. */

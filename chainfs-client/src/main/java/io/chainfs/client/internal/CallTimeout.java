@@ -1,11 +1,12 @@
-package io.chainfs.client.internal.async;
+package io.chainfs.client.internal;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The seconds within which a call should have ended by its own timers. It counts the checks of a
- * monitor instead of reading a clock, so a pause of the JVM does not consume it. Thread-safe.
+ * The seconds within which a call should have ended, or started another step, by its own timers. It
+ * counts the checks of a monitor instead of reading a clock, so a pause of the JVM does not consume
+ * it. Thread-safe.
  */
 public final class CallTimeout {
   private static final long GRACE_SECONDS = 10;
@@ -17,7 +18,7 @@ public final class CallTimeout {
   }
 
   /** Allows at least {@code timeout} from now on. */
-  void extendTo(Duration timeout) {
+  public void extendTo(Duration timeout) {
     remainingSeconds.accumulateAndGet(timeout.toSeconds(), Math::max);
   }
 
