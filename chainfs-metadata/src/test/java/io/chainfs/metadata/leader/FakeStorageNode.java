@@ -51,6 +51,7 @@ final class FakeStorageNode {
   String host;
   String rack = "";
   long capacityBytes = 1L << 40;
+  long foreignBytes;
   long durableSequence;
   long bootId;
   boolean draining;
@@ -187,7 +188,7 @@ final class FakeStorageNode {
         NodeLoad.newBuilder()
             .setCapacityBytes(capacityBytes)
             .setUsedBytes(usedBytes)
-            .setAvailableBytes(capacityBytes - usedBytes)
+            .setAvailableBytes(capacityBytes - usedBytes - foreignBytes)
             .setReplicaCount(replicas.size())
             .setOpenReplicaLimitReached(openReplicaLimitReached)
             .setStreamCount(downstreamPeers.size() + tailStreamCount)
