@@ -32,6 +32,7 @@ public final class GatewayServer implements Closeable {
   private final Server server;
   private final BoundedConnector connector;
   private final ClientPool clients;
+  private final ClusterProbe probe;
   private final StreamEndpoint streams;
 
   private GatewayServer(
@@ -40,6 +41,7 @@ public final class GatewayServer implements Closeable {
       GatewayLimits limits,
       Duration pingInterval) {
     this.clients = clients;
+    probe = new ClusterProbe(clients.getOwnClient());
     long pooledBytes = limits.getPooledBufferBytes();
     server =
         new Server(
@@ -61,7 +63,8 @@ public final class GatewayServer implements Closeable {
     RequestRouter router = new RequestRouter(context, authenticator, streams);
     runningRequests.setHandler(router);
     server.setHandler(
-        new Handler.Sequence(new MonitoringHandler(context, meters, connector), runningRequests));
+        new Handler.Sequence(
+            new MonitoringHandler(context, meters, connector, probe), runningRequests));
     server.setErrorHandler(router::handleServerError);
   }
 
@@ -88,6 +91,7 @@ public final class GatewayServer implements Closeable {
     gateway.connector.setHost(address.getAddress().getHostAddress());
     gateway.connector.setPort(address.getPort());
     try {
+      gateway.probe.start();
       gateway.server.start();
       return gateway;
     } catch (Exception e) {
@@ -114,6 +118,7 @@ public final class GatewayServer implements Closeable {
       // Transfers need the server's threads to close their files once their connections have ended.
       LifeCycle.stop(connector);
     } finally {
+      probe.close();
       clients.close();
       LifeCycle.stop(server);
     }

@@ -59,6 +59,7 @@ final class RequestRouter extends Handler.Abstract {
           user,
           "user=%s cannot impersonate doas=%s".formatted(user.name(), effectiveName));
     }
+    ParameterNames.checkSpelling(exchange);
     if (exchange.isStream()) {
       streams.upgradeConnection(exchange, user, callback);
       return;

@@ -2,27 +2,23 @@ package io.chainfs.cli.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.testing.StreamClient;
 import io.chainfs.client.ChainFsOutputStream;
-import io.chainfs.testing.ExpectedFailure;
-import java.io.ByteArrayInputStream;
+import io.chainfs.client.error.LeaseLostException;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,9 +31,11 @@ class AbandonedRequestIT extends GatewayTestBase {
   /** Exceeds the longest backoff of a metadata call. */
   private static final Duration RESEND_WINDOW = Duration.ofSeconds(3);
 
-  /** More than the gateway reads before it has opened the file, and less than a socket buffers. */
+  /** More than the gateway reads ahead, and less than a socket buffers. */
   private static final int LARGE_BODY_BYTES = 60_000;
 
+  private static final int TEXT_FRAME_TYPE = 0x81;
+  private static final int PING_FRAME_TYPE = 0x89;
   private static final byte[] CLOSE_FRAME = {(byte) 0x88, (byte) 0x80, 0, 0, 0, 0};
 
   private static final List<String> CHANGES =
@@ -121,15 +119,14 @@ class AbandonedRequestIT extends GatewayTestBase {
 
   @Test
   void appendThatAProxyHasBufferedDoesNotFollowALaterChange() throws Exception {
-    replayBufferedAppendAfterTruncate("/buffered", SPOOL_BYTES);
+    replayBufferedAppendAfterTruncate("/buffered", 64 << 20);
 
     assertUnchanged(List.of("/buffered"));
   }
 
   @Test
-  @ExpectedFailure("length of /overflowing")
-  void bufferedAppendThatExceedsTheSpoolDoesNotFollowALaterChange() throws Exception {
-    replayBufferedAppendAfterTruncate("/overflowing", OVERFLOWING_BODY_BYTES);
+  void hugeBufferedAppendDoesNotFollowALaterChange() throws Exception {
+    replayBufferedAppendAfterTruncate("/overflowing", HUGE_BODY_BYTES);
 
     assertUnchanged(List.of("/overflowing"));
   }
@@ -198,7 +195,8 @@ class AbandonedRequestIT extends GatewayTestBase {
       sendLargeFrame(socket);
       socket.getOutputStream().write(CLOSE_FRAME);
       gateway.sendSignal("CONT");
-      socket.getInputStream().readAllBytes();
+      // The refusal of the data can reset the connection.
+      catchIOException(socket.getInputStream()::readAllBytes);
       awaitIdleGateway();
       successor.write(new byte[4]);
     }
@@ -208,13 +206,12 @@ class AbandonedRequestIT extends GatewayTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void takeoverThatWaitsForMetadataEndsBehindData(boolean sendsCloseFrame) throws Exception {
+  void takeoverThatWaitsForMetadataEndsWithItsConnection(boolean sendsCloseFrame) throws Exception {
     String path = "/waiting-" + sendsCloseFrame;
     writeText(path, "kept");
     CLUSTER.getCluster().getNode("metadata-0").kill();
     try (Socket socket = sendTakeover(path)) {
       assertThat(socket.getInputStream().read()).isEqualTo('H');
-      sendLargeFrame(socket);
       if (sendsCloseFrame) {
         socket.getOutputStream().write(CLOSE_FRAME);
       } else {
@@ -229,23 +226,95 @@ class AbandonedRequestIT extends GatewayTestBase {
     assertUnchanged(List.of(path));
   }
 
-  /** The last frame exceeds the spool, so the gateway opens the file before it reads further. */
-  @Test
-  @ExpectedFailure("length of /full-spool")
-  void takeoverEndsWithACloseFrameBehindAFullSpool() throws Exception {
-    writeText("/full-spool", "kept");
+  @ParameterizedTest
+  @ValueSource(ints = {LARGE_BODY_BYTES, HUGE_BODY_BYTES})
+  void takeoverThatWaitsForMetadataEndsAtItsFirstData(int byteCount) throws Exception {
+    String path = "/early-" + byteCount;
+    writeText(path, "kept");
     CLUSTER.getCluster().getNode("metadata-0").kill();
-    try (Socket socket = sendTakeover("/full-spool")) {
+    try (Socket socket = sendTakeover(path)) {
       assertThat(socket.getInputStream().read()).isEqualTo('H');
-      for (int sentBytes = 0; sentBytes <= SPOOL_BYTES; sentBytes += LARGE_BODY_BYTES) {
-        sendLargeFrame(socket);
-      }
-      socket.getOutputStream().write(CLOSE_FRAME);
+      // The refusal closes the connection, possibly during these writes.
+      catchIOException(
+          () -> {
+            for (int sentBytes = 0; sentBytes < byteCount; sentBytes += LARGE_BODY_BYTES) {
+              sendLargeFrame(socket);
+            }
+            socket.getOutputStream().write(CLOSE_FRAME);
+          });
+      await().atMost(TIMEOUT).until(() -> gateway.countTransfers("appender") == 0);
+    } finally {
       CLUSTER.getCluster().start();
-      readResponse(socket);
     }
 
-    assertUnchanged(List.of("/full-spool"));
+    assertUnchanged(List.of(path));
+  }
+
+  @Test
+  void earlyMessageOfATakeoverIsRefusedWithTheRule() throws Exception {
+    writeText("/early-record", "kept");
+    CLUSTER.getCluster().getNode("metadata-0").pause();
+    try (StreamClient writer = connectStream("/early-record?op=APPEND&recover=true")) {
+      writer.sendRecord("record");
+      assertThat(writer.receiveMessage().toString())
+          .contains("wait for the gateway's first message");
+    } finally {
+      CLUSTER.getCluster().getNode("metadata-0").resume();
+    }
+
+    assertUnchanged(List.of("/early-record"));
+  }
+
+  /** The connection stays open, as it does behind a proxy that has not forwarded the close. */
+  @Test
+  void takeoverWithoutAMatchingPongFencesNobody() throws Exception {
+    try (ChainFsOutputStream writer = client.create("/silent");
+        Socket socket = sendTakeover("/silent")) {
+      sendPong(socket, new byte[receivePing(socket).length]);
+      Thread.sleep(RESEND_WINDOW.toMillis());
+      writer.write(new byte[4]);
+    }
+
+    assertUnchanged(List.of("/silent"));
+  }
+
+  /** The client answered, timed out and started again, and its pong arrives only then. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedPongFencesNoLaterWriter(boolean writerIsDisconnected) throws Exception {
+    String path = "/delayed-pong-" + writerIsDisconnected;
+    UUID writerId = UUID.randomUUID();
+    try (Socket socket = sendTakeover(path)) {
+      byte[] payload = receivePing(socket);
+      try (ChainFsOutputStream successor = client.openResumable(path, writerId)) {
+        successor.write(new byte[4]);
+        if (writerIsDisconnected) {
+          successor.close();
+        }
+        sendPong(socket, payload);
+        while (Arrays.equals(receivePing(socket), payload)) {}
+      }
+      client.resume(path, writerId, 4).close();
+    }
+
+    assertUnchanged(List.of(path));
+  }
+
+  @Test
+  void connectedTakeoverAlsoFencesAWriterThatPrecededItsPong() throws Exception {
+    try (Socket socket = sendTakeover("/repeated")) {
+      byte[] payload = receivePing(socket);
+      ChainFsOutputStream rival = client.create("/repeated");
+      sendPong(socket, payload);
+      byte[] nextPayload;
+      do {
+        nextPayload = receivePing(socket);
+      } while (Arrays.equals(nextPayload, payload));
+      sendPong(socket, nextPayload);
+
+      assertThat(receiveFrame(socket, TEXT_FRAME_TYPE)).asString(UTF_8).contains("durable_length");
+      assertThatThrownBy(rival::close).isInstanceOf(LeaseLostException.class);
+    }
   }
 
   @ParameterizedTest
@@ -298,84 +367,22 @@ class AbandonedRequestIT extends GatewayTestBase {
     assertThat(readResponse(socket)).contains(" 200 ");
   }
 
-  /** The largest size exceeds the gateway's spool. */
-  @ParameterizedTest
-  @ValueSource(ints = {LARGE_BODY_BYTES, 20 << 20, SPOOL_BYTES + (4 << 20)})
-  void connectedTakeoverStoresItsEarlyMessages(int byteCount) throws Exception {
-    String path = "/early-" + byteCount;
-    byte[] content = createContent(byteCount);
-    int earlyBytes = Math.min(byteCount, SPOOL_BYTES + LARGE_BODY_BYTES);
-    CLUSTER.getCluster().getNode("metadata-0").pause();
-    try (StreamClient writer =
-        StreamClient.connect(
-            HTTP,
-            "ws://" + gateway.getAddress() + "/stream/v1" + path + "?op=APPEND&recover=true")) {
-      writer.sendBytes(Arrays.copyOf(content, earlyBytes));
-      if (earlyBytes == byteCount) {
-        writer.sendText("close");
-      }
-      CLUSTER.getCluster().getNode("metadata-0").resume();
-      if (earlyBytes < byteCount) {
-        writer.sendBytes(Arrays.copyOfRange(content, earlyBytes, byteCount));
-      }
-      writer.awaitAck(0);
-      writer.awaitAck(byteCount);
-    }
-
-    assertContent(path, content);
+  private static byte[] receivePing(Socket socket) throws IOException {
+    return receiveFrame(socket, PING_FRAME_TYPE);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {LARGE_BODY_BYTES, 20 << 20, OVERFLOWING_BODY_BYTES})
-  void connectedAppendStoresItsWholeBody(int byteCount) throws Exception {
-    String path = "/spooled-" + byteCount;
-    byte[] content = createContent(byteCount);
-    writeText(path, "");
-    HttpRequest request =
-        HttpRequest.newBuilder(
-                URI.create(
-                    "http://"
-                        + gateway.getAddress()
-                        + "/webhdfs/v1"
-                        + path
-                        + "?op=APPEND&data=true"))
-            .POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(content)))
-            .build();
-
-    assertThat(HTTP.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
-
-    assertContent(path, content);
+  /** Skips the handshake's response and other frames, which here are ASCII after their type. */
+  private static byte[] receiveFrame(Socket socket, int type) throws IOException {
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    while (input.readUnsignedByte() != type) {}
+    return input.readNBytes(input.readUnsignedByte());
   }
 
-  /** Otherwise the client's response timeout would have to cover the copy of the whole body. */
-  @Test
-  void longAppendStoresBytesBeforeItsBodyEnds() throws Exception {
-    writeText("/long", "");
-    byte[] content = createContent(OVERFLOWING_BODY_BYTES + 1);
-    try (Socket socket =
-        sendRawRequest(
-            CHANGES.get(3).formatted("/long"),
-            "Host: localhost\r\nContent-Length: " + content.length)) {
-      socket.getOutputStream().write(content, 0, OVERFLOWING_BODY_BYTES);
-      await().atMost(TIMEOUT).until(() -> client.getStatus("/long").length() > 0);
-      socket.getOutputStream().write(content, OVERFLOWING_BODY_BYTES, 1);
-
-      assertThat(readResponse(socket)).contains(" 200 ");
-    }
-
-    assertContent("/long", content);
-  }
-
-  private static byte[] createContent(int byteCount) {
-    byte[] content = new byte[byteCount];
-    new Random(1).nextBytes(content);
-    return content;
-  }
-
-  private static void assertContent(String path, byte[] expected) throws IOException {
-    try (InputStream input = client.open(path)) {
-      assertThat(Arrays.mismatch(input.readAllBytes(), expected)).isEqualTo(-1);
-    }
+  private static void sendPong(Socket socket, byte[] payload) throws IOException {
+    ByteBuffer frame = ByteBuffer.allocate(6 + payload.length);
+    frame.put((byte) 0x8A).put((byte) (0x80 | payload.length)).putInt(0).put(payload);
+    socket.getOutputStream().write(frame.array());
   }
 
   /** Sends a binary frame whose mask and payload are zero. */

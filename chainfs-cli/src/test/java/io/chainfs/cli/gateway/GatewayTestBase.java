@@ -4,13 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.GatewayProcess;
+import io.chainfs.cli.testing.StreamClient;
 import io.chainfs.client.ChainFsClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -24,11 +30,8 @@ abstract class GatewayTestBase {
   @RegisterExtension
   static final ClusterFixture CLUSTER = new ClusterFixture(4, 1, Map.of("lease.timeout", "1h"));
 
-  /** The capacity of the gateway's {@code InputSpool}. */
-  static final int SPOOL_BYTES = 64 << 20;
-
-  /** Exceeds the spool of an APPEND, whose capacity is renewed once its file is open. */
-  static final int OVERFLOWING_BODY_BYTES = 2 * SPOOL_BYTES + (8 << 20);
+  /** Exceeds the gateway's memory and every socket buffer, so it hides a close behind it. */
+  static final int HUGE_BODY_BYTES = 136 << 20;
 
   static final Duration TIMEOUT = Duration.ofMinutes(1);
   static final HttpClient HTTP =
@@ -58,6 +61,22 @@ abstract class GatewayTestBase {
             (methodAndTarget + " HTTP/1.1\r\n" + connection + headers + "\r\n\r\n")
                 .getBytes(UTF_8));
     return socket;
+  }
+
+  static HttpRequest.Builder createRequest(String target) {
+    return HttpRequest.newBuilder(
+        URI.create("http://" + gateway.getAddress() + "/webhdfs/v1" + target));
+  }
+
+  static HttpResponse<String> sendRequest(String method, String target, String body)
+      throws IOException, InterruptedException {
+    return HTTP.send(
+        createRequest(target).method(method, BodyPublishers.ofString(body)).build(),
+        BodyHandlers.ofString());
+  }
+
+  static StreamClient connectStream(String target) {
+    return StreamClient.connect(HTTP, "ws://" + gateway.getAddress() + "/stream/v1" + target);
   }
 
   static String readResponse(Socket socket) throws IOException {

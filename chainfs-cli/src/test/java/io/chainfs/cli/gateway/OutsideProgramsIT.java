@@ -9,6 +9,7 @@ import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.testing.GatewayProcess;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -142,6 +143,33 @@ class OutsideProgramsIT extends GatewayTestBase {
       process.destroyForcibly();
     }
     assertThat(readText("/unanswered")).isEqualTo("record\n");
+  }
+
+  @Test
+  void pythonFollowerFinishesAFileThatIsRotatedWhileItIsDisconnected() throws Exception {
+    writeText("/followed", "first\n");
+    Process process =
+        new ProcessBuilder(
+                PYTHON,
+                "../chainfs-examples/src/main/python/follow_log.py",
+                "ws://" + gateway.getAddress() + "/stream/v1/followed")
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try (BufferedReader output = process.inputReader(UTF_8)) {
+      assertThat(output.readLine()).isEqualTo("first");
+      gateway.kill();
+      try (OutputStream log = client.append("/followed")) {
+        log.write("last\n".getBytes(UTF_8));
+      }
+      client.rename("/followed", "/followed.1");
+      writeText("/followed", "start of the next file\n");
+      gateway.start();
+
+      assertThat(output.readLine()).isEqualTo("last");
+      assertThat(output.readLine()).isEqualTo("start of the next file");
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   private static ProcessBuilder createExample(String path) {

@@ -286,6 +286,13 @@ class StreamEndpointIT extends GatewayTestBase {
     expectRefusal("/missed?op=FOLLOW&offset=6&fileid=" + fileId, "FILE_TRUNCATED");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"FOLLOW&offset=1&file_id=2", "APPEND&writer_id=1"})
+  void misspelledParameterIsRefused(String query) throws Exception {
+    assertThat(readResponse(sendRawRequest("GET /stream/v1/file?op=" + query, "Host: localhost")))
+        .contains(" 400 ", "is unknown");
+  }
+
   @Test
   void reconnectingFollowerNoticesTruncate() throws Exception {
     writeText("/rewritten", "first,last");
@@ -302,9 +309,5 @@ class StreamEndpointIT extends GatewayTestBase {
     try (StreamClient writer = connectStream(target)) {
       writer.expectError(expectedCode);
     }
-  }
-
-  private static StreamClient connectStream(String target) {
-    return StreamClient.connect(HTTP, "ws://" + gateway.getAddress() + "/stream/v1" + target);
   }
 }

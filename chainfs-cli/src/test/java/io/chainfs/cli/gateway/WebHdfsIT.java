@@ -3,7 +3,6 @@ package io.chainfs.cli.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.catchIOException;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,7 +11,6 @@ import io.chainfs.cli.testing.GatewayProcess;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.Quota;
 import io.chainfs.transport.netty.PortReservations;
-import java.io.DataInputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -22,7 +20,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -119,6 +116,13 @@ class WebHdfsIT extends GatewayTestBase {
     "PUT, /kept?op=CREATE&overwrite=true, 403, FileAlreadyExistsException",
     "PUT, /kept/file?op=CREATE&overwrite=yes, 400, overwrite=yes",
     "POST, /kept/file?op=TRUNCATE, 400, newlength",
+    "PUT, /kept/file?op=SETPERMISSION&permissions=400, 400, did you mean 'permission'",
+    "PUT, /kept/file?op=SETPERMISSION&permission=, 400, invalid permission=",
+    "PUT, /kept/new?op=CREATE&mode=600, 400, did you mean 'permission'",
+    "PUT, /kept/new?op=MKDIRS&perm=700, 400, did you mean 'permission'",
+    "PUT, /kept/file?op=SETOWNER&owner=bob&grup=logs, 400, did you mean 'group'",
+    "POST, /kept/file?op=APPEND&ofset=0, 400, did you mean 'offset'",
+    "POST, /kept/file?op=APPEND&offset=, 400, invalid offset=",
     "DELETE, /kept?op=DELETE, 403, PathIsNotEmptyDirectoryException",
     "DELETE, /kept/file/..?op=DELETE&recursive=true, 400, IllegalArgumentException",
     "DELETE, /kept/file?op=DELETE&user.name=a&doas=b, 403, AccessControlException"
@@ -130,7 +134,19 @@ class WebHdfsIT extends GatewayTestBase {
     assertThat(response.body()).contains("RemoteException", expectedText);
     assertThat(response.statusCode()).isEqualTo(expectedStatus);
     assertThat(readText("/kept/file")).isEqualTo("kept");
-    assertThat(client.listDirectory("/kept")).hasSize(1);
+    assertThat(client.listDirectory("/kept")).extracting(FileStatus::mode).containsExactly(0644);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT, CREATE&overwrite=true&tempdir=/tmp&&User.Name=bob&, 201",
+    "PUT, SETPERMISSION&permission=600&trace=1, 200",
+    "GET, OPEN&_=1700000000, 200"
+  })
+  void ignoresHarmlessParameters(String method, String query, int expectedStatus) throws Exception {
+    sendRequest("PUT", "/tolerant?op=CREATE", "");
+    assertThat(sendRequest(method, "/tolerant?op=" + query, "").statusCode())
+        .isEqualTo(expectedStatus);
   }
 
   @Test
@@ -184,79 +200,6 @@ class WebHdfsIT extends GatewayTestBase {
           .startsWith("HTTP/1.1 400")
           .contains("RemoteException", "LIMIT_EXCEEDED");
     }
-  }
-
-  @Test
-  void appendThatLosesItsGatewayGetsNoSuccessAndCanBeRepeated() throws Exception {
-    writeText("/cut", "old,");
-    try (Socket socket =
-        sendRawRequest(
-            "POST /webhdfs/v1/cut?op=APPEND&data=true",
-            "Host: localhost\r\nContent-Length: " + (OVERFLOWING_BODY_BYTES + 1))) {
-      socket.getOutputStream().write("x".repeat(OVERFLOWING_BODY_BYTES).getBytes(UTF_8));
-      await().atMost(TIMEOUT).until(() -> client.getStatus("/cut").length() > 4);
-      gateway.kill();
-      assertThat(catchIOException(() -> new DataInputStream(socket.getInputStream()).readByte()))
-          .isNotNull();
-    } finally {
-      gateway.start();
-    }
-    assertThat(sendRequest("POST", "/cut?op=APPEND", "new").body()).contains("LEASE_HELD");
-    client.recoverLease("/cut");
-    assertThat(readText("/cut").matches("old,x+")).isTrue();
-    assertThat(sendRequest("POST", "/cut?op=TRUNCATE&newlength=4", "").statusCode()).isEqualTo(200);
-    sendRequest("POST", "/cut?op=APPEND", "new");
-    assertThat(readText("/cut")).isEqualTo("old,new");
-  }
-
-  @Test
-  void appendThatLosesItsGatewayWithinTheSpoolStoresNothing() throws Exception {
-    writeText("/spooled", "old,");
-    try (Socket socket =
-        sendRawRequest(
-            "POST /webhdfs/v1/spooled?op=APPEND&data=true",
-            "Host: localhost\r\nContent-Length: " + (48 << 20))) {
-      socket.getOutputStream().write(new byte[40 << 20]);
-      await().atMost(TIMEOUT).until(() -> client.getStatus("/spooled").open());
-      gateway.kill();
-    } finally {
-      gateway.start();
-    }
-    client.recoverLease("/spooled");
-
-    assertThat(readText("/spooled")).isEqualTo("old,");
-  }
-
-  /** The kill usually interrupts the copy from the spool, but may follow the response. */
-  @Test
-  void appendThatLosesItsGatewayAfterItsBodyLeavesAPrefix() throws Exception {
-    writeText("/prefix", "old,");
-    String body = "0123456".repeat(6 << 20);
-    boolean answered;
-    try (Socket socket =
-        sendRawRequest(
-            "POST /webhdfs/v1/prefix?op=APPEND&data=true",
-            "Host: localhost\r\nContent-Length: " + body.length())) {
-      socket.getOutputStream().write(body.getBytes(UTF_8));
-      await()
-          .atMost(TIMEOUT)
-          .pollInterval(Duration.ofMillis(1))
-          .until(() -> client.getStatus("/prefix").length() > 4);
-      gateway.kill();
-      answered =
-          catchIOException(() -> new DataInputStream(socket.getInputStream()).readByte()) == null;
-    } finally {
-      gateway.start();
-    }
-    client.recoverLease("/prefix");
-
-    String content = readText("/prefix");
-    assertThat(content.length()).isGreaterThanOrEqualTo(answered ? 4 + body.length() : 5);
-    assertThat(("old," + body).startsWith(content)).as("a prefix of the body").isTrue();
-    assertThat(sendRequest("POST", "/prefix?op=TRUNCATE&newlength=4", "").statusCode())
-        .isEqualTo(200);
-    sendRequest("POST", "/prefix?op=APPEND", "new");
-    assertThat(readText("/prefix")).isEqualTo("old,new");
   }
 
   @Test
@@ -409,17 +352,5 @@ class WebHdfsIT extends GatewayTestBase {
 
   private static JsonNode getJson(String target) throws Exception {
     return CommandRunner.parseJson(sendRequest("GET", target, "").body());
-  }
-
-  private static HttpResponse<String> sendRequest(String method, String target, String body)
-      throws Exception {
-    return HTTP.send(
-        createRequest(target).method(method, BodyPublishers.ofString(body)).build(),
-        BodyHandlers.ofString());
-  }
-
-  private static HttpRequest.Builder createRequest(String target) {
-    return HttpRequest.newBuilder(
-        URI.create("http://" + gateway.getAddress() + "/webhdfs/v1" + target));
   }
 }

@@ -107,6 +107,38 @@ class GatewayAuthorizationIT extends SecureClusterTestBase {
   }
 
   @Test
+  void writerWithoutReadAccessIsComparedOnlyWithItsOwnBytes() throws Exception {
+    String path = createDirectory(0750) + "/log";
+    ChainFsClient owner = connectClient(Role.USER, "ingest", "logs");
+    writeFile(owner, path, 0620, "old,".getBytes(UTF_8));
+    HttpClient http =
+        new TlsClients(issueCertificate(Role.USER, "resender", "logs")).createHttpClient();
+    try (GatewayProcess gateway = startGateway("comparing-gateway")) {
+      String uri =
+          "wss://%s/stream/v1%s?op=APPEND&writer=%s"
+              .formatted(gateway.getAddress(), path, UUID.randomUUID());
+      try (StreamClient writer = StreamClient.connect(http, uri)) {
+        writer.sendRecord("one,");
+        writer.awaitAck(8);
+      }
+      try (StreamClient writer = StreamClient.connect(http, uri + "&offset=4")) {
+        writer.awaitAck(4);
+        writer.sendRecord("two,");
+        writer.expectError("INVALID_ARGUMENT");
+      }
+      // A right and a wrong guess of the earlier content get the same answer.
+      for (String guess : List.of("old,", "new,")) {
+        try (StreamClient writer = StreamClient.connect(http, uri + "&offset=0")) {
+          writer.awaitAck(0);
+          writer.sendRecord(guess);
+          writer.expectError("PERMISSION_DENIED");
+        }
+      }
+    }
+    assertContent(owner, path, "old,one,".getBytes(UTF_8));
+  }
+
+  @Test
   void gatewayAuditsItsOwnDenials() throws Exception {
     TlsClients user = new TlsClients(issueCertificate(Role.USER, "impersonator"));
     try (GatewayProcess gateway = startGateway("audit-gateway")) {

@@ -1,15 +1,13 @@
 package io.chainfs.gateway.stream;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.gateway.support.Admission;
-import io.chainfs.gateway.support.InputSpool;
 import io.chainfs.gateway.support.MonitoredEndPoint;
 import io.chainfs.gateway.support.Outputs;
 import io.chainfs.gateway.support.Tasks;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends and flushes each binary message. It reads from the socket only while the stream's window
- * has space, and holds no thread while it waits. A takeover also reads while it opens its file,
- * because a Close frame or a disconnect must end it before it fences a later writer.
+ * has space, and holds no thread while it waits.
+ *
+ * <p>A takeover must not fence its own client's next attempt, however long it is delayed. It reads
+ * the stamp counter, lets the client answer a ping, and then fences only writers up to that stamp.
+ * A client starts its next attempt after its last pong, so that attempt has a higher stamp.
  */
 public final class AppendSocket extends StreamSocket {
   private record OpenFile(ChainFsOutputStream output, ResentBytes resentBytes, AckSender acks) {}
@@ -32,21 +33,16 @@ public final class AppendSocket extends StreamSocket {
   /** The gateway is not reading, so it cannot see a pong. */
   private static final int NOT_READING = -1;
 
+  /** Each failed attempt means that another writer has opened the file meanwhile. */
+  private static final int MAX_TAKEOVER_ATTEMPT_COUNT = 8;
+
   private final AppendTarget target;
   private final MonitoredEndPoint socket;
   private final AtomicInteger unansweredPingCount = new AtomicInteger(NOT_READING);
-  private volatile @Nullable OpenFile file;
   private final AtomicBoolean closeRequested = new AtomicBoolean();
-  private final InputSpool spool = new InputSpool();
 
-  /** Completes when the file is open and has the bytes of {@code spool}. */
-  private final CompletableFuture<Void> started = new CompletableFuture<>();
-
-  /** Completes when a frame waits for {@code started}, which stops the reading. */
-  private final CompletableFuture<Void> frameDeferred = new CompletableFuture<>();
-
-  /** What the next message must wait for. */
-  private volatile CompletableFuture<Void> previousStep = started;
+  /** Guarded by this, so that no ack overtakes the first message. */
+  private @Nullable OpenFile file;
 
   AppendSocket(StreamRequest request, AppendTarget target, MonitoredEndPoint socket) {
     super(request, Admission.Kind.APPENDER);
@@ -56,71 +52,72 @@ public final class AppendSocket extends StreamSocket {
 
   @Override
   CompletableFuture<?> startStream(ChainFsClient client) throws IOException {
-    return Tasks.finishAsync(
-            Tasks.startAsync(() -> openFile(client), Runnable::run), () -> {}, spool, Runnable::run)
-        .whenComplete(
-            (unused, error) -> {
-              if (error != null) {
-                started.completeExceptionally(error);
-              }
-            });
-  }
-
-  /** Parses the frames that have arrived, up to a disconnect or to the capacity of the spool. */
-  private void readEarlyFrames() {
-    CompletableFuture<Void> inputDrained = socket.whenInputDrained();
-    CompletableFuture<Void> disconnected = disconnection.thenRun(socket::recordDisconnect);
-    readFrame();
-    CompletableFuture.anyOf(inputDrained, frameDeferred, disconnected).join();
-  }
-
-  /** The result completes when the file is closed. */
-  private CompletableFuture<?> openFile(ChainFsClient client) throws IOException {
     if (target.isTakeover()) {
-      readEarlyFrames();
+      disconnection.thenRun(socket::recordDisconnect);
+      readFrame();
+      return startTakeover(client, 1);
     }
-    ChainFsOutputStream output = socket.callWhileConnected(() -> target.openOutput(client));
-    long length = output.getLength();
+    CompletableFuture<?> closed =
+        serveFile(client, socket.callWhileConnected(() -> target.openOutput(client)));
+    readFrame();
+    return closed;
+  }
+
+  private CompletableFuture<?> startTakeover(ChainFsClient client, int attempt) throws IOException {
+    long lastStamp = socket.callWhileConnected(client::getLastStamp);
+    return confirmPeer()
+        .thenCompose(
+            confirmed ->
+                Tasks.startAsync(
+                    () -> finishTakeover(client, lastStamp, attempt), request.executor()));
+  }
+
+  private CompletableFuture<?> finishTakeover(ChainFsClient client, long maxStamp, int attempt)
+      throws IOException {
+    try {
+      return serveFile(
+          client,
+          socket.callWhileConnected(
+              () -> client.takeOver(target.path(), target.writerId(), maxStamp)));
+    } catch (ChainFsException e) {
+      if (e.getCode() != ErrorCode.PRECONDITION_FAILED || attempt == MAX_TAKEOVER_ATTEMPT_COUNT) {
+        throw e;
+      }
+      return startTakeover(client, attempt + 1);
+    }
+  }
+
+  /** Sends the first message. The result completes when the file is closed. */
+  private CompletableFuture<?> serveFile(ChainFsClient client, ChainFsOutputStream output)
+      throws IOException {
     ResentBytes resentBytes;
     try {
       resentBytes =
-          new ResentBytes(
-              client, target.path(), requireNonNullElse(target.offset(), length), length);
+          new ResentBytes(client, request.context().clients().getOwnClient(), target, output);
     } catch (IOException | RuntimeException e) {
       try (output) {
         throw e;
       }
     }
-    AckSender acks = new AckSender(this, output);
-    file = new OpenFile(output, resentBytes, acks);
-    CompletableFuture<Long> closed =
-        disconnection.thenComposeAsync(
-            unused -> {
-              resentBytes.close();
-              return output.closeAsync();
-            },
-            request.executor());
-    acks.acknowledgeLength(resentBytes.getOffset());
-    Tasks.finishAsync(
-            disconnection.isDone()
-                ? disconnection
-                : spool.copyToFile(output, request.context().server().getThreadPool()),
-            () -> {
-              if (target.isTakeover()) {
-                acks.requestFlush();
-              } else {
-                readFrame();
-              }
-              started.complete(null);
-            },
-            spool,
-            Runnable::run)
-        .exceptionally(
-            error -> {
-              started.completeExceptionally(error);
-              return failStream(error);
-            });
-    return closed;
+    synchronized (this) {
+      file = new OpenFile(output, resentBytes, new AckSender(this, output));
+      file.acks().acknowledgeLength(resentBytes.getOffset());
+    }
+    return disconnection.thenComposeAsync(
+        unused -> {
+          resentBytes.close();
+          return output.closeAsync();
+        },
+        request.executor());
+  }
+
+  /** Only a takeover reads before its file is open. Data could hide its pong or its Close frame. */
+  private synchronized OpenFile requireFile() {
+    if (file == null) {
+      throw new IllegalArgumentException(
+          "with recover=true, wait for the gateway's first message before sending any");
+    }
+    return file;
   }
 
   /** Ends the connection of a silent writer, which would otherwise keep its file open. */
@@ -134,13 +131,15 @@ public final class AppendSocket extends StreamSocket {
 
   @Override
   public void onWebSocketPong(ByteBuffer payload) {
+    recordPong(payload);
     readFrame();
   }
 
   @Override
   public void onWebSocketPartialBinary(ByteBuffer payload, boolean last, Callback callback) {
     unansweredPingCount.set(NOT_READING);
-    acceptPayload(payload, last)
+    CompletableFuture.completedFuture(payload)
+        .thenCompose(bytes -> appendPayload(requireFile(), bytes, last))
         .whenComplete(
             (result, error) -> {
               callback.succeed();
@@ -162,15 +161,19 @@ public final class AppendSocket extends StreamSocket {
               "send records as binary messages; the only text message is 'close'"));
       return;
     }
-    spool.sealInput();
     if (!closeRequested.getAndSet(true)) {
-      previousStep = started.thenRun(this::closeFile);
+      try {
+        closeFile(requireFile());
+      } catch (IllegalArgumentException e) {
+        failStream(e);
+        return;
+      }
     }
     readFrame();
   }
 
-  private void closeFile() {
-    requireNonNull(file)
+  private void closeFile(OpenFile current) {
+    current
         .output()
         .closeAsync()
         .thenAccept(
@@ -180,20 +183,8 @@ public final class AppendSocket extends StreamSocket {
         .exceptionally(this::failStream);
   }
 
-  private CompletableFuture<Void> acceptPayload(ByteBuffer payload, boolean last) {
-    try {
-      if (spool.tryAppend(payload)) {
-        return CompletableFuture.completedFuture(null);
-      }
-    } catch (IOException e) {
-      return CompletableFuture.failedFuture(e);
-    }
-    frameDeferred.complete(null);
-    return previousStep.thenCompose(unused -> appendPayload(payload, last));
-  }
-
-  private CompletableFuture<Void> appendPayload(ByteBuffer payload, boolean last) {
-    OpenFile current = requireNonNull(file);
+  private CompletableFuture<Void> appendPayload(
+      OpenFile current, ByteBuffer payload, boolean last) {
     CompletableFuture<Void> written =
         current.resentBytes().hasRemaining()
             ? current

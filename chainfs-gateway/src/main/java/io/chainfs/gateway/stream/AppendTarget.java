@@ -2,7 +2,6 @@ package io.chainfs.gateway.stream;
 
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
-import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Exchange;
 import java.io.IOException;
 import java.util.UUID;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The parameters of {@code op=APPEND}, which select a new writer, a takeover or a resume. */
 record AppendTarget(String path, @Nullable UUID writerId, @Nullable Long offset, boolean recover) {
   static AppendTarget parseRequest(Exchange exchange) {
+    exchange.checkNotEmpty("offset");
     return new AppendTarget(
         exchange.getPath(),
         exchange
@@ -26,6 +26,7 @@ record AppendTarget(String path, @Nullable UUID writerId, @Nullable Long offset,
     return recover && offset == null;
   }
 
+  /** Opens the file unless this is a takeover. */
   ChainFsOutputStream openOutput(ChainFsClient client) throws IOException {
     if (offset != null) {
       if (writerId == null) {
@@ -33,13 +34,6 @@ record AppendTarget(String path, @Nullable UUID writerId, @Nullable Long offset,
             "offset needs writer=UUID, on the first connection too, to prove that no other writer came between");
       }
       return client.resume(path, writerId, offset);
-    }
-    if (recover) {
-      try {
-        client.recoverLease(path);
-      } catch (PathNotFoundException e) {
-        // The file is created below.
-      }
     }
     return client.openResumable(path, writerId);
   }

@@ -1,7 +1,10 @@
 package io.chainfs.gateway.stream;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
+import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.error.PermissionDeniedException;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.protocol.ChainFsException;
@@ -13,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes between a resuming writer's offset and the file's length. They are compared instead of
- * only skipped, because the ack of other bytes would be false. A writer without read access is
- * trusted, because a comparison would reveal the content.
+ * only skipped, because the ack of other bytes would be false. A comparison reveals the content, so
+ * it needs read access unless the bytes are the writer's own.
  */
 final class ResentBytes implements AutoCloseable {
   private final String path;
@@ -22,12 +25,18 @@ final class ResentBytes implements AutoCloseable {
   private final @Nullable ChainFsInputStream input;
   private long offset;
 
-  ResentBytes(ChainFsClient client, String path, long offset, long fileLength) throws IOException {
-    Exchange.checkOffset(path, offset, fileLength);
-    this.path = path;
-    this.offset = offset;
-    endOffset = fileLength;
-    input = offset < fileLength ? openIfReadable(client, path) : null;
+  ResentBytes(
+      ChainFsClient userClient,
+      ChainFsClient gatewayClient,
+      AppendTarget target,
+      ChainFsOutputStream output)
+      throws IOException {
+    path = target.path();
+    endOffset = output.getLength();
+    offset = requireNonNullElse(target.offset(), endOffset);
+    Exchange.checkOffset(path, offset, endOffset);
+    ChainFsClient reader = offset >= output.getWriterStartOffset() ? gatewayClient : userClient;
+    input = hasRemaining() ? openIfReadable(reader, output.getFileId()) : null;
   }
 
   /** Returns the offset up to which the file is known to hold this writer's bytes. */
@@ -45,7 +54,11 @@ final class ResentBytes implements AutoCloseable {
   CompletableFuture<Long> skipEqualBytes(ByteBuffer payload) {
     int length = (int) Math.min(payload.remaining(), endOffset - offset);
     if (input == null) {
-      return skipBytes(payload, length);
+      return CompletableFuture.failedFuture(
+          new ChainFsException(
+              ErrorCode.PERMISSION_DENIED,
+              "offset=%d of %s precedes this writer's own bytes, so resending needs read access"
+                  .formatted(offset, path)));
     }
     ByteBuffer stored = ByteBuffer.allocate(length);
     try {
@@ -66,20 +79,17 @@ final class ResentBytes implements AutoCloseable {
               ErrorCode.INVALID_ARGUMENT,
               "%s already holds other bytes at offset=%d".formatted(path, offset + mismatchIndex)));
     }
-    return skipBytes(payload, length);
-  }
-
-  private CompletableFuture<Long> skipBytes(ByteBuffer payload, int length) {
     payload.position(payload.position() + length);
     offset += length;
     return CompletableFuture.completedFuture(offset);
   }
 
-  private static @Nullable ChainFsInputStream openIfReadable(ChainFsClient client, String path)
+  private static @Nullable ChainFsInputStream openIfReadable(ChainFsClient client, long fileId)
       throws IOException {
     try {
-      return client.open(path);
+      return client.open(fileId);
     } catch (PermissionDeniedException e) {
+      // Such a writer may still close the file.
       return null;
     }
   }

@@ -1,5 +1,6 @@
 package io.chainfs.gateway.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.client.ChainFsClient;
@@ -8,6 +9,8 @@ import io.chainfs.gateway.support.GatewayContext;
 import io.chainfs.gateway.support.RemoteError;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.eclipse.jetty.websocket.api.Callback;
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The life cycle of a WebSocket with an open file. Public because Jetty uses reflection. */
 public abstract class StreamSocket implements Session.Listener {
+  /** A ping's payload, and the future that a pong with that payload completes. */
+  private record Challenge(ByteBuffer payload, CompletableFuture<Void> answered) {}
+
   final StreamRequest request;
 
   /** Completes when the connection has ended for any reason. */
@@ -26,6 +32,8 @@ public abstract class StreamSocket implements Session.Listener {
   private final AtomicBoolean lastMessageSent = new AtomicBoolean();
   private final AtomicBoolean pingInFlight = new AtomicBoolean();
   private volatile @Nullable Session session;
+  private volatile Challenge challenge =
+      new Challenge(ByteBuffer.allocate(0), CompletableFuture.completedFuture(null));
 
   StreamSocket(StreamRequest request, Admission.Kind kind) {
     this.request = request;
@@ -94,11 +102,31 @@ public abstract class StreamSocket implements Session.Listener {
     }
   }
 
+  /** Completes once the peer has answered a ping sent after this call. Fails at a disconnect. */
+  final CompletableFuture<Void> confirmPeer() {
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    challenge = new Challenge(UTF_8.encode(UUID.randomUUID().toString()), answered);
+    disconnection.thenRun(() -> answered.completeExceptionally(new ClosedChannelException()));
+    getSession()
+        .sendPing(challenge.payload().duplicate(), Callback.from(() -> {}, this::failStream));
+    return answered;
+  }
+
+  final void recordPong(ByteBuffer payload) {
+    Challenge current = challenge;
+    if (current.payload().equals(payload)) {
+      current.answered().complete(null);
+    }
+  }
+
   private void schedulePing() {
     request.context().server().getScheduler().schedule(this::sendPing, request.pingInterval());
   }
 
-  /** A ping also makes TCP detect a vanished peer. */
+  /**
+   * A ping also makes TCP detect a vanished peer. It repeats the challenge, because a peer may
+   * answer only the latest ping.
+   */
   private void sendPing() {
     if (disconnection.isDone()) {
       return;
@@ -108,7 +136,7 @@ public abstract class StreamSocket implements Session.Listener {
     if (!lastMessageSent.get() && pingInFlight.compareAndSet(false, true)) {
       getSession()
           .sendPing(
-              ByteBuffer.allocate(0),
+              challenge.payload().duplicate(),
               Callback.from(() -> pingInFlight.set(false), this::failStream));
     }
   }

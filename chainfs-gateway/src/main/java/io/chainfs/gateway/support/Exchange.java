@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLDecoder;
 import java.nio.charset.CharacterCodingException;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -92,6 +94,17 @@ public final class Exchange {
   /** An empty value counts as absent, as in WebHDFS. */
   public Optional<String> findParameter(String name) {
     return Optional.ofNullable(parameters.get(name)).filter(value -> !value.isEmpty());
+  }
+
+  /** For a parameter whose absence is unsafe. An empty value is usually an unset variable. */
+  public void checkNotEmpty(String name) {
+    if ("".equals(parameters.get(name))) {
+      throw createInvalidValueError(name, "", "a value");
+    }
+  }
+
+  public Set<String> getParameterNames() {
+    return Collections.unmodifiableSet(parameters.keySet());
   }
 
   public String getParameter(String name) {

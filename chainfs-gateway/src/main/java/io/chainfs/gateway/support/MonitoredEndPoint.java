@@ -23,9 +23,6 @@ public final class MonitoredEndPoint extends SocketChannelEndPoint {
   /** A disconnect behind this many unread bytes is not visible. */
   private static final int READ_AHEAD_BYTES = 8 << 10;
 
-  /** A body of this length hides no disconnect, even with the overhead of TLS. */
-  public static final int SHORT_BODY_BYTES = READ_AHEAD_BYTES / 2;
-
   /** A peer that has closed only its sending side still gets the answer to a read this short. */
   private static final Duration READ_GRACE_PERIOD = Duration.ofSeconds(2);
 
@@ -42,10 +39,6 @@ public final class MonitoredEndPoint extends SocketChannelEndPoint {
   private boolean disconnected;
   private @Nullable Thread caller;
   private CompletableFuture<Void> disconnectSignal = CompletableFuture.completedFuture(null);
-
-  private volatile @Nullable Runnable inputConsumer;
-
-  private volatile CompletableFuture<Void> inputDrained = CompletableFuture.completedFuture(null);
 
   public MonitoredEndPoint(
       SocketChannel channel, ManagedSelector selector, SelectionKey key, Connector connector) {
@@ -68,30 +61,6 @@ public final class MonitoredEndPoint extends SocketChannelEndPoint {
       return call.call();
     } finally {
       stopMonitoring();
-    }
-  }
-
-  /**
-   * Like {@link #callWhileConnected(Call)}, but also sees a disconnect behind the bytes that {@code
-   * consumer} reads. It runs first, and on another thread whenever the read-ahead buffer is full,
-   * possibly even after the return. It must not wait for input.
-   */
-  public <T> T callWhileConnected(Runnable consumer, Call<T> call) throws IOException {
-    consumer.run();
-    inputConsumer = consumer;
-    try {
-      return callWhileConnected(call);
-    } finally {
-      inputConsumer = null;
-    }
-  }
-
-  private void consumeInput(Runnable consumer) {
-    consumer.run();
-    synchronized (lock) {
-      if (caller != null && unreadBytes.remaining() < READ_AHEAD_BYTES) {
-        super.needsFillInterest();
-      }
     }
   }
 
@@ -166,20 +135,13 @@ public final class MonitoredEndPoint extends SocketChannelEndPoint {
     super.needsFillInterest();
   }
 
-  public void checkConnected() throws IOException {
+  private void checkConnected() throws IOException {
     synchronized (lock) {
       readAhead();
       if (disconnected) {
         throw new IOException("the client has closed its connection before the response");
       }
     }
-  }
-
-  /** Completes the next time that Jetty has parsed all received bytes and waits for more. */
-  public CompletableFuture<Void> whenInputDrained() {
-    CompletableFuture<Void> drained = new CompletableFuture<>();
-    inputDrained = drained;
-    return drained;
   }
 
   @Override
@@ -198,7 +160,6 @@ public final class MonitoredEndPoint extends SocketChannelEndPoint {
   protected void needsFillInterest() {
     super.needsFillInterest();
     notifyReader();
-    inputDrained.complete(null);
   }
 
   @Override
@@ -207,11 +168,8 @@ public final class MonitoredEndPoint extends SocketChannelEndPoint {
     synchronized (lock) {
       if (caller != null || !disconnectSignal.isDone()) {
         readAhead();
-        Runnable consumer = inputConsumer;
         if (!disconnected && unreadBytes.remaining() < READ_AHEAD_BYTES) {
           super.needsFillInterest();
-        } else if (!disconnected && consumer != null) {
-          executor.execute(() -> consumeInput(consumer));
         }
       }
     }

@@ -2,11 +2,8 @@ package io.chainfs.gateway.webhdfs;
 
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
-import io.chainfs.client.FileStatus;
-import io.chainfs.client.LengthMode;
 import io.chainfs.gateway.support.Exchange;
 import java.io.IOException;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,12 +30,22 @@ record Download(
 
   private CompletableFuture<?> sendContent(ChainFsInputStream input, long offset, long maxLength)
       throws IOException {
-    if (!satisfiesPreconditions(input)) {
+    Validators validators = Validators.read(input);
+    HttpFields requestHeaders = exchange.getRequest().getHeaders();
+    if (!validators.satisfiesPreconditions(requestHeaders)) {
       exchange.getResponse().setStatus(HttpStatus.PRECONDITION_FAILED_412);
       return CompletableFuture.completedFuture(null);
     }
+    validators.addHeaders(exchange.getResponse().getHeaders());
     input.seek(offset);
-    ByteRange range = selectRange(Math.min(maxLength, input.getLength() - offset));
+    long length = Math.min(maxLength, input.getLength() - offset);
+    if (validators.isCached(requestHeaders)) {
+      exchange.getResponse().setStatus(HttpStatus.NOT_MODIFIED_304);
+      exchange.getResponse().getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
+      return CompletableFuture.completedFuture(null);
+    }
+    ByteRange range =
+        validators.allowsRange(requestHeaders) ? selectRange(length) : new ByteRange(0, length - 1);
     Response response = exchange.getResponse();
     response
         .getHeaders()
@@ -53,29 +60,12 @@ record Download(
     return ResponseBody.copyFromFile(input, range.getLength(), exchange, executor, largeBuffers);
   }
 
-  /** A file has no entity tag, so only the wildcard matches it. */
-  private boolean satisfiesPreconditions(ChainFsInputStream input) throws IOException {
-    HttpFields headers = exchange.getRequest().getHeaders();
-    if (headers.contains(HttpHeader.IF_MATCH)) {
-      return headers.contains(HttpHeader.IF_MATCH, "*");
-    }
-    if (!headers.contains(HttpHeader.IF_UNMODIFIED_SINCE)) {
-      return true;
-    }
-    FileStatus status = client.getStatus(exchange.getPath(), LengthMode.SEALED);
-    return status.fileId() == input.getFileId()
-        && status.modificationTime().truncatedTo(ChronoUnit.SECONDS).toEpochMilli()
-            <= headers.getDateField(HttpHeader.IF_UNMODIFIED_SINCE);
-  }
-
-  /** Sets the status. As HTTP allows, several ranges or a condition give the whole content. */
+  /** Sets the status. As HTTP allows, several ranges give the whole content. */
   private ByteRange selectRange(long length) {
     HttpFields requestHeaders = exchange.getRequest().getHeaders();
     List<String> rangeHeaders = requestHeaders.getValuesList(HttpHeader.RANGE);
     List<ByteRange> ranges = ByteRange.parse(rangeHeaders, length);
-    if (rangeHeaders.isEmpty()
-        || ranges.size() > 1
-        || requestHeaders.contains(HttpHeader.IF_RANGE)) {
+    if (rangeHeaders.isEmpty() || ranges.size() > 1) {
       return new ByteRange(0, length - 1);
     }
     Response response = exchange.getResponse();

@@ -77,6 +77,7 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
   }
 
   void setMode() throws IOException {
+    exchange.checkNotEmpty("permission");
     client.setMode(path, parseMode(exchange, DEFAULT_DIRECTORY_MODE));
   }
 

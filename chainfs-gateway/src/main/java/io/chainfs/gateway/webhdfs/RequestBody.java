@@ -1,62 +1,38 @@
 package io.chainfs.gateway.webhdfs;
 
 import io.chainfs.client.ChainFsOutputStream;
-import io.chainfs.gateway.support.InputSpool;
+import io.chainfs.gateway.support.Exchange;
 import io.chainfs.gateway.support.MonitoredEndPoint;
 import io.chainfs.gateway.support.Outputs;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.eclipse.jetty.io.Content;
 
 /**
- * Copies a request's body from the socket's buffers to a file. It holds no thread while it waits. A
- * body that can hide a disconnect is spooled until its client is known to have been connected after
- * the file was opened.
+ * Copies a request's body from the socket's buffers to a file. It holds no thread while it waits.
  */
 final class RequestBody {
   private final Content.Source source;
   private final MonitoredEndPoint socket;
-  private final InputSpool spool;
   private final ChainFsOutputStream output;
   private final Executor executor;
   private final CompletableFuture<Void> abandoned;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
-  private boolean spooling;
 
   private RequestBody(
-      Content.Source source,
-      MonitoredEndPoint socket,
-      InputSpool spool,
-      ChainFsOutputStream output,
-      Executor executor,
-      CompletableFuture<Void> abandoned) {
-    this.abandoned = abandoned;
-    this.source = source;
-    this.socket = socket;
-    this.spool = spool;
+      Exchange exchange, ChainFsOutputStream output, CompletableFuture<Void> abandoned) {
+    source = exchange.getRequest();
+    socket = exchange.getSocket();
+    executor = exchange.getRequest().getComponents().getExecutor();
     this.output = output;
-    this.executor = executor;
-    spooling = canHideDisconnect(source);
+    this.abandoned = abandoned;
   }
 
-  static boolean canHideDisconnect(Content.Source source) {
-    return source.getLength() < 0 || source.getLength() > MonitoredEndPoint.SHORT_BODY_BYTES;
-  }
-
-  /**
-   * {@code executor} blocks only on the file of {@code spool}. A disconnect after the body
-   * completes {@code abandoned}.
-   */
+  /** A disconnect after the body completes {@code abandoned}. */
   static CompletableFuture<Void> copyToFile(
-      Content.Source source,
-      MonitoredEndPoint socket,
-      InputSpool spool,
-      ChainFsOutputStream output,
-      Executor executor,
-      CompletableFuture<Void> abandoned) {
-    RequestBody body = new RequestBody(source, socket, spool, output, executor, abandoned);
+      Exchange exchange, ChainFsOutputStream output, CompletableFuture<Void> abandoned) {
+    RequestBody body = new RequestBody(exchange, output, abandoned);
     body.copyChunks();
     return body.result;
   }
@@ -81,7 +57,7 @@ final class RequestBody {
     }
     boolean lastChunk = chunk.isLast();
     CompletableFuture<Boolean> written =
-        writeChunk(chunk)
+        Outputs.writeFully(output, chunk.getByteBuffer(), executor)
             .handle(
                 (unused, error) -> {
                   chunk.release();
@@ -105,24 +81,5 @@ final class RequestBody {
           }
         });
     return false;
-  }
-
-  private CompletableFuture<Void> writeChunk(Content.Chunk chunk) {
-    ByteBuffer bytes = chunk.getByteBuffer();
-    if (!spooling) {
-      return Outputs.writeFully(output, bytes, executor);
-    }
-    try {
-      if (!chunk.isLast() && spool.tryAppend(bytes)) {
-        return CompletableFuture.completedFuture(null);
-      }
-      socket.checkConnected();
-    } catch (IOException e) {
-      return CompletableFuture.failedFuture(e);
-    }
-    spooling = false;
-    return spool
-        .copyToFile(output, executor)
-        .thenCompose(unused -> Outputs.writeFully(output, bytes, executor));
   }
 }

@@ -1,15 +1,13 @@
 package io.chainfs.gateway.webhdfs;
 
-import io.chainfs.client.AbandonableAppend;
+import io.chainfs.client.AppendCondition;
 import io.chainfs.client.ChainFsClient;
-import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Exchange;
-import io.chainfs.gateway.support.InputSpool;
 import io.chainfs.gateway.support.MonitoredEndPoint;
 import io.chainfs.gateway.support.Tasks;
 import io.chainfs.protocol.ChainFsException;
@@ -19,13 +17,13 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.io.Content;
 
-/** {@code CREATE} and {@code APPEND}. Both respond after the file is closed, and thus durable. */
+/**
+ * {@code CREATE} and {@code APPEND}. Both stage their body, and publish it in one step once it is
+ * complete and durable, so an interrupted request changes nothing.
+ */
 record Upload(Exchange exchange, ChainFsClient client, String path, Executor executor) {
-  /**
-   * An interrupted upload replaces nothing. A replacement keeps the old mode unless one is named.
-   */
+  /** A replacement keeps the old mode unless one is named. */
   CompletableFuture<?> createFile() throws IOException {
     CreateOptions options =
         CreateOptions.DEFAULT
@@ -45,25 +43,15 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
     boolean keepAttributes = Mutations.findMode(exchange).isEmpty();
     StagedFile file =
         exchange.getSocket().callWhileConnected(() -> client.createStaged(path, options));
-    // A staged file is published after the whole body, so nothing needs to be spooled.
-    InputSpool emptySpool = new InputSpool();
-    emptySpool.sealInput();
-    CompletableFuture<Void> abandoned = new CompletableFuture<>();
-    abandoned.thenRun(file.getOutput()::abort);
-    return Tasks.finishAsync(
-        copyBody(exchange.getRequest(), emptySpool, file.getOutput(), abandoned)
-            .thenCompose(copied -> file.finishContentAsync())
-            .whenComplete((length, error) -> abandoned.cancel(false)),
-        () -> {
-          exchange.getSocket().runWhileConnected(() -> file.publish(keepAttributes));
-          exchange.getResponse().setStatus(HttpStatus.CREATED_201);
-        },
-        file,
-        executor);
+    return publishBody(file, keepAttributes, HttpStatus.CREATED_201);
   }
 
-  /** An interrupted request gets no success, and leaves a prefix of its body in the closed file. */
   CompletableFuture<?> appendToFile() throws IOException {
+    exchange.checkNotEmpty("offset");
+    exchange.checkNotEmpty("fileid");
+    AppendCondition condition =
+        new AppendCondition(
+            exchange.findLong("offset").orElse(null), exchange.findLong("fileid").orElse(null));
     MonitoredEndPoint socket = exchange.getSocket();
     if (socket.callWhileConnected(() -> client.getStatus(path, LengthMode.SEALED)).directory()) {
       throw new ChainFsException(
@@ -72,46 +60,22 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
     if (Redirects.sendLocation(exchange)) {
       return CompletableFuture.completedFuture(null);
     }
-    InputSpool spool = new InputSpool();
-    PrefetchingSource source = new PrefetchingSource(exchange.getRequest(), spool);
-    AbandonableAppend append;
-    try {
-      append = socket.callWhileConnected(source::prefetchChunks, () -> client.startAppend(path));
-    } catch (IOException | RuntimeException e) {
-      try (source) {
-        throw e;
-      }
-    }
-    source.stopPrefetching();
-    ChainFsOutputStream output = append.getOutput();
-    long initialLength = output.getLength();
+    StagedFile file = socket.callWhileConnected(() -> client.appendStaged(path, condition));
+    return publishBody(file, /* keepAttributes= */ true, HttpStatus.OK_200);
+  }
+
+  private CompletableFuture<?> publishBody(StagedFile file, boolean keepAttributes, int status) {
     CompletableFuture<Void> abandoned = new CompletableFuture<>();
-    // Also completes if closed cancels abandoned. If the call fails, the lease expires.
-    CompletableFuture<?> recoveryStarted =
-        abandoned.thenCompose(unused -> append.abandonAsync()).exceptionally(error -> null);
-    CompletableFuture<Void> transfer =
-        Tasks.startAsync(
-            () -> {
-              socket.checkConnected();
-              return copyBody(source, spool, output, abandoned);
-            },
-            Runnable::run);
-    CompletableFuture<Long> closed =
-        transfer
-            .exceptionally(
-                error -> {
-                  // A close would store the buffered bytes whenever a stall ends.
-                  if (output.getLength() > initialLength) {
-                    abandoned.complete(null);
-                  }
-                  return null;
-                })
-            .thenCompose(unused -> output.closeAsync())
-            .whenComplete((length, error) -> abandoned.cancel(false));
+    abandoned.thenRun(file.getOutput()::abort);
     return Tasks.finishAsync(
-        recoveryStarted.thenCompose(unused -> transfer).thenCompose(unused -> closed),
-        () -> {},
-        source,
+        RequestBody.copyToFile(exchange, file.getOutput(), abandoned)
+            .thenCompose(copied -> file.finishContentAsync())
+            .whenComplete((length, error) -> abandoned.cancel(false)),
+        () -> {
+          exchange.getSocket().runWhileConnected(() -> file.publish(keepAttributes));
+          exchange.getResponse().setStatus(status);
+        },
+        file,
         executor);
   }
 
@@ -136,19 +100,5 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
     if (status.open()) {
       throw new ChainFsException(ErrorCode.LEASE_HELD, path + " is open for writing");
     }
-  }
-
-  private CompletableFuture<Void> copyBody(
-      Content.Source source,
-      InputSpool spool,
-      ChainFsOutputStream output,
-      CompletableFuture<Void> abandoned) {
-    return RequestBody.copyToFile(
-        source,
-        exchange.getSocket(),
-        spool,
-        output,
-        exchange.getRequest().getComponents().getExecutor(),
-        abandoned);
   }
 }

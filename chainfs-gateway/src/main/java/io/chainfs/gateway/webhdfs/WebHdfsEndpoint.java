@@ -40,7 +40,6 @@ public final class WebHdfsEndpoint {
   private final Executor listingExecutor;
   private final Executor usageExecutor;
   private final PagedResponse.Pool pagedResponses;
-  private final PendingAppends pendingAppends = new PendingAppends();
   private final Semaphore largeBuffers;
   private final Timer requestTimer;
 
@@ -72,28 +71,19 @@ public final class WebHdfsEndpoint {
     }
     context.admission().acquirePermit(Admission.Kind.REQUEST);
     Timer.Sample sample = Timer.start();
-    CompletableFuture<Void> started = new CompletableFuture<>();
     long queuedNanos = System.nanoTime();
     ClientPool.ClientTask task =
-        client -> {
-          CompletableFuture<?> response =
-              isChange(exchange)
-                  ? startRequest(exchange, user, client)
-                  : exchange
-                      .getSocket()
-                      .callReadOnly(queuedNanos, () -> startRequest(exchange, user, client));
-          started.complete(null);
-          return response;
-        };
-    CompletableFuture<Void> earlierAppends =
-        isChange(exchange)
-            ? pendingAppends.orderChange(exchange, started)
-            : CompletableFuture.completedFuture(null);
-    return earlierAppends
-        .thenCompose(unused -> context.clients().startWithClient(user, task, executor))
+        client ->
+            isChange(exchange)
+                ? startRequest(exchange, user, client)
+                : exchange
+                    .getSocket()
+                    .callReadOnly(queuedNanos, () -> startRequest(exchange, user, client));
+    return context
+        .clients()
+        .startWithClient(user, task, executor)
         .whenComplete(
             (result, error) -> {
-              started.complete(null);
               sample.stop(requestTimer);
               context.admission().releasePermit(Admission.Kind.REQUEST);
             });
