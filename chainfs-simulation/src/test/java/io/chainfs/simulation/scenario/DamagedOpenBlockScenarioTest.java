@@ -210,6 +210,10 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     chain.forEach(rebooted ? StorageHost::losePower : StorageHost::crash);
     cluster.restoreMetadata(backup);
     chain.forEach(StorageHost::start);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(getPendingReason()).contains("undecided", "length=1000 ");
+
+    acceptLongestReplica();
 
     simulation.await(file.startLeaseRecovery());
     assertThat(file.verifyReplicas()).isEqualTo(200_100);
@@ -222,7 +226,7 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     Runnable removeInterceptor =
         network.addInterceptor(
             frame -> {
-              if (frame.isRequest(StorageMethods.FENCE_REPLICA)) {
+              if (frame.isRequest(StorageMethods.SURVEY_NODE)) {
                 frame.resetConnection();
               }
             });
@@ -238,7 +242,7 @@ class DamagedOpenBlockScenarioTest extends Scenario {
   }
 
   @Test
-  void declarationsGiveUpQuarantinedReplicasThatLackAChunk() {
+  void operatorGivesUpQuarantinedReplicasThatLackAChunk() {
     InMemoryKeyValueStore backup = backUpAndRebuildBlock();
     chain.forEach(host -> damageChunk(host, 0));
     cluster.restoreMetadata(backup);
@@ -246,7 +250,7 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(recovery).isNotDone();
 
-    declareMembersLost();
+    acceptLongestReplica();
 
     simulation.await(recovery);
     assertThat(simulation.await(cluster.getDefaultClient().readFile(file.getPath()))).isEmpty();
@@ -254,7 +258,7 @@ class DamagedOpenBlockScenarioTest extends Scenario {
   }
 
   @Test
-  void declarationsKeepQuarantinedReplicasWhoseChunksCanBeCombined() {
+  void operatorKeepsQuarantinedReplicasWhoseChunksCanBeCombined() {
     InMemoryKeyValueStore backup = backUpAndRebuildBlock();
     chain.forEach(this::damageReplica);
     // Copies fail on the first chunk, because the sources with an intact copy do not answer.
@@ -270,7 +274,7 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     CompletableFuture<?> recovery = file.startLeaseRecovery();
     simulation.runFor(Duration.ofSeconds(10));
 
-    declareMembersLost();
+    acceptLongestReplica();
     simulation.runFor(Duration.ofSeconds(20));
     removeInterceptor.run();
 
@@ -279,7 +283,7 @@ class DamagedOpenBlockScenarioTest extends Scenario {
   }
 
   @Test
-  void declarationsKeepQuarantinedReplicasDuringReadErrors() {
+  void operatorKeepsQuarantinedReplicasDuringReadErrors() {
     InMemoryKeyValueStore backup = backUpAndRebuildBlock();
     chain.forEach(this::damageReplica);
     var disks = chain.subList(1, 3).stream().flatMap(host -> host.getDisks().stream()).toList();
@@ -288,7 +292,7 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     CompletableFuture<?> recovery = file.startLeaseRecovery();
     simulation.runFor(Duration.ofSeconds(10));
 
-    declareMembersLost();
+    acceptLongestReplica();
     simulation.runFor(Duration.ofSeconds(20));
     disks.forEach(disk -> disk.setReadsFailed(false));
 
@@ -298,7 +302,7 @@ class DamagedOpenBlockScenarioTest extends Scenario {
   }
 
   @Test
-  void declarationsGiveUpOnlyTheQuarantinedReplicasThatContainTheLostChunk() throws IOException {
+  void operatorGivesUpOnlyTheQuarantinedReplicasThatContainTheLostChunk() throws IOException {
     InMemoryKeyValueStore backup = backUpAndRebuildBlock();
     StorageHost head = chain.get(0);
     Replica longest = head.listReplicas().get(0);
@@ -313,9 +317,9 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     CompletableFuture<?> recovery = file.startLeaseRecovery();
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(recovery).isNotDone();
-    assertThat(getPendingReason()).contains("admin declare-lost");
+    assertThat(getPendingReason()).contains("recover-lease --longest");
 
-    declareMembersLost();
+    acceptLongestReplica();
 
     simulation.await(recovery);
     assertThat(file.verifyReplicas()).isEqualTo(200_100);
@@ -328,6 +332,10 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     createUnfinishedCopy();
     cluster.restoreMetadata(backup);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(getPendingReason()).contains("undecided", "length=1000 ");
+
+    acceptLongestReplica();
 
     simulation.await(file.startLeaseRecovery());
     assertThat(file.verifyReplicas()).isEqualTo(200_000);
@@ -349,9 +357,8 @@ class DamagedOpenBlockScenarioTest extends Scenario {
     assertThat(file.verifyReplicas()).isEqualTo(200_000);
   }
 
-  private void declareMembersLost() {
-    chain.forEach(
-        host -> simulation.await(cluster.getDefaultClient().declareLost(host.getAddress())));
+  private void acceptLongestReplica() {
+    simulation.await(cluster.getDefaultClient().acceptLongestReplica(file.getPath()));
   }
 
   private void rollBackHeadAndDamageOthers(boolean othersRebooted) {

@@ -8,7 +8,6 @@ import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
-import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
@@ -58,20 +57,13 @@ class LengthDecisionScenarioTest extends Scenario {
   }
 
   @Test
-  void restoredBlockWithoutAnyReplicaNamesTheDecommissionOfItsDeclaredMembers() {
-    cluster.restoreMetadata(cluster.backUpMetadata());
+  void restoredBlockWhoseMembersAreAllLostWaitsForAnOperator() {
+    cluster.restoreMetadata(cluster.backUpMetadata(), chain);
     CompletableFuture<?> recovery = file.startLeaseRecovery();
-    chain.forEach(this::declareLost);
     simulation.runFor(Duration.ofSeconds(20));
 
-    assertThat(getPendingReason())
-        .contains("admin decommission")
-        .contains(chain.stream().map(StorageHost::getAddress).toList());
-    for (StorageHost member : chain) {
-      callLeader(
-          AdminMethods.DECOMMISSION_NODE,
-          DecommissionNodeRequest.newBuilder().setNode(member.getAddress()).build());
-    }
+    assertThat(getPendingReason()).contains("lostHostCount=3", "recover-lease --longest");
+    simulation.await(cluster.getDefaultClient().acceptLongestReplica(file.getPath()));
     simulation.await(recovery);
     assertThat(simulation.await(cluster.getDefaultClient().readFile(file.getPath()))).isEmpty();
   }

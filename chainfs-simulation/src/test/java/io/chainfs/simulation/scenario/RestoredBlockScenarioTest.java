@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.state.PreviousReleaseRestore;
+import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.UpgradeRequest;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -61,5 +63,34 @@ class RestoredBlockScenarioTest extends Scenario {
 
     assertThat(simulation.await(reader.readFile(file.getPath()))).isEqualTo(file.getContent(1100));
     assertThat(simulation.await(reader.locateBlocks(file.getPath())).get(0).getSealed()).isFalse();
+  }
+
+  @Test
+  void recoveryThatAnEarlierReleaseLeftPendingEndsAfterTheFinalization() {
+    InMemoryKeyValueStore restored = cluster.backUpMetadata(summary -> summary.setFormatVersion(4));
+    StorageHost staleMember = file.locateChain().get(2);
+    staleMember.crash();
+    file.writeAndFlush(1000);
+    List<StorageHost> members = file.locateChain();
+    file.getClient().crash();
+    members.forEach(StorageHost::crash);
+    PreviousReleaseRestore.prepareStoreWithRecoveries(restored, 100_000);
+    cluster.rollBackMetadata(restored);
+    staleMember.start();
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(getPendingReason()).contains("admin upgrade --finalize");
+    assertThat(simulation.awaitFailure(cluster.getDefaultClient().readFile(file.getPath())))
+        .hasMessageContaining("restore");
+    members.forEach(StorageHost::start);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    simulation.await(
+        cluster
+            .getDefaultClient()
+            .getClient()
+            .call(GroupMethods.UPGRADE, UpgradeRequest.newBuilder().setFinalize(true).build()));
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(2000);
   }
 }

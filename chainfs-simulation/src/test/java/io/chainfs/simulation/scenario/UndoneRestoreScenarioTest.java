@@ -12,20 +12,19 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A wrong restore seals replicas at another length than the history that then returns. */
+/** A wrong restore recovers a block at another length than the history that then returns. */
 class UndoneRestoreScenarioTest {
   @ParameterizedTest
-  @CsvSource({"3,false,4", "3,true,4", "6,false,4", "6,true,4"})
-  void continuedBlockIsRepairedFromReplicasThatWereSealedLonger(
-      int runningNodeCount, boolean restarted, int featureLevel) {
+  @CsvSource({"3,false", "3,true", "6,false", "6,true"})
+  void continuedBlockSurvivesAWrongRestoreThatRecoveredItLonger(
+      int runningNodeCount, boolean restarted) {
     Scenario scenario = new Scenario() {};
     Simulation simulation = scenario.simulation;
     SimulatedCluster cluster = scenario.cluster;
     ScenarioFile file = scenario.file;
     file.writeAndFlush(1000);
     List<StorageHost> chain = file.locateChain();
-    InMemoryKeyValueStore wrongBackup =
-        cluster.backUpMetadata(summary -> summary.setFormatVersion(featureLevel));
+    InMemoryKeyValueStore wrongBackup = cluster.backUpMetadata();
     long blockId = chain.get(0).listReplicas().get(0).getBlockId();
     // All members store the next bytes, but the writer gets no ack for them from this chain.
     Runnable removeInterceptor =
@@ -41,35 +40,36 @@ class UndoneRestoreScenarioTest {
     file.writeAndFlush(500);
     simulation.await(file.startClose());
     assertThat(cluster.awaitLeader().readState().getBlock(blockId).getLength()).isEqualTo(1000);
-    InMemoryKeyValueStore rightBackup =
-        cluster.backUpMetadata(summary -> summary.setFormatVersion(featureLevel));
+    InMemoryKeyValueStore rightBackup = cluster.backUpMetadata();
     cluster.restoreMetadata(wrongBackup);
     removeInterceptor.run();
     simulation.await(file.startLeaseRecovery());
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(chain)
         .map(host -> host.listReplicas().get(0))
-        .allMatch(replica -> replica.isSealed() && replica.getLength() == 1500);
+        .allMatch(replica -> !replica.isSealed() && replica.getLength() == 1500);
+    assertThat(file.verifyReplicas()).isEqualTo(1500);
     InMemoryKeyValueStore recoveredBackup = cluster.backUpMetadata();
-    cluster.getStorageHosts().stream()
-        .filter(host -> !chain.contains(host))
-        .skip(runningNodeCount - chain.size())
-        .forEach(StorageHost::crash);
+    List<StorageHost> lostHosts =
+        cluster.getStorageHosts().stream()
+            .filter(host -> !chain.contains(host))
+            .skip(runningNodeCount - chain.size())
+            .toList();
+    lostHosts.forEach(StorageHost::crash);
     if (restarted) {
       chain.forEach(StorageHost::restart);
     }
 
-    cluster.restoreMetadata(rightBackup);
+    cluster.restoreMetadata(rightBackup, lostHosts);
 
     for (int second = 0; second < 10; second++) {
       assertThat(file.verifyContent()).isEqualTo(1500);
       simulation.runFor(Duration.ofSeconds(1));
     }
     assertThat(file.verifyReplicas()).isEqualTo(1500);
-    assertThat(cluster.awaitLeader().readState().getSummary().getFormatVersion())
-        .isEqualTo(featureLevel);
 
-    // The replaced replicas are the only ones of the other history's block.
+    // The copies of the other history have stayed in the quarantine.
+    lostHosts.forEach(StorageHost::start);
     cluster.restoreMetadata(recoveredBackup);
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(file.verifyReplicas()).isEqualTo(1500);
