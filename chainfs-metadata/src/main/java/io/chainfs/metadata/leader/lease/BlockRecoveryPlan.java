@@ -4,7 +4,7 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.lease.FenceEvidence.Member;
 import io.chainfs.metadata.leader.lease.FenceEvidence.Status;
 import io.chainfs.metadata.leader.lease.LengthRule.Decided;
-import io.chainfs.metadata.leader.placement.ChainPlanner;
+import io.chainfs.metadata.leader.placement.Constraints;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.AddRecoveryTargetsCommand;
@@ -76,8 +76,7 @@ final class BlockRecoveryPlan {
             : context
                 .planner()
                 .chooseRecoveryNodes(
-                    new ChainPlanner.Constraints(
-                        listHolders(), excludedNodes, suspects, this::hasSpace),
+                    new Constraints(listHolders(), excludedNodes, suspects, this::hasSpace),
                     completeHolders);
   }
 
@@ -138,8 +137,7 @@ final class BlockRecoveryPlan {
         && context
             .planner()
             .hasUnsuspectedNode(
-                new ChainPlanner.Constraints(
-                    fence.listUnfencedNodes(), members, suspects, this::hasSpace),
+                new Constraints(fence.listUnfencedNodes(), members, suspects, this::hasSpace),
                 members.stream().filter(node -> !copyingNodes.contains(node)).toList());
   }
 

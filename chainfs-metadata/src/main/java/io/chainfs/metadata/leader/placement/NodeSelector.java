@@ -102,6 +102,13 @@ public final class NodeSelector<N extends NodeView> {
         * (1 + FULL_NODE_PENALTY * fullFraction * fullFraction);
   }
 
+  /** Appends {@code node} unless the chain is complete or has its host. */
+  static <N extends NodeView> void addMember(List<N> chain, N node) {
+    if (chain.size() < Limits.REPLICA_COUNT && !sharesHost(chain, node)) {
+      chain.add(node);
+    }
+  }
+
   static boolean sharesRack(List<? extends NodeView> members, NodeView node) {
     for (NodeView member : members) {
       if (member.getRack().equals(node.getRack())) {

@@ -6,6 +6,7 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
+import io.chainfs.metadata.leader.placement.Constraints;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.AddRecoveryTargetsCommand;
@@ -191,7 +192,7 @@ public final class RestoredFileRecovery {
             : context
                 .planner()
                 .chooseRecoveryNodes(
-                    new ChainPlanner.Constraints(
+                    new Constraints(
                         List.of(), List.of(), List.copyOf(suspects), node -> node.hasSpace(length)),
                     sources.stream()
                         .map(source -> context.registry().findNode(source.getStorageId()))
