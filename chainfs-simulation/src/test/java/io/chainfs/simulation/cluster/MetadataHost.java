@@ -86,6 +86,8 @@ public final class MetadataHost extends SimulatedHost {
         .setClusterId(CLUSTER_ID)
         .setClusterUuid(service.getClusterUuid())
         .setElapsedMillis(service.getElapsedMillis())
+        .setVoting(true)
+        .setLeader(getAddress().equals(log.getLeaderAddress()))
         .setLeaderAddress(log.getLeaderAddress())
         .addAllMemberAddresses(log.getMemberAddresses())
         .build();
