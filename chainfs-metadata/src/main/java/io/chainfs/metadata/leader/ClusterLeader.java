@@ -121,7 +121,8 @@ final class ClusterLeader implements Leader {
     history = new HistoryCheck(runtime, registry, historyConfirmed);
     new MembershipService(runtime, registry, liveness, health, history, settings)
         .registerHandlers();
-    new AdminService(runtime, registry, liveness, nodeClient, reporter).registerHandlers(history);
+    new AdminService(runtime, registry, liveness, nodeClient, reporter, restoreGate)
+        .registerHandlers(history);
     new QuarantineService(runtime, registry, nodeClient, reporter, settings).registerHandlers();
     leases.registerHandlers(history);
     recoveries.registerHandlers();

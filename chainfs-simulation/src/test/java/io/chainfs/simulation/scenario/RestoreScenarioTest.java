@@ -2,13 +2,12 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.StateView;
-import io.chainfs.metadata.state.store.RecordStore;
-import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
@@ -24,19 +23,18 @@ import io.chainfs.protocol.message.ListQuarantineResponse;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.PurgeQuarantineRequest;
+import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.MetadataHost;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.storage.active.ReplicaTable;
 import io.chainfs.storage.replica.StoredReplica;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.rpc.RpcClient;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,12 +70,16 @@ class RestoreScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(call).isNotDone();
 
-    chain.get(0).resume();
+    chain.subList(0, 2).forEach(StorageHost::resume);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(call).isNotDone();
+
+    chain.get(2).resume();
     simulation.await(call);
   }
 
   @Test
-  void decommissionEndsTheWaitForSilentNodes() {
+  void decommissionEndsTheWaitForUpToTwoSilentHosts() {
     InMemoryKeyValueStore backup = backUpBeforeSecondBlock();
     List<StorageHost> chain = file.locateChain();
     chain.forEach(StorageHost::losePower);
@@ -86,7 +88,10 @@ class RestoreScenarioTest extends Scenario {
     assertThat(simulation.awaitFailure(cluster.getDefaultClient().locateBlocks(file.getPath())))
         .hasMessageContaining(chain.get(0).getAddress())
         .hasMessageContaining("admin decommission");
-    decommissionNode(chain.get(0));
+    chain.subList(0, 2).forEach(this::decommissionNode);
+    assertThatThrownBy(() -> decommissionNode(chain.get(2)))
+        .hasMessageContaining("--accept-data-loss");
+    chain.get(2).start();
     simulation.await(cluster.getDefaultClient().locateBlocks(file.getPath()));
   }
 
@@ -105,7 +110,6 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("flush after the restored group's first answer")
   void chainOfUnreachableNodesThatAreNewerThanTheBackupAcknowledgesNoFlush() {
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     List<StorageHost> oldNodes = cluster.getStorageHosts();
@@ -129,6 +133,12 @@ class RestoreScenarioTest extends Scenario {
     cluster.restoreMetadata(backup);
     oldNodes.forEach(StorageHost::start);
     assertThat(simulation.awaitFailure(cluster.getDefaultClient().locateBlocks(log.getPath())))
+        .hasMessageContaining("the restore waits for nodeCount=3");
+    network.heal();
+    cluster
+        .getMetadataHosts()
+        .forEach(member -> network.partition(member.getName(), log.getClient().getName()));
+    assertThat(simulation.awaitFailure(cluster.getDefaultClient().locateBlocks(log.getPath())))
         .returns(ErrorCode.FILE_NOT_FOUND, error -> error.getCode());
 
     CompletableFuture<Long> flush = log.startFlush(100);
@@ -146,8 +156,8 @@ class RestoreScenarioTest extends Scenario {
     newNode.start();
     simulation.runFor(Duration.ofSeconds(5));
     cluster.getStorageHosts().forEach(StorageHost::crash);
+    cluster.restoreMetadata(backup, cluster.getStorageHosts());
     newNode.crash();
-    cluster.restoreMetadata(backup);
     CompletableFuture<?> call =
         cluster.getDefaultClient().getClient().createDirectories("/restored", 0755);
     simulation.runFor(Duration.ofSeconds(4));
@@ -164,7 +174,7 @@ class RestoreScenarioTest extends Scenario {
     List<StorageHost> holders = file.locateChain();
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     cluster.getStorageHosts().forEach(StorageHost::crash);
-    cluster.restoreMetadata(backup);
+    cluster.restoreMetadata(backup, listOtherHosts(holders.subList(0, 2)));
     holders.get(0).start();
     simulation.runUntil(holders.get(0)::isReady);
     holders.get(0).crash();
@@ -192,7 +202,7 @@ class RestoreScenarioTest extends Scenario {
     assertThat(host.isReady()).isFalse();
 
     if (restored) {
-      cluster.restoreMetadata(backup);
+      cluster.restoreMetadata(backup, listOtherHosts(List.of(host)));
     } else {
       cluster.getStorageHosts().get(1).start();
     }
@@ -341,31 +351,21 @@ class RestoreScenarioTest extends Scenario {
   @Test
   void logWhosePreparedBlockWasDroppedAfterTheBackupIsRecovered() {
     restoreLogWithDroppedBlock(/* laterByteCount= */ 1, /* openBlockCount= */ 2);
-    assertThat(readState().getOpenFiles()).hasSize(1);
-
-    declareLost(cluster.getStorageHosts());
-    simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(readState().getOpenFiles()).isEmpty();
     file.verifyReplicas();
   }
 
   @Test
-  void logWhoseOnlyOpenBlockWasDroppedIsRecoveredAfterTheDeclarations() {
+  void logWhoseOnlyOpenBlockWasDroppedIsRecovered() {
     restoreLogWithDroppedBlock(/* laterByteCount= */ 0, /* openBlockCount= */ 1);
-    assertThat(readState().getOpenFiles()).hasSize(1);
-
-    for (StorageHost host : cluster.getStorageHosts()) {
-      simulation.await(cluster.getDefaultClient().declareLost(host.getAddress()));
-    }
-    simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(readState().getOpenFiles()).isEmpty();
     file.verifyReplicas();
   }
 
   @Test
-  void logWhoseFlushedOpenBlockWasTruncatedIsRecoveredAfterTheDeclarations() {
+  void logWhoseFlushedOpenBlockWasTruncatedIsRecoveredAfterAnOperatorsDecision() {
     file.writeAndFlush(BLOCK_BYTES);
     file.writeAndFlush(1000);
     // The rebuild commits the open block's length.
@@ -374,7 +374,6 @@ class RestoreScenarioTest extends Scenario {
     file.writeAndFlush(1000);
     replacedMember.start();
     simulation.runFor(Duration.ofSeconds(5));
-    List<StorageHost> members = file.locateChain();
     assertThat(readState().getOpenFiles().values())
         .singleElement()
         .matches(open -> readState().getBlock(open.getBlockIds(0)).getLength() > 0);
@@ -385,34 +384,23 @@ class RestoreScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(5));
     cluster.restoreMetadata(backup);
 
-    for (StorageHost member : members) {
-      simulation.runFor(Duration.ofMinutes(1));
-      assertThat(readState().getOpenFiles()).hasSize(1);
-      simulation.await(cluster.getDefaultClient().declareLost(member.getAddress()));
-    }
-    simulation.runFor(Duration.ofSeconds(10));
+    decideUndecidedLength();
 
-    assertThat(readState().getOpenFiles()).as("open files after the declarations").isEmpty();
+    assertThat(readState().getOpenFiles()).isEmpty();
     assertThat(readFile()).isEqualTo(file.getContent(BLOCK_BYTES));
   }
 
   @Test
-  void logWhoseFirstBlockIsGoneIsClosedAfterTheDeclarations() {
+  void logWhoseFirstBlockIsGoneIsClosedAfterAnOperatorsDecision() {
     file.writeAndFlush(1000);
-    List<StorageHost> chain = file.locateChain();
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     deleteFile();
     simulation.runFor(Duration.ofSeconds(2));
     cluster.restoreMetadata(backup);
 
-    for (StorageHost member : chain) {
-      simulation.runFor(Duration.ofMinutes(1));
-      assertThat(readState().getOpenFiles()).hasSize(1);
-      declareLost(List.of(member));
-    }
+    decideUndecidedLength();
 
-    simulation.runFor(Duration.ofSeconds(10));
-    assertThat(readState().getOpenFiles()).as("open files after the declarations").isEmpty();
+    assertThat(readState().getOpenFiles()).isEmpty();
     assertThat(readFile()).isEmpty();
   }
 
@@ -439,15 +427,15 @@ class RestoreScenarioTest extends Scenario {
     StorageHost silentMember = file.locateChain().get(1);
     silentMember.crash();
     file.getClient().crash();
-    cluster.restoreMetadata(cluster.backUpMetadata());
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    cluster.restoreMetadata(backup);
     simulation.runFor(Duration.ofMinutes(2));
-    assertThat(readState().getOpenFiles()).hasSize(1);
-    file.verifyContent();
+    assertThat(getPendingReason()).contains(silentMember.getAddress());
 
     if (decommissioned) {
       decommissionNode(silentMember);
     } else {
-      declareLost(List.of(silentMember));
+      cluster.restoreMetadata(backup, List.of(silentMember));
     }
 
     simulation.await(file.startLeaseRecovery());
@@ -479,26 +467,23 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
-  void restoredLogIsReadableOnceItsLengthIsDecided() {
+  void restoredLogIsReadableOnceThreeNodesHoldItsCopies() {
     // The first flush may be in the committed length, which needs no member's answer.
     file.writeAndFlush(500);
     file.writeAndFlush(500);
     List<StorageHost> chain = file.locateChain();
     file.getClient().crash();
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
-    cluster.getStorageHosts().forEach(StorageHost::crash);
-    cluster.restoreMetadata(backup);
-    chain.subList(0, 2).forEach(StorageHost::start);
+    List<StorageHost> lostHosts = listOtherHosts(chain.subList(0, 2));
+    lostHosts.forEach(StorageHost::crash);
+    cluster.restoreMetadata(backup, lostHosts);
     assertThat(simulation.awaitFailure(cluster.getDefaultClient().readFile(file.getPath())))
-        .hasMessageContaining("needs an answer from " + chain.get(2).getAddress());
+        .hasMessageContaining("cannot establish the length");
 
-    // With two nodes, the lease recovery cannot finish.
-    cluster.getStorageHosts().stream()
-        .filter(host -> !host.isRunning())
-        .forEach(this::decommissionNode);
+    chain.get(2).start();
 
+    simulation.await(file.startLeaseRecovery());
     assertThat(readFile()).isEqualTo(file.getContent(1000));
-    assertThat(readState().getOpenFiles()).hasSize(1);
   }
 
   @Test
@@ -541,11 +526,12 @@ class RestoreScenarioTest extends Scenario {
     StorageHost head = extendHeadAndMoveSeals().get(0);
     List<StorageHost> holders = file.locateChain();
     holders.forEach(StorageHost::crash);
-    cluster.restoreMetadata(backup);
+    cluster.restoreMetadata(backup, holders);
     head.start();
     simulation.runFor(Duration.ofMinutes(2));
     assertThat(simulation.awaitFailure(cluster.getDefaultClient().readFile(file.getPath())))
-        .hasMessageContaining("needs the inventory of nodeCount=3 nodes");
+        .hasMessageContaining("cannot establish the length");
+    assertThat(getPendingReason()).contains("undecided", "lostHostCount=3");
 
     holders.get(0).start();
 
@@ -580,9 +566,7 @@ class RestoreScenarioTest extends Scenario {
   @Test
   void quarantinedSealOfAnEarlierWrongRestoreOutranksNoFlushedByte() {
     file.writeAndFlush(1000);
-    // A simulated restore raises the identifiers far less than a real one.
-    InMemoryKeyValueStore wrongBackup =
-        backUpWithSummary(readState().getSummary().toBuilder().setLastReplicaId(1L << 32));
+    InMemoryKeyValueStore wrongBackup = cluster.backUpMetadata();
     List<StorageHost> chain = file.locateChain();
     chain.get(2).crash();
     simulation.runFor(Duration.ofSeconds(5));
@@ -594,36 +578,28 @@ class RestoreScenarioTest extends Scenario {
     InMemoryKeyValueStore rightBackup = cluster.backUpMetadata();
     List<StorageHost> members = file.locateChain();
     members.forEach(StorageHost::crash);
-    cluster.restoreMetadata(wrongBackup);
+    cluster.restoreMetadata(wrongBackup, members);
     chain.get(2).start();
-    simulation.runFor(Duration.ofSeconds(5));
-    declareLost(chain.subList(0, 2));
-    simulation.await(file.startLeaseRecovery());
-    simulation.runFor(Duration.ofSeconds(1));
+    decideUndecidedLength();
     assertThat(readFile()).hasSize(1000);
 
-    cluster.restoreMetadata(rightBackup);
+    cluster.restoreMetadata(rightBackup, members.subList(1, 3));
     members.get(0).start();
-    simulation.runFor(Duration.ofSeconds(5));
-    declareLost(members.subList(1, 3));
 
     simulation.await(file.startLeaseRecovery());
     assertThat(file.verifyReplicas()).isEqualTo(2000);
   }
 
   @Test
-  @ExpectedFailure("length without any reachable seal.*but was: 2000")
   void bytesOfAFencedWriterStayInvisibleIfNoSealIsReachable() {
     file.writeAndFlush(1000);
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     List<StorageHost> chain = extendHeadAfterLeaseRecovery();
     List<StorageHost> holders = file.locateChain();
     holders.forEach(StorageHost::crash);
-    cluster.restoreMetadata(backup);
+    cluster.restoreMetadata(backup, chain.subList(1, 3));
     chain.get(0).start();
-    simulation.runFor(Duration.ofSeconds(5));
-    declareLost(chain.subList(1, 3));
-    simulation.runFor(Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofSeconds(15));
     holders.stream().filter(host -> !chain.contains(host)).forEach(StorageHost::start);
 
     simulation.await(file.startLeaseRecovery());
@@ -631,7 +607,6 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("length with damaged seals.*but was: 2000")
   void bytesOfAFencedWriterStayInvisibleIfTheQuarantinedSealsAreDamaged() {
     file.writeAndFlush(1000);
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
@@ -647,17 +622,18 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("length with seals of much higher IDs.*but was: 2000")
   void bytesOfAFencedWriterStayInvisibleIfTheQuarantinedSealsHaveMuchHigherIds() {
     file.writeAndFlush(1000);
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     List<StorageHost> chain = extendHeadAfterLeaseRecovery();
     List<StorageHost> firstHolders = file.locateChain();
     cluster.restoreMetadata(
-        backUpWithSummary(readState().getSummary().toBuilder().setLastReplicaId(1L << 32)));
+        cluster.backUpMetadata(summary -> summary.setLastReplicaId(9_000_000)),
+        List.of(chain.get(0)));
     moveSeals(chain);
     firstHolders.forEach(StorageHost::crash);
-    cluster.restoreMetadata(backup);
+    cluster.restoreMetadata(
+        backup, firstHolders.stream().filter(host -> !chain.contains(host)).toList());
     chain.forEach(StorageHost::start);
 
     simulation.await(file.startLeaseRecovery());
@@ -665,7 +641,6 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("length after a fence of a later pipeline.*but was: 2000")
   void bytesOfAFencedWriterStayInvisibleIfItsPipelineIsNewerThanTheBackup() {
     file.writeAndFlush(500);
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
@@ -697,11 +672,6 @@ class RestoreScenarioTest extends Scenario {
     assertThat(file.verifyReplicas()).isEqualTo(1000);
   }
 
-  private void declareLost(List<StorageHost> hosts) {
-    hosts.forEach(
-        host -> simulation.await(cluster.getDefaultClient().declareLost(host.getAddress())));
-  }
-
   private void restoreLogWithDroppedBlock(int laterByteCount, int openBlockCount) {
     file.writeAndFlush(BLOCK_BYTES - laterByteCount);
     simulation.runFor(Duration.ofSeconds(1));
@@ -729,7 +699,7 @@ class RestoreScenarioTest extends Scenario {
     cluster.restoreMetadata(backup);
     staleHolder.start();
 
-    runWithLogEntries(Duration.ofSeconds(60));
+    simulation.runFor(Duration.ofSeconds(60));
     assertThat(readState().getOpenFiles()).hasSize(1);
     holders.forEach(StorageHost::start);
     simulation.runFor(Duration.ofSeconds(10));
@@ -746,22 +716,20 @@ class RestoreScenarioTest extends Scenario {
     file.writeAndFlush(1000);
     InMemoryKeyValueStore rightBackup = cluster.backUpMetadata();
 
-    file.locateChain().forEach(StorageHost::crash);
-    cluster.restoreMetadata(wrongBackup);
+    List<StorageHost> members = file.locateChain();
+    members.forEach(StorageHost::crash);
+    cluster.restoreMetadata(wrongBackup, members);
     chain.get(2).start();
-    simulation.runFor(Duration.ofSeconds(5));
-    declareLost(chain.subList(0, 2));
-    simulation.await(file.startLeaseRecovery());
-    simulation.runFor(Duration.ofSeconds(1));
+    decideUndecidedLength();
     assertThat(readFile()).hasSize(1000);
 
     chain.forEach(StorageHost::start);
     simulation.runFor(Duration.ofSeconds(3));
-    cluster.restoreMetadata(wrongBackup);
+    cluster.restoreMetadata(wrongBackup, listStoppedHosts());
     simulation.await(file.startLeaseRecovery());
     simulation.runFor(Duration.ofSeconds(1));
 
-    cluster.restoreMetadata(rightBackup);
+    cluster.restoreMetadata(rightBackup, listStoppedHosts());
     simulation.await(file.startLeaseRecovery());
     assertThat(file.verifyReplicas()).isEqualTo(2000);
   }
@@ -771,7 +739,7 @@ class RestoreScenarioTest extends Scenario {
     writeClosedFile();
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     retireHolders();
-    cluster.restoreMetadata(backup);
+    cluster.restoreMetadata(backup, listStoppedHosts());
 
     runWithLogEntries(Duration.ofSeconds(60));
     file.verifyContent();
@@ -786,7 +754,7 @@ class RestoreScenarioTest extends Scenario {
     StorageHost holder = file.locateChain().get(0);
     long storageId = holder.getStore().getStorageId();
     file.locateChain().subList(1, 3).forEach(StorageHost::crash);
-    cluster.restoreMetadata(backup);
+    cluster.restoreMetadata(backup, listStoppedHosts());
     MetadataHost leader = cluster.awaitLeader();
     simulation.runUntil(() -> !leader.readState().listQuarantine(storageId, 0, 1).isEmpty());
     RpcClient rpc = new RpcClient(cluster.getDefaultClient().getProcess());
@@ -838,7 +806,7 @@ class RestoreScenarioTest extends Scenario {
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     simulation.runUntil(() -> holders.get(0).listReplicas().isEmpty());
     holders.subList(1, 3).forEach(StorageHost::crash);
-    cluster.restoreMetadata(backup);
+    cluster.restoreMetadata(backup, listStoppedHosts());
 
     simulation.runFor(Duration.ofSeconds(15));
     file.verifyContent();
@@ -867,7 +835,7 @@ class RestoreScenarioTest extends Scenario {
     deleteFile();
     simulation.runFor(Duration.ofSeconds(2));
 
-    cluster.restoreMetadata(backup);
+    cluster.restoreMetadata(backup, listStoppedHosts());
     simulation.runFor(Duration.ofSeconds(15));
     file.verifyContent();
   }
@@ -883,11 +851,11 @@ class RestoreScenarioTest extends Scenario {
     cluster.getStorageHosts().stream()
         .filter(host -> !holders.subList(0, 2).contains(host))
         .forEach(StorageHost::crash);
-    cluster.restoreMetadata(wrongBackup);
+    cluster.restoreMetadata(wrongBackup, listStoppedHosts());
     deleteFile();
     simulation.runFor(Duration.ofSeconds(2));
 
-    cluster.restoreMetadata(rightBackup);
+    cluster.restoreMetadata(rightBackup, listStoppedHosts());
     simulation.runFor(Duration.ofSeconds(5));
     file.verifyContent();
   }
@@ -994,7 +962,7 @@ class RestoreScenarioTest extends Scenario {
     cluster.getStorageHosts().stream()
         .filter(host -> !chain.contains(host))
         .forEach(StorageHost::crash);
-    cluster.restoreMetadata(backup);
+    cluster.restoreMetadata(backup, listOtherHosts(chain));
     chain.get(0).start();
     simulation.await(file.startLeaseRecovery());
     simulation.runFor(Duration.ofSeconds(10));
@@ -1008,16 +976,18 @@ class RestoreScenarioTest extends Scenario {
     file.writeAndFlush(1000);
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     StorageHost head = extendHeadAfterLeaseRecovery().get(0);
-    interceptOnce(
-        frame ->
-            frame.isSuccessfulResponse(StorageMethods.FENCE_REPLICA)
-                && frame.getSource().equals(head.getName()),
-        frame -> frame.drop());
     cluster.restoreMetadata(backup);
+    CompletableFuture<?> lostAnswer =
+        interceptOnce(
+            frame ->
+                frame.isSuccessfulResponse(StorageMethods.SURVEY_NODE)
+                    && frame.getSource().equals(head.getName()),
+            frame -> frame.drop());
     head.start();
     simulation.await(file.startLeaseRecovery());
 
-    assertThat(readFile().length).as("length after a repeated fence").isEqualTo(1000);
+    assertThat(lostAnswer).isCompleted();
+    assertThat(readFile().length).as("length after a repeated search").isEqualTo(1000);
   }
 
   @ParameterizedTest
@@ -1043,23 +1013,65 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
-  void bytesOfAFencedWriterStayInvisibleOnANodeOfThePreviousRelease() {
-    Map<String, Long> stampsByHost = new HashMap<>();
-    network.addInterceptor(
-        frame -> {
-          // A node of 0.3.0 answers a fence with the request's stamp.
-          if (frame.isRequest(StorageMethods.FENCE_REPLICA)) {
-            stampsByHost.put(
-                frame.getDestination(),
-                frame.parseRequest(StorageMethods.FENCE_REPLICA).getRecoveryStamp());
-          } else if (frame.isSuccessfulResponse(StorageMethods.FENCE_REPLICA)) {
-            frame.replaceMessage(
-                frame.parseResponse(StorageMethods.FENCE_REPLICA).toBuilder()
-                    .setStamp(stampsByHost.get(frame.getSource()))
-                    .build());
-          }
-        });
-    bytesOfAFencedWriterAreQuarantined();
+  void recoveryChangesNoReplicaOfTheDiscardedHistory() {
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    List<StorageHost> chain = extendHeadAfterLeaseRecovery();
+    chain.get(0).start();
+    cluster.getMetadataHosts().forEach(MetadataHost::crash);
+    simulation.runUntil(chain.get(0)::hasOpenedStore);
+    List<ReplicaReport> reports = listReports();
+    assertThat(reports).hasSize(4);
+    cluster.restoreMetadata(backup);
+
+    simulation.await(file.startLeaseRecovery());
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(listReports()).containsAll(reports).hasSize(7);
+  }
+
+  @Test
+  void backupFromDuringTheRecoveryOfARestoreIsRestored() {
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    file.writeAndFlush(1000);
+    cluster.restoreMetadata(backup);
+    holdNextFrame(frame -> frame.isRequest(StorageMethods.COPY_REPLICA));
+
+    cluster.restoreMetadata(cluster.backUpMetadata());
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.verifyReplicas()).isEqualTo(2000);
+  }
+
+  @Test
+  void purgeWaitsForAnUndecidedFile() {
+    file.writeAndFlush(1000);
+    List<StorageHost> chain = file.locateChain();
+    List<StorageHost> lostHosts = List.of(chain.get(0), chain.get(1), listOtherHosts(chain).get(0));
+    lostHosts.forEach(StorageHost::crash);
+    cluster.restoreMetadata(cluster.backUpMetadata(), lostHosts);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(simulation.awaitFailure(purgeQuarantine(3)))
+        .hasMessageContaining("admin recoveries");
+
+    decideUndecidedLength();
+    simulation.await(purgeQuarantine(3));
+    assertThat(file.verifyReplicas()).isEqualTo(1000);
+  }
+
+  @Test
+  void purgeWaitsForTheReplicasOfEveryNode() {
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    writeClosedFile();
+    List<StorageHost> holders = file.locateChain();
+    holders.forEach(StorageHost::crash);
+    cluster.restoreMetadata(backup);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(simulation.awaitFailure(purgeQuarantine(0)))
+        .hasMessageContaining("have not been listed");
   }
 
   @Test
@@ -1076,6 +1088,13 @@ class RestoreScenarioTest extends Scenario {
     CompletableFuture<?> call = cluster.getDefaultClient().locateBlocks(file.getPath());
     simulation.runFor(Duration.ofSeconds(10));
     file.writeAndFlush(1000);
+    assertThat(call).isNotDone();
+
+    network.heal();
+    cluster
+        .getMetadataHosts()
+        .forEach(member -> network.partition(member.getName(), chain.get(0).getName()));
+    simulation.runFor(Duration.ofSeconds(10));
     assertThat(call).isNotDone();
 
     decommissionNode(chain.get(0));
@@ -1171,14 +1190,6 @@ class RestoreScenarioTest extends Scenario {
     return chain;
   }
 
-  private InMemoryKeyValueStore backUpWithSummary(StateSummary.Builder summary) {
-    InMemoryKeyValueStore backup = cluster.backUpMetadata();
-    RecordStore records = new RecordStore(backup, 0);
-    records.put(Table.SUMMARY, Table.SUMMARY.prefix(), summary.build());
-    records.flush(backup, backup.getAppliedIndex());
-    return backup;
-  }
-
   private CompletableFuture<Void> purgeQuarantine(long confirmedReplicaCount) {
     return cluster
         .getDefaultClient()
@@ -1264,5 +1275,29 @@ class RestoreScenarioTest extends Scenario {
 
   private byte[] readFile() {
     return simulation.await(cluster.getDefaultClient().readFile(file.getPath()));
+  }
+
+  /** Checks that the recovery waits for an operator, who then accepts the longest replica. */
+  private void decideUndecidedLength() {
+    simulation.runFor(Duration.ofMinutes(3));
+    assertThat(getPendingReason()).contains("recover-lease --longest");
+    simulation.await(cluster.getDefaultClient().acceptLongestReplica(file.getPath()));
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  private List<ReplicaReport> listReports() {
+    return cluster.getStorageHosts().stream()
+        .flatMap(host -> host.listReplicas().stream())
+        .map(ReplicaTable::createReport)
+        .map(report -> report.getSealed() ? report.toBuilder().clearStamp().build() : report)
+        .toList();
+  }
+
+  private List<StorageHost> listOtherHosts(List<StorageHost> hosts) {
+    return cluster.getStorageHosts().stream().filter(host -> !hosts.contains(host)).toList();
+  }
+
+  private List<StorageHost> listStoppedHosts() {
+    return cluster.getStorageHosts().stream().filter(host -> !host.isRunning()).toList();
   }
 }

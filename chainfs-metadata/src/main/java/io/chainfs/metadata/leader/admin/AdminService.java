@@ -7,6 +7,7 @@ import io.chainfs.metadata.leader.health.LivenessMonitor;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.restore.RestoreGate;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.DeclareLostCommand;
@@ -63,6 +64,7 @@ public final class AdminService {
   private final LivenessMonitor liveness;
   private final NodeClient nodeClient;
   private final ClusterReporter reporter;
+  private final RestoreGate restoreGate;
 
   private CompletableFuture<?> lastMaintenanceChange = CompletableFuture.completedFuture(null);
 
@@ -71,7 +73,9 @@ public final class AdminService {
       NodeRegistry registry,
       LivenessMonitor liveness,
       NodeClient nodeClient,
-      ClusterReporter reporter) {
+      ClusterReporter reporter,
+      RestoreGate restoreGate) {
+    this.restoreGate = restoreGate;
     this.runtime = runtime;
     this.registry = registry;
     this.liveness = liveness;
@@ -154,6 +158,9 @@ public final class AdminService {
           ErrorCode.INSUFFICIENT_NODES,
           "cannot decommission %s: fewer than %d hosts would remain"
               .formatted(node, Limits.REPLICA_COUNT));
+    }
+    if (decommissioning) {
+      restoreGate.checkDecommission(node.getRecord());
     }
     logger.info("Setting decommissioning={} on node {}", decommissioning, node);
     return runtime
