@@ -176,6 +176,7 @@ final class CommandDispatcher {
       case FINISH_RESTORE -> tables.counters.finishRestore();
       case RELEASE_QUARANTINE -> replicas.releaseQuarantine(command.getReleaseQuarantine());
       case UPDATE_BLOCKS -> replicas.updateBlocks(command.getUpdateBlocks());
+      case UPDATE_REPLICATION -> replicas.updateReplication(command.getUpdateReplication());
       case ACKNOWLEDGE_DELETIONS ->
           tables.replicas.acknowledgeDeletions(command.getAcknowledgeDeletions());
       // Skipping an operation that other members apply would make the states diverge.

@@ -30,7 +30,7 @@ public final class Quarantine {
   }
 
   /**
-   * Returns whether {@code block} lacks replicas and the node has a complete copy of it. That is
+   * The rule below level 5: {@code block} lacks replicas and the node has a complete copy. That is
    * one which a restore left behind, or one on a returned disk whose successors have all gone.
    */
   public static boolean isAdoptable(
@@ -46,8 +46,12 @@ public final class Quarantine {
     boolean restored =
         replica.getReplicaId() <= summary.getRestoreFloor()
             && Blocks.getValidReplicas(block).size() < Limits.REPLICA_COUNT;
-    return (lastCopy || restored)
-        && block.getSealed()
+    return (lastCopy || restored) && isCompleteCopy(block, storageId, replica);
+  }
+
+  /** Returns whether the quarantined replica could become its node's replica of {@code block}. */
+  public static boolean isCompleteCopy(BlockRecord block, long storageId, ReplicaReport replica) {
+    return block.getSealed()
         && replica.getSealed()
         && Blocks.isIntact(block, replica)
         && Blocks.findUsableReplica(block.getReplicasList(), storageId) == null;

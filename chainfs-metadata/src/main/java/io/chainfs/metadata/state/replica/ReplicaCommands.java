@@ -16,6 +16,7 @@ import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.SequenceRange;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.message.UpdateBlocksCommand;
+import io.chainfs.metadata.message.UpdateReplicationCommand;
 import io.chainfs.metadata.state.Arguments;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.Tables;
@@ -137,18 +138,22 @@ public final class ReplicaCommands {
 
   private void adoptReplica(long storageId, ReplicaReport replica) {
     BlockRecord block = tables.blocks.findBlock(replica.getBlockId());
+    StateSummary summary = tables.counters.getSummary();
+    boolean decided = FeatureLevel.of(summary).appliesReplicationDecisions();
     if (block != null
-        && Quarantine.isAdoptable(
-            block, storageId, replica, tables.counters.getSummary(), tables.nodes::isReplaced)) {
+        && (decided
+            ? Quarantine.isCompleteCopy(block, storageId, replica)
+            : Quarantine.isAdoptable(
+                block, storageId, replica, summary, tables.nodes::isReplaced))) {
       tables.quarantine.removeReplica(storageId, replica.getReplicaId());
-      tables.blocks.updateBlock(
+      BlockRecord.Builder updated =
           block.toBuilder()
               .addReplicas(
                   ReplicaRecord.newBuilder()
                       .setReplicaId(replica.getReplicaId())
                       .setStorageId(storageId)
-                      .setState(REPLICA_VALID))
-              .build());
+                      .setState(REPLICA_VALID));
+      tables.blocks.updateBlock(decided ? queueExamination(updated) : updated.build());
     }
   }
 
@@ -181,7 +186,7 @@ public final class ReplicaCommands {
    * priority may reflect unreachable nodes, which only the leader knows.
    */
   public BlockRecord escalateRepair(BlockRecord.Builder block) {
-    int replicaCount = listCountedReplicas(block, Set.of()).size();
+    int replicaCount = listCountedReplicas(block, replica -> true).size();
     if (replicaCount
         < (block.hasRepairPriority() ? block.getRepairPriority() : Limits.REPLICA_COUNT)) {
       block.setRepairPriority(replicaCount);
@@ -189,6 +194,36 @@ public final class ReplicaCommands {
     return block.build();
   }
 
+  public void updateReplication(UpdateReplicationCommand command) throws ChainFsException {
+    Arguments.checkLimit("block update count", command.getUpdatesCount(), StateView.MAX_BATCH_SIZE);
+    for (BlockUpdate update : command.getUpdatesList()) {
+      BlockRecord block = tables.blocks.findBlock(update.getBlockId());
+      if (block != null && block.getSealed()) {
+        tables.blocks.updateBlock(applyDecision(finishCopies(block, update), update));
+      }
+    }
+  }
+
+  /** The record may have changed since the decision, so the retained replicas are counted again. */
+  private BlockRecord applyDecision(BlockRecord.Builder block, BlockUpdate update) {
+    List<ReplicaRecord> retained =
+        listCountedReplicas(
+            block, replica -> update.getRetainedReplicaIdsList().contains(replica.getReplicaId()));
+    if (retained.size() < Limits.REPLICA_COUNT) {
+      return queueRepair(block, update, retained.size());
+    }
+    List<ReplicaRecord> remaining =
+        block.getReplicasList().stream()
+            .filter(
+                replica ->
+                    retained.contains(replica)
+                        || !update.getRemovedReplicaIdsList().contains(replica.getReplicaId()))
+            .toList();
+    block.clearRepairPriority().clearReplicas().addAllReplicas(remaining);
+    return remaining.equals(retained) ? block.build() : queueExamination(block);
+  }
+
+  /** The command of the levels below 5. It removes every replica but the first three that count. */
   public void updateBlocks(UpdateBlocksCommand command) throws ChainFsException {
     Arguments.checkLimit("block update count", command.getUpdatesCount(), StateView.MAX_BATCH_SIZE);
     Set<Long> unavailableStorageIds = new HashSet<>(command.getUnavailableStorageIdsList());
@@ -198,7 +233,7 @@ public final class ReplicaCommands {
         BlockRecord.Builder updated = finishCopies(block, update);
         tables.blocks.updateBlock(
             hasUnknownReplica(block, update)
-                ? deferEvaluation(updated)
+                ? queueExamination(updated)
                 : evaluateBlock(updated, update, unavailableStorageIds));
       }
     }
@@ -213,7 +248,7 @@ public final class ReplicaCommands {
   }
 
   /** Keeps the block in the repair index, where the leader examines it again. */
-  private static BlockRecord deferEvaluation(BlockRecord.Builder block) {
+  private static BlockRecord queueExamination(BlockRecord.Builder block) {
     return (block.hasRepairPriority() ? block : block.setRepairPriority(Limits.REPLICA_COUNT - 1))
         .build();
   }
@@ -237,27 +272,33 @@ public final class ReplicaCommands {
 
   private BlockRecord evaluateBlock(
       BlockRecord.Builder block, BlockUpdate update, Set<Long> unavailableStorageIds) {
-    List<ReplicaRecord> counted = listCountedReplicas(block, unavailableStorageIds);
+    List<ReplicaRecord> counted =
+        listCountedReplicas(
+            block, replica -> !unavailableStorageIds.contains(replica.getStorageId()));
     if (counted.size() < Limits.REPLICA_COUNT) {
-      tables.blocks.addCopyTargets(
-          block,
-          update.getTargetStorageIdsList().stream()
-              .filter(storageId -> tables.nodes.findNode(storageId) != null)
-              .toList());
-      return block.setRepairPriority(counted.size()).build();
+      return queueRepair(block, update, counted.size());
     }
     return block.clearRepairPriority().clearReplicas().addAllReplicas(counted).build();
   }
 
+  private BlockRecord queueRepair(BlockRecord.Builder block, BlockUpdate update, int priority) {
+    tables.blocks.addCopyTargets(
+        block,
+        update.getTargetStorageIdsList().stream()
+            .filter(storageId -> tables.nodes.findNode(storageId) != null)
+            .toList());
+    return block.setRepairPriority(priority).build();
+  }
+
   /** Returns up to three counted replicas on distinct hosts. */
   private List<ReplicaRecord> listCountedReplicas(
-      BlockRecord.Builder block, Set<Long> unavailableStorageIds) {
+      BlockRecord.Builder block, Predicate<ReplicaRecord> filter) {
     List<ReplicaRecord> counted = new ArrayList<>(Limits.REPLICA_COUNT);
     Set<String> hosts = new HashSet<>();
     for (ReplicaRecord replica : block.getReplicasList()) {
       if (counted.size() < Limits.REPLICA_COUNT
           && tables.nodes.isCounted(replica)
-          && !unavailableStorageIds.contains(replica.getStorageId())
+          && filter.test(replica)
           && hosts.add(requireNonNull(tables.nodes.findNode(replica.getStorageId())).getHost())) {
         counted.add(replica);
       }

@@ -149,6 +149,13 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_4);
   }
 
+  /**
+   * The leader names the replicas that a block adopts or loses. The state machine only verifies.
+   */
+  public boolean appliesReplicationDecisions() {
+    return isAtLeast(LEVEL_5);
+  }
+
   /** A change of a file's content sets {@code Inode.modification_elapsed_millis}. */
   public boolean recordsFileAges() {
     return isAtLeast(LEVEL_4);
