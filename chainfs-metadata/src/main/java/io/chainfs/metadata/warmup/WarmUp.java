@@ -1,5 +1,6 @@
 package io.chainfs.metadata.warmup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.chainfs.config.Settings;
@@ -30,6 +31,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +67,7 @@ public final class WarmUp {
   private final MetadataChannel channel;
   private final List<String> addresses;
   private final List<WarmUpWriter> writers = new ArrayList<>();
+  private final Map<Integer, HeartbeatRequest> heartbeatsByIndex = new HashMap<>();
 
   /** The nodes up to this one have failed. */
   private volatile long failedStorageId;
@@ -171,7 +174,10 @@ public final class WarmUp {
       return completedFuture(null);
     }
     failedStorageId = 1L + Math.min(round, ROUND_COUNT - 1) / 2;
-    return runAll(WRITER_COUNT, index -> writers.get(index).runRound(round, failedStorageId))
+    return runAll(NODE_COUNT, this::sendHeartbeat)
+        .thenCompose(
+            sent ->
+                runAll(WRITER_COUNT, index -> writers.get(index).runRound(round, failedStorageId)))
         .thenCompose(finished -> runAll(CONNECTIONS_PER_ROUND, index -> relayCall()))
         .thenCompose(finished -> runRounds(round + 1, idle));
   }
@@ -205,11 +211,19 @@ public final class WarmUp {
     return channel
         .call(MembershipMethods.REGISTER_NODE, registration, TIMEOUT)
         .thenCompose(
-            response ->
-                channel.call(
-                    MembershipMethods.HEARTBEAT,
-                    heartbeat.setDurableSequence(response.getMinimumSequence()).build(),
-                    TIMEOUT));
+            response -> {
+              heartbeatsByIndex.put(
+                  index, heartbeat.setDurableSequence(response.getMinimumSequence()).build());
+              return sendHeartbeat(index);
+            });
+  }
+
+  /** The leader would otherwise declare every node unreachable during a long warm-up. */
+  private CompletableFuture<?> sendHeartbeat(int index) {
+    HeartbeatRequest heartbeat = requireNonNull(heartbeatsByIndex.get(index));
+    return heartbeat.getStorageId() <= failedStorageId
+        ? completedFuture(null)
+        : channel.call(MembershipMethods.HEARTBEAT, heartbeat, TIMEOUT);
   }
 
   private static CompletableFuture<Void> runAll(int count, IntFunction<CompletableFuture<?>> task) {
