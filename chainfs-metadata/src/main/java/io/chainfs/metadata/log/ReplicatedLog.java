@@ -52,6 +52,17 @@ public interface ReplicatedLog {
   /** Stops the member, because a witness has seen an entry committed that its history lacks. */
   void reportForkedHistory(long logIndex, String witness);
 
+  /**
+   * Returns whether the log derives from a copied directory, of this member or of one whose vote it
+   * needed. Such a log may lack committed entries.
+   */
+  default boolean isFromCopy() {
+    return false;
+  }
+
+  /** Ends {@link #isFromCopy} for the group, because no storage node has seen a later entry. */
+  default void confirmCopy() {}
+
   /** Ends the current leadership, preferably in favor of the member at {@code address}. */
   void transferLeadership(String address);
 

@@ -6,17 +6,25 @@ import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Compares this member's log with the entries that storage nodes have witnessed. Members that all
  * start on old directories agree with each other, so only a storage node can reveal that.
+ *
+ * <p>One node confirms a log, so that a start after a power loss needs no operator. A log from a
+ * copied directory needs all of them, because any one may have been down since the copy was made.
  */
 public final class HistoryCheck {
   /** The other nodes answer through their registrations and heartbeats. */
@@ -30,6 +38,9 @@ public final class HistoryCheck {
 
   private final NodeRegistry registry;
 
+  /** The nodes that have yet to answer for a log from a copy. */
+  private final Set<Long> silentStorageIds = new TreeSet<>();
+
   private CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
 
   /** {@code historyConfirmed} lives as long as the process, so later leaderships do not wait. */
@@ -42,17 +53,28 @@ public final class HistoryCheck {
     if (registry.getNodes().isEmpty()) {
       historyConfirmed.set(true);
     }
+    if (context.isLogFromCopy()) {
+      registry.getNodes().forEach(node -> silentStorageIds.add(node.getStorageId()));
+    }
+    removeRetiredNodes();
+    tryConfirm();
   }
 
   /** Completes once a node has confirmed the log, or fails with {@code UNAVAILABLE} for now. */
   public CompletableFuture<Void> awaitConfirmation() {
-    if (historyConfirmed.get() || areRestoredNodesGone()) {
+    if (round.isDone()) {
+      removeRetiredNodes();
+    }
+    if (!historyConfirmed.get() && areRestoredNodesGone()) {
       historyConfirmed.set(true);
+    }
+    if (tryConfirm()) {
       return CompletableFuture.completedFuture(null);
     }
     if (round.isDone()) {
       round = new CompletableFuture<>();
-      registry.getNodes().stream().limit(MAX_QUERIED_NODE_COUNT).forEach(this::queryNode);
+      (silentStorageIds.isEmpty() ? registry.getNodes() : listSilentNodes())
+          .stream().limit(MAX_QUERIED_NODE_COUNT).forEach(this::queryNode);
       ChainFsException error = createUnconfirmedError();
       runtime.schedule(ROUND_DURATION, () -> round.completeExceptionally(error));
     }
@@ -79,10 +101,39 @@ public final class HistoryCheck {
           "this member has another entry at witnessedLogIndex=%d of storageId=%d"
               .formatted(witnessedLogIndex, storageId));
     }
+    silentStorageIds.remove(storageId);
     if (!historyConfirmed.get() && isWitness(storageId, journalLost)) {
       historyConfirmed.set(true);
+    }
+    if (tryConfirm() && !round.isDone()) {
       runtime.execute(() -> round.complete(null));
     }
+  }
+
+  private boolean tryConfirm() {
+    boolean confirmed = historyConfirmed.get() && silentStorageIds.isEmpty();
+    if (confirmed && context.isLogFromCopy()) {
+      context.confirmCopiedLog();
+    }
+    return confirmed;
+  }
+
+  private void removeRetiredNodes() {
+    silentStorageIds.removeIf(
+        storageId -> {
+          Node node = registry.findNode(storageId);
+          return node == null || NodeTable.isRetired(node.getRecord());
+        });
+  }
+
+  private List<Node> listSilentNodes() {
+    return silentStorageIds.stream().map(registry::findNode).filter(Objects::nonNull).toList();
+  }
+
+  /** A decommission declares a silent node lost, which the data survives for up to two hosts. */
+  private boolean canDecommissionSilentNodes() {
+    return historyConfirmed.get()
+        && listSilentNodes().stream().map(Node::getHost).distinct().count() < Limits.REPLICA_COUNT;
   }
 
   /**
@@ -99,7 +150,7 @@ public final class HistoryCheck {
 
   /** Like {@link #awaitConfirmation}, unless decommissions can replace the confirmation. */
   public CompletableFuture<Void> awaitDecommissionPermission() {
-    return awaitsFirstRegistration()
+    return awaitsFirstRegistration() || canDecommissionSilentNodes()
         ? CompletableFuture.completedFuture(null)
         : awaitConfirmation();
   }
@@ -139,6 +190,20 @@ public final class HistoryCheck {
   }
 
   private ChainFsException createUnconfirmedError() {
+    if (!silentStorageIds.isEmpty()) {
+      return new ChainFsException(
+          ErrorCode.UNAVAILABLE,
+          "the metadata may be an old copy, because metadata.directory was copied and silentNodeCount=%d storage nodes have not confirmed its log, such as %s; start them, or if they are gone, run %s'chainfs metadata --restore' on the most recent member's directory"
+              .formatted(
+                  silentStorageIds.size(),
+                  listSilentNodes().stream()
+                      .limit(MAX_QUERIED_NODE_COUNT)
+                      .map(Node::getAddress)
+                      .toList(),
+                  canDecommissionSilentNodes()
+                      ? "'chainfs admin decommission' for each, or "
+                      : ""));
+    }
     return new ChainFsException(
         ErrorCode.UNAVAILABLE,
         "the metadata may be an old copy, because none of nodeCount=%d storage nodes has confirmed its log since this member started; start one, such as %s, or if all are gone, run %s'chainfs admin decommission' for each"

@@ -34,6 +34,13 @@ public final class AcknowledgmentFile implements AutoCloseable {
     this.position = position;
     DurableFiles.replaceFile(file, encodePosition(position));
     output = new RandomAccessFile(file.toFile(), "rwd");
+    try {
+      // The rename has advanced only the change time, which CopyMarker would take for a copy.
+      output.write(encodePosition(position));
+    } catch (IOException e) {
+      output.close();
+      throw e;
+    }
   }
 
   /** Returns null if the file is missing, as in format version 1, or damaged. */

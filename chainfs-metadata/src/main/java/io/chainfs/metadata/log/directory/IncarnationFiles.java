@@ -262,7 +262,7 @@ public record IncarnationFiles(Path root) {
     return getLogDirectory().resolve("raft-meta.conf");
   }
 
-  private Path getAcknowledgmentPath() {
+  Path getAcknowledgmentPath() {
     return root.resolve("acknowledged");
   }
 }

@@ -2,6 +2,7 @@ package io.chainfs.metadata.log.directory;
 
 import io.chainfs.metadata.kv.DurableFiles;
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -39,6 +40,9 @@ public final class LogDirectorySyncer {
     }
     try {
       syncFunction.sync(logDirectory);
+    } catch (ClosedByInterruptException e) {
+      // Ratis interrupts its log writer when it closes.
+      throw e;
     } catch (IOException e) {
       failure = new IOException("sync of " + logDirectory + " failed: " + e.getMessage(), e);
       fatalErrorHandler.accept(failure);

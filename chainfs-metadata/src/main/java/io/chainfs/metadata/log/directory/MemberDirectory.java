@@ -37,10 +37,13 @@ public final class MemberDirectory implements AutoCloseable {
 
   private final Path root;
   private final FileChannel lockChannel;
+  private final CopyMarker copyMarker;
   private final RocksDbStore store;
   private volatile @Nullable MemberIdentity storedIdentity;
 
-  private MemberDirectory(Path root, FileChannel lockChannel, RocksDbStore store) {
+  private MemberDirectory(
+      Path root, FileChannel lockChannel, CopyMarker copyMarker, RocksDbStore store) {
+    this.copyMarker = copyMarker;
     this.root = root;
     this.lockChannel = lockChannel;
     this.store = store;
@@ -56,9 +59,21 @@ public final class MemberDirectory implements AutoCloseable {
       if (lockChannel.tryLock() == null) {
         throw new IOException("metadata.directory " + root + " is in use by another process");
       }
+      // The marker records the change time of this file.
+      lockChannel.force(true);
+      CopyMarker copyMarker =
+          new CopyMarker(
+              root.resolve("origin"),
+              root.resolve(LOCK_FILE_NAME),
+              listIncarnations(root).stream()
+                  .map(incarnation -> new IncarnationFiles(incarnation).getAcknowledgmentPath())
+                  .toList());
       long cacheBytes = settings.get(GroupSettings.CACHE_SIZE);
       return new MemberDirectory(
-          root, lockChannel, RocksDbStore.createEmpty(root.resolve("working-store"), cacheBytes));
+          root,
+          lockChannel,
+          copyMarker,
+          RocksDbStore.createEmpty(root.resolve("working-store"), cacheBytes));
     } catch (IOException | RuntimeException e) {
       lockChannel.close();
       throw e;
@@ -67,6 +82,10 @@ public final class MemberDirectory implements AutoCloseable {
 
   public Path getRoot() {
     return root;
+  }
+
+  public CopyMarker getCopyMarker() {
+    return copyMarker;
   }
 
   public RocksDbStore getStore() {

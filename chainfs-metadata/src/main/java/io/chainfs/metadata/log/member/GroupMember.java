@@ -87,7 +87,7 @@ public final class GroupMember implements AutoCloseable {
     this.fatalErrorHandler = fatalErrorHandler;
     serviceLoop = serviceNetwork.getEventLoop();
     MemberDirectory directory = MemberDirectory.open(settings);
-    log = new RatisLog(serviceNetwork, directory.getStore(), this::fail);
+    log = new RatisLog(serviceNetwork, directory, this::fail);
     context =
         new MemberContext(
             settings,

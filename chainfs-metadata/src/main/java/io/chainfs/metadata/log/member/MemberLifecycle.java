@@ -319,6 +319,7 @@ final class MemberLifecycle {
         node.transferLeadership();
       }
       maintenance.createSnapshot();
+      directory.getCopyMarker().store();
     }
     return null;
   }

@@ -96,6 +96,7 @@ final class NodeMaintenance {
       purgeableIndex = logFull ? node.getSnapshots().getLatest().getIndex() : purgeableIndex;
     }
     recordClusterUuid();
+    context.directory().getCopyMarker().store();
     scrubber.verifyNextChunk();
     divergenceCheck.advanceRound();
     node.getAcknowledgments().throwFailure();

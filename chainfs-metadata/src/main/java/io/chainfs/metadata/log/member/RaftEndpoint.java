@@ -1,6 +1,5 @@
 package io.chainfs.metadata.log.member;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.peer.RaftMethods;
 import io.chainfs.metadata.log.ratis.PeerRequestHandler;
@@ -24,9 +23,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 
 /** Serves the Raft port, on an event loop that the metadata service cannot occupy. */
@@ -34,7 +30,7 @@ public final class RaftEndpoint {
   private static final int MAX_QUEUED_REQUESTS = 16;
 
   private interface RatisHandler {
-    byte[] handle(PeerRequestHandler handler, byte[] payload) throws IOException;
+    RaftMessage handle(PeerRequestHandler handler, RaftMessage request) throws IOException;
   }
 
   private final EventLoop loop;
@@ -58,14 +54,8 @@ public final class RaftEndpoint {
     this.log = log;
     rpcServer = new RpcServer(loop);
     rpcServer.setClusterUuid(clusterUuid);
-    registerRatisMethod(
-        RaftMethods.REQUEST_VOTE,
-        (handler, payload) ->
-            handler.requestVote(RequestVoteRequestProto.parseFrom(payload)).toByteArray());
-    registerRatisMethod(
-        RaftMethods.APPEND_ENTRIES,
-        (handler, payload) ->
-            handler.appendEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray());
+    registerRatisMethod(RaftMethods.REQUEST_VOTE, PeerRequestHandler::requestVote);
+    registerRatisMethod(RaftMethods.APPEND_ENTRIES, PeerRequestHandler::appendEntries);
     rpcServer.register(
         RaftMethods.INSTALL_SNAPSHOT,
         (peer, chunk) ->
@@ -74,12 +64,7 @@ public final class RaftEndpoint {
                     getRecipient(chunk.getRecipientId())
                         .getRequestHandler()
                         .receiveSnapshotChunk(chunk)));
-    registerRatisMethod(
-        RaftMethods.START_ELECTION,
-        (handler, payload) ->
-            handler
-                .startElection(StartLeaderElectionRequestProto.parseFrom(payload))
-                .toByteArray());
+    registerRatisMethod(RaftMethods.START_ELECTION, PeerRequestHandler::startElection);
     rpcServer.register(RaftMethods.GET_PEER_STATE, peerStateHandler);
     rpcServer.register(RaftMethods.CHECK_HISTORY, historyHandler);
     rpcServer.register(
@@ -106,15 +91,12 @@ public final class RaftEndpoint {
   private void registerRatisMethod(
       RpcMethod<RaftMessage, RaftMessage> method, RatisHandler handler) {
     rpcServer.register(
-        method, (peer, request) -> submitRequest(() -> handleRequest(handler, request)));
-  }
-
-  private RaftMessage handleRequest(RatisHandler handler, RaftMessage request) throws IOException {
-    byte[] reply =
-        handler.handle(
-            getRecipient(request.getRecipientId()).getRequestHandler(),
-            request.getPayload().toByteArray());
-    return RaftMessage.newBuilder().setPayload(UnsafeByteOperations.unsafeWrap(reply)).build();
+        method,
+        (peer, request) ->
+            submitRequest(
+                () ->
+                    handler.handle(
+                        getRecipient(request.getRecipientId()).getRequestHandler(), request)));
   }
 
   private <R> CompletableFuture<R> submitRequest(Callable<R> task) {

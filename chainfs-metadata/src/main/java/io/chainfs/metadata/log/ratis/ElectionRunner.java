@@ -163,7 +163,9 @@ final class ElectionRunner implements AutoCloseable {
 
   /** Returns whether a majority has granted its votes. */
   private boolean collectVotes(ElectionRound round) throws IOException, InterruptedException {
-    VoteCount count = new VoteCount(round, transport, node.getElectionTimeoutNanos());
+    VoteCount count =
+        new VoteCount(
+            round, transport, node.getCopyMarker().isCopy(), node.getElectionTimeoutNanos());
     currentCount = count;
     try {
       if (!round.isPreVote()) {
@@ -182,7 +184,14 @@ final class ElectionRunner implements AutoCloseable {
       if (outcome == VoteCount.Outcome.LOST) {
         round.becomeFollower(count.getReplyTerm());
       }
-      return outcome == VoteCount.Outcome.WON;
+      boolean withCopy = outcome == VoteCount.Outcome.WON_WITH_COPY;
+      boolean won = withCopy || outcome == VoteCount.Outcome.WON;
+      if (won && !round.isPreVote()) {
+        // Only a majority that has lost nothing proves that the winner has every committed entry.
+        node.getCopyMarker().setCopy(withCopy);
+        node.getCopyMarker().store();
+      }
+      return won;
     } finally {
       currentCount = null;
     }

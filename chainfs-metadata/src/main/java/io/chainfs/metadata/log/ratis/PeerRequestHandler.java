@@ -1,8 +1,11 @@
 package io.chainfs.metadata.log.ratis;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.chainfs.metadata.kv.CorruptStateException;
+import io.chainfs.metadata.log.directory.CopyMarker;
 import io.chainfs.metadata.log.snapshot.Snapshot;
 import io.chainfs.metadata.log.snapshot.SnapshotReceiver;
+import io.chainfs.metadata.message.RaftMessage;
 import io.chainfs.metadata.message.SnapshotChunk;
 import io.chainfs.metadata.message.SnapshotChunkReply;
 import io.chainfs.protocol.ChainFsException;
@@ -13,7 +16,6 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 
 /** Passes peers' requests to Ratis, and makes each reply durable. Handles one request at a time. */
@@ -32,7 +34,9 @@ public final class PeerRequestHandler {
     snapshotReceiver = new SnapshotReceiver(node.getSnapshots());
   }
 
-  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+  public RaftMessage requestVote(RaftMessage message) throws IOException {
+    RequestVoteRequestProto request =
+        RequestVoteRequestProto.parseFrom(message.getPayload().toByteArray());
     node.getGate().checkCandidate(request);
     node.getElections().checkPreVote(request);
     RequestVoteReplyProto reply =
@@ -41,7 +45,7 @@ public final class PeerRequestHandler {
     if (!request.getPreVote()) {
       node.recordAcknowledgment(reply.getTerm(), 0);
     }
-    return reply;
+    return createReply(reply.toByteArray());
   }
 
   /** Thread-safe. */
@@ -54,7 +58,25 @@ public final class PeerRequestHandler {
     return appending ? 0 : System.nanoTime() - lastAppendNanos;
   }
 
-  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+  /** A follower's log derives from its leader's, so it adopts that leader's {@link CopyMarker}. */
+  public RaftMessage appendEntries(RaftMessage message) throws IOException {
+    AppendEntriesRequestProto request =
+        AppendEntriesRequestProto.parseFrom(message.getPayload().toByteArray());
+    CopyMarker marker = node.getCopyMarker();
+    if (message.getFromCopy() && request.getLeaderTerm() >= node.getWitnessedTerm()) {
+      marker.setCopy(true);
+      marker.store();
+    }
+    AppendEntriesReplyProto reply = appendEntries(request);
+    if (!message.getFromCopy()
+        && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+        && node.hasCaughtUp(request.getLeaderTerm(), request.getLeaderCommit())) {
+      marker.setCopy(false);
+    }
+    return createReply(reply.toByteArray());
+  }
+
+  private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     appending = true;
     try {
@@ -103,10 +125,18 @@ public final class PeerRequestHandler {
     return reply.setInstalled(snapshot != null).build();
   }
 
-  public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)
-      throws IOException {
+  public RaftMessage startElection(RaftMessage message) throws IOException {
+    StartLeaderElectionRequestProto request =
+        StartLeaderElectionRequestProto.parseFrom(message.getPayload().toByteArray());
     node.getGate().checkLeader(request.getLeaderLastEntry().getTerm());
-    return node.getElections().acceptTransfer(request);
+    return createReply(node.getElections().acceptTransfer(request).toByteArray());
+  }
+
+  private RaftMessage createReply(byte[] payload) {
+    return RaftMessage.newBuilder()
+        .setPayload(UnsafeByteOperations.unsafeWrap(payload))
+        .setFromCopy(node.getCopyMarker().isCopy())
+        .build();
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.directory.AcknowledgmentFile;
+import io.chainfs.metadata.log.directory.CopyMarker;
 import io.chainfs.metadata.log.directory.IncarnationFiles;
 import io.chainfs.metadata.log.directory.LogDirectorySyncer;
 import io.chainfs.metadata.log.directory.MemberIdentity;
@@ -93,7 +94,10 @@ public final class RaftNode implements AutoCloseable {
             files.getLogDirectory(), context.syncFunction(), context.fatalErrorHandler());
     transport =
         new RaftTransport(
-            context.peerClient(), gate, context.directory().getStore()::reportFailure);
+            context.peerClient(),
+            gate,
+            getCopyMarker(),
+            context.directory().getStore()::reportFailure);
     instance = startInstance();
     requestHandler = new PeerRequestHandler(this, context.fatalErrorHandler());
   }
@@ -187,6 +191,19 @@ public final class RaftNode implements AutoCloseable {
 
   public LogDirectorySyncer getDirectorySyncer() {
     return directorySyncer;
+  }
+
+  CopyMarker getCopyMarker() {
+    return context.directory().getCopyMarker();
+  }
+
+  /**
+   * Returns whether this follower holds every entry that a leader of {@code term} knows as
+   * committed.
+   */
+  boolean hasCaughtUp(long term, long leaderCommitIndex) {
+    // A new leader learns the commit index only with the first entry of its term.
+    return context.log().getAppliedTerm() == term && getCommittedIndex() >= leaderCommitIndex;
   }
 
   ElectionControl getElectionControl() {

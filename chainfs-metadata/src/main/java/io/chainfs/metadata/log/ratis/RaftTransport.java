@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.chainfs.metadata.log.Tasks;
-import io.chainfs.metadata.log.member.RaftEndpoint;
+import io.chainfs.metadata.log.directory.CopyMarker;
 import io.chainfs.metadata.log.peer.PeerClient;
 import io.chainfs.metadata.log.peer.RaftMethods;
 import io.chainfs.metadata.message.RaftMessage;
@@ -47,21 +47,30 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the requests of Ratis over ChainFS RPC. {@link RaftEndpoint} receives them. */
+/** Sends the requests of Ratis over ChainFS RPC. {@link PeerRequestHandler} receives them. */
 final class RaftTransport implements ServerFactory, RaftServerRpc {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(30);
 
+  /** {@code fromCopy} tells that the voter may have lost entries that it had acknowledged. */
+  record VoteReply(RequestVoteReplyProto vote, boolean fromCopy) {}
+
   private final PeerClient peerClient;
   private final VoteGate gate;
+  private final CopyMarker copyMarker;
   private final Consumer<IOException> corruptionHandler;
   private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
   private @Nullable OldMajorityBarrier barrier;
 
-  RaftTransport(PeerClient peerClient, VoteGate gate, Consumer<IOException> corruptionHandler) {
+  RaftTransport(
+      PeerClient peerClient,
+      VoteGate gate,
+      CopyMarker copyMarker,
+      Consumer<IOException> corruptionHandler) {
     this.peerClient = peerClient;
     this.gate = gate;
+    this.copyMarker = copyMarker;
     this.corruptionHandler = corruptionHandler;
   }
 
@@ -97,7 +106,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   /** Fails without a call if the member's gate refuses its own candidacy. */
-  CompletableFuture<RequestVoteReplyProto> sendVoteRequest(RequestVoteRequestProto request) {
+  CompletableFuture<VoteReply> sendVoteRequest(RequestVoteRequestProto request) {
     return Tasks.startCall(
             Runnable::run,
             () -> {
@@ -106,7 +115,13 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
                   RaftMethods.REQUEST_VOTE, request.getServerRequest(), request.toByteArray());
             })
         .thenCompose(
-            reply -> Tasks.submit(Runnable::run, () -> RequestVoteReplyProto.parseFrom(reply)));
+            reply ->
+                Tasks.submit(
+                    Runnable::run,
+                    () ->
+                        new VoteReply(
+                            RequestVoteReplyProto.parseFrom(reply.getPayload().toByteArray()),
+                            reply.getFromCopy())));
   }
 
   @Override
@@ -117,7 +132,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   /** Returns the serialized reply. */
   CompletableFuture<byte[]> sendEntries(AppendEntriesRequestProto request) {
-    return send(RaftMethods.APPEND_ENTRIES, request.getServerRequest(), request.toByteArray());
+    return send(RaftMethods.APPEND_ENTRIES, request.getServerRequest(), request.toByteArray())
+        .thenApply(reply -> reply.getPayload().toByteArray());
   }
 
   @Override
@@ -139,7 +155,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       throws IOException {
     return StartLeaderElectionReplyProto.parseFrom(
         Tasks.await(
-            send(RaftMethods.START_ELECTION, request.getServerRequest(), request.toByteArray())));
+                send(RaftMethods.START_ELECTION, request.getServerRequest(), request.toByteArray()))
+            .getPayload()
+            .toByteArray());
   }
 
   CompletableFuture<RaftTerm> queryTerm(RaftPeerId peerId) {
@@ -147,17 +165,17 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     return peerClient.callMember(getAddress(peerId), RaftMethods.GET_TERM, query, REQUEST_TIMEOUT);
   }
 
-  private CompletableFuture<byte[]> send(
+  private CompletableFuture<RaftMessage> send(
       RpcMethod<RaftMessage, RaftMessage> method, RaftRpcRequestProto header, byte[] payload) {
     RaftPeerId recipientId = RaftPeerId.valueOf(header.getReplyId());
     RaftMessage message =
         RaftMessage.newBuilder()
             .setRecipientId(recipientId.toString())
             .setPayload(UnsafeByteOperations.unsafeWrap(payload))
+            .setFromCopy(copyMarker.isCopy())
             .build();
 
-    return callUnlessStalled(recipientId, method, message, REQUEST_TIMEOUT)
-        .thenApply(reply -> reply.getPayload().toByteArray());
+    return callUnlessStalled(recipientId, method, message, REQUEST_TIMEOUT);
   }
 
   /** Without its heartbeats and vote requests, the peers of a stalled member elect another. */

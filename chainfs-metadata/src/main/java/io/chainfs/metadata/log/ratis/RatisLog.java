@@ -7,6 +7,8 @@ import io.chainfs.metadata.kv.DigestHistory;
 import io.chainfs.metadata.kv.RocksDbStore;
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.log.directory.CopyMarker;
+import io.chainfs.metadata.log.directory.MemberDirectory;
 import io.chainfs.metadata.log.peer.GroupPeers;
 import io.chainfs.metadata.log.snapshot.Snapshot;
 import io.chainfs.protocol.ChainFsException;
@@ -61,6 +63,7 @@ public final class RatisLog implements ReplicatedLog {
   private final EventLoop loop;
   private final RpcClient rpcClient;
   private final RocksDbStore store;
+  private final CopyMarker copyMarker;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Queue<CommittedEntry> committedEntries = new ConcurrentLinkedQueue<>();
   private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_ENTRIES);
@@ -81,10 +84,11 @@ public final class RatisLog implements ReplicatedLog {
   private boolean sliceScheduled;
 
   public RatisLog(
-      Network serviceNetwork, RocksDbStore store, Consumer<Throwable> fatalErrorHandler) {
+      Network serviceNetwork, MemberDirectory directory, Consumer<Throwable> fatalErrorHandler) {
     loop = serviceNetwork.getEventLoop();
     rpcClient = new RpcClient(serviceNetwork);
-    this.store = store;
+    store = directory.getStore();
+    copyMarker = directory.getCopyMarker();
     this.fatalErrorHandler = fatalErrorHandler;
   }
 
@@ -142,6 +146,16 @@ public final class RatisLog implements ReplicatedLog {
                     createLostHistoryError(witness, logIndex, store.getAppliedIndex()));
               }
             });
+  }
+
+  @Override
+  public boolean isFromCopy() {
+    return copyMarker.isCopy();
+  }
+
+  @Override
+  public void confirmCopy() {
+    copyMarker.setCopy(false);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -22,6 +23,8 @@ final class VoteCount {
   enum Outcome {
     PENDING,
     WON,
+    /** The majority includes a member that may have lost entries that it had acknowledged. */
+    WON_WITH_COPY,
     /** The candidate becomes a follower, and waits for its election timer. */
     LOST,
     /** The candidate starts another pre-vote at once. */
@@ -38,11 +41,17 @@ final class VoteCount {
 
   private final ElectionRound round;
   private final RaftTransport transport;
+  private final boolean candidateFromCopy;
   private final long probeTimeoutNanos;
   private final List<Voter> voters;
   private long replyTerm;
 
-  VoteCount(ElectionRound round, RaftTransport transport, long probeTimeoutNanos) {
+  VoteCount(
+      ElectionRound round,
+      RaftTransport transport,
+      boolean candidateFromCopy,
+      long probeTimeoutNanos) {
+    this.candidateFromCopy = candidateFromCopy;
     this.round = round;
     this.transport = transport;
     this.probeTimeoutNanos = probeTimeoutNanos;
@@ -64,7 +73,12 @@ final class VoteCount {
       return Outcome.LOST;
     }
     if (hasMajority(voter -> voter.state == VoterState.GRANTED)) {
-      return Outcome.WON;
+      if (round.isPreVote() || hasOriginalMajority(voter -> voter.state == VoterState.GRANTED)) {
+        return Outcome.WON;
+      }
+      return !timedOut && hasOriginalMajority(Voter::isExpected)
+          ? Outcome.PENDING
+          : Outcome.WON_WITH_COPY;
     }
     if (!timedOut) {
       // After a split vote, only the random timeouts of the rounds separate the candidates.
@@ -94,14 +108,27 @@ final class VoteCount {
   }
 
   private boolean hasMajority(Predicate<Voter> counted) {
-    return round.hasMajority(voters.stream().filter(counted).map(voter -> voter.id).toList());
+    return hasMajority(true, counted);
+  }
+
+  private boolean hasOriginalMajority(Predicate<Voter> counted) {
+    return hasMajority(!candidateFromCopy, counted.and(voter -> !voter.fromCopy));
+  }
+
+  private boolean hasMajority(boolean candidateCounted, Predicate<Voter> counted) {
+    return round.hasMajority(
+        Stream.concat(
+                Stream.of(round.getCandidateId()).filter(id -> candidateCounted),
+                voters.stream().filter(counted).map(voter -> voter.id))
+            .toList());
   }
 
   private final class Voter {
     final RequestVoteRequestProto request;
     final RaftPeerId id;
     volatile VoterState state = VoterState.PENDING;
-    CompletableFuture<RequestVoteReplyProto> reply = new CompletableFuture<>();
+    boolean fromCopy;
+    CompletableFuture<RaftTransport.VoteReply> reply = new CompletableFuture<>();
     CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
 
     Voter(RequestVoteRequestProto request) {
@@ -118,9 +145,10 @@ final class VoteCount {
       if (!reply.isDone()) {
         sendProbe();
       } else if (!reply.isCompletedExceptionally()) {
-        replyTerm = Math.max(replyTerm, reply.join().getTerm());
-        state =
-            reply.join().getServerReply().getSuccess() ? VoterState.GRANTED : VoterState.REFUSED;
+        RequestVoteReplyProto vote = reply.join().vote();
+        replyTerm = Math.max(replyTerm, vote.getTerm());
+        fromCopy = reply.join().fromCopy();
+        state = vote.getServerReply().getSuccess() ? VoterState.GRANTED : VoterState.REFUSED;
       } else {
         ErrorCode code =
             reply.handle((answer, error) -> ChainFsException.from(error).getCode()).join();

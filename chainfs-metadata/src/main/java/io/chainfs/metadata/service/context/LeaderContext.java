@@ -55,6 +55,12 @@ public interface LeaderContext extends JobContext {
   /** Stops this member, because a storage node has seen another entry at an applied index. */
   void reportForkedHistory(long logIndex, String witness);
 
+  /** Returns whether the log derives from a copied directory, and may lack committed entries. */
+  boolean isLogFromCopy();
+
+  /** Ends {@link #isLogFromCopy}, because no storage node has seen a later entry. */
+  void confirmCopiedLog();
+
   @Override
   default Authority createAuthority(long storageId) {
     StateSummary summary = getView().getSummary();

@@ -119,6 +119,16 @@ public final class LeadershipContext implements LeaderContext {
   }
 
   @Override
+  public boolean isLogFromCopy() {
+    return dependencies.log().isFromCopy();
+  }
+
+  @Override
+  public void confirmCopiedLog() {
+    dependencies.log().confirmCopy();
+  }
+
+  @Override
   public void reportWitnessedIndex(long logIndex, String witness) {
     dependencies.log().reportWitnessedIndex(logIndex, witness);
   }

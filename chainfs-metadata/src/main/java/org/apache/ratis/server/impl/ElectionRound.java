@@ -15,6 +15,9 @@ import org.apache.ratis.server.impl.LeaderElection.Phase;
  * still active. Thread-safe.
  */
 public final class ElectionRound {
+  /** Ratis always counts the ID that it is given as its own. */
+  private static final RaftPeerId ABSENT_ID = RaftPeerId.valueOf("absent");
+
   private final RaftServerImpl server;
   private final ServerState state;
   private final Phase phase;
@@ -67,9 +70,13 @@ public final class ElectionRound {
         .toList();
   }
 
-  /** Adds the candidate's own vote to those of {@code otherVoterIds}. */
-  public boolean hasMajority(Collection<RaftPeerId> otherVoterIds) {
-    return configuration.hasMajority(otherVoterIds, server.getId());
+  public RaftPeerId getCandidateId() {
+    return server.getId();
+  }
+
+  /** Counts the candidate only if {@code voterIds} contains it. */
+  public boolean hasMajority(Collection<RaftPeerId> voterIds) {
+    return configuration.hasMajority(voterIds::contains, ABSENT_ID);
   }
 
   /** A majority must have granted this vote. Call it at most once. */
