@@ -23,6 +23,7 @@ import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.CreateBackupRequest;
+import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.PathRequest;
@@ -32,7 +33,6 @@ import io.chainfs.protocol.message.RenewLeasesRequest;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
 import io.chainfs.protocol.message.SurveyNodeResponse;
 import io.chainfs.protocol.message.WriterHandle;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcServer;
 import java.io.IOException;
@@ -75,7 +75,7 @@ class GroupOperationsTest {
   void memberOnAnOldDiskStopsAlthoughItsLogHasPassedTheWitnessedIndex(String contact)
       throws IOException {
     fixture = new ServerFixture(directory, 1);
-    rollBackSoleMember();
+    rollBackSoleMember(/* toCopy= */ false);
     MetadataServer server = startServer(0);
     registerStaleNode();
     for (int index = 0; index < 20; index++) {
@@ -114,7 +114,7 @@ class GroupOperationsTest {
   @Test
   void groupOnOldCopiesThatReachesNoStorageNodeServesNoOldNamespace() throws IOException {
     fixture = new ServerFixture(directory, 1);
-    rollBackSoleMember();
+    rollBackSoleMember(/* toCopy= */ false);
 
     startServer(0);
 
@@ -122,10 +122,9 @@ class GroupOperationsTest {
   }
 
   @Test
-  @ExpectedFailure("listing of the old copy")
   void groupOnOldCopiesThatReachesOnlyAStaleStorageNodeServesNoOldNamespace() throws IOException {
     fixture = new ServerFixture(directory, 1);
-    rollBackSoleMember();
+    rollBackSoleMember(/* toCopy= */ true);
     startServer(0);
     registerStaleNode();
 
@@ -133,9 +132,60 @@ class GroupOperationsTest {
   }
 
   @Test
+  void currentCopyServesOnceEveryNodeHasConfirmedItAndThenNeedsOne() throws IOException {
+    startGroup(1);
+    registerStaleNode();
+    registerNode();
+    restartOnCurrentCopy();
+    registerStaleNode();
+    assertThatThrownBy(() -> callWithDefaultRequest(AdminMethods.LIST_OPEN_FILES))
+        .hasMessageContaining("[" + storageAddress + "]")
+        .hasMessageContaining("admin decommission")
+        .hasMessageContaining("--restore");
+
+    registerNode();
+    assertThat(fixture.listRoot()).containsExactly("/first");
+
+    servers.get(1).close();
+    startServer(0);
+    registerStaleNode();
+    assertThat(fixture.listRoot()).containsExactly("/first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void decommissionsReplaceTheAnswersOfAtMostTwoHosts(int silentCount) throws IOException {
+    startGroup(1);
+    List<String> addresses = new ArrayList<>();
+    // Three further nodes remain for chains.
+    for (int index = 0; index < silentCount + 3; index++) {
+      addresses.add(MemberAddresses.findFreeAddress());
+      witnessed = registerNumberedNode(index, addresses.get(index));
+    }
+    restartOnCurrentCopy();
+    for (int index = silentCount; index < addresses.size(); index++) {
+      registerNumberedNode(index, addresses.get(index));
+    }
+
+    for (String address : addresses.subList(0, silentCount)) {
+      CompletableFuture<?> call =
+          fixture.callMember(
+              0,
+              AdminMethods.DECOMMISSION_NODE,
+              DecommissionNodeRequest.newBuilder().setNode(address).build());
+      if (silentCount == 3) {
+        assertThatThrownBy(() -> Tasks.await(call)).hasMessageContaining("silentNodeCount=3");
+        return;
+      }
+      Tasks.await(call);
+    }
+    assertThat(fixture.listRoot()).containsExactly("/first");
+  }
+
+  @Test
   void unconfirmedGroupServesStatusButNoBackupOrNamespaceAdminCall() throws IOException {
     fixture = new ServerFixture(directory, 1);
-    rollBackSoleMember();
+    rollBackSoleMember(/* toCopy= */ false);
     startServer(0);
     fixture.callLeader(AdminMethods.GET_CLUSTER_SUMMARY, Empty.getDefaultInstance());
 
@@ -219,7 +269,7 @@ class GroupOperationsTest {
                     .build()));
     network.listen(storageAddress, node::accept);
     restoreDirectory(0, List.of());
-    createDirectoryAndRollBack();
+    createDirectoryAndRollBack(/* toCopy= */ false);
 
     startServer(0);
 
@@ -403,25 +453,40 @@ class GroupOperationsTest {
   }
 
   /** Leaves a directory that lacks /confirmed, which the storage node has witnessed. */
-  private void rollBackSoleMember() throws IOException {
+  private void rollBackSoleMember(boolean toCopy) throws IOException {
     MetadataServer.format(fixture.getSettings(0));
     try (MetadataServer server = startServer(0)) {
       registerStaleNode();
       registerNode();
     }
-    createDirectoryAndRollBack();
+    createDirectoryAndRollBack(toCopy);
   }
 
-  private void createDirectoryAndRollBack() throws IOException {
+  /** Without {@code toCopy} no file shows the rollback, as with a snapshot of the disk. */
+  private void createDirectoryAndRollBack(boolean toCopy) throws IOException {
     Path image = directory.resolve("image");
-    MetadataServerTest.copyDirectory(fixture.getDirectory(0), image, path -> true);
+    if (toCopy) {
+      MetadataServerTest.copyDirectory(fixture.getDirectory(0), image, path -> true);
+    } else {
+      Files.move(fixture.getDirectory(0), image);
+      MetadataServerTest.copyDirectory(image, fixture.getDirectory(0), path -> true);
+    }
     try (MetadataServer server = startServer(0)) {
+      if (staleWitnessed.getLogIndex() != 0) {
+        registerStaleNode();
+      }
       registerNode();
       fixture.createDirectory("/confirmed");
       registerNode();
     }
     FileUtils.deleteFully(fixture.getDirectory(0));
     Files.move(image, fixture.getDirectory(0));
+  }
+
+  private void restartOnCurrentCopy() throws IOException {
+    servers.get(0).close();
+    MetadataServerTest.copyDirectory(moveDirectory(0), fixture.getDirectory(0), path -> true);
+    startServer(0);
   }
 
   private void restoreMember(int memberIndex) throws IOException {
@@ -490,6 +555,12 @@ class GroupOperationsTest {
     if (staleWitnessed.getLogIndex() == 0) {
       staleWitnessed = authority;
     }
+  }
+
+  private Authority registerNumberedNode(int index, String address) throws IOException {
+    RegisterNodeRequest.Builder request = createRegistration().toBuilder();
+    request.setStorageId(index + 1).setAddress(address).setHost("host-" + index);
+    return fixture.callLeader(MembershipMethods.REGISTER_NODE, request.build()).getAuthority();
   }
 
   private RegisterNodeRequest createRegistration() {

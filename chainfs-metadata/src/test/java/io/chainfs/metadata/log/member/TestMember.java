@@ -280,6 +280,20 @@ final class TestMember {
     Files.move(getImageDirectory(), directory);
   }
 
+  /** Replaces the directory of the stopped member with a current copy. */
+  void copyDisk() throws IOException {
+    saveDiskImage();
+    restoreDiskImage();
+  }
+
+  boolean isFromCopy() {
+    return member.getLog().isFromCopy();
+  }
+
+  void confirmCopy() {
+    member.getLog().confirmCopy();
+  }
+
   List<Path> findFiles(String namePrefix) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       return paths.filter(path -> path.getFileName().toString().startsWith(namePrefix)).toList();
