@@ -10,6 +10,7 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.AcceptDirectoriesRequest;
 import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CheckFileResponse;
 import io.chainfs.protocol.message.ClusterSummary;
@@ -138,6 +139,23 @@ public final class ChainFsAdmin {
     return LoopCalls.callCancelable(
         client,
         scope -> scope.mutate(AdminMethods.SET_MAINTENANCE, call -> request.setCall(call).build()));
+  }
+
+  /**
+   * Lets a node serve from its changed directories. Fails if they have changed again since.
+   *
+   * @param node an element of {@link #listNodes} that has a directory change
+   * @param acceptDataLoss whether to proceed although a block would have no confirmed replica
+   */
+  public void acceptDirectories(NodeInfo node, boolean acceptDataLoss) throws IOException {
+    AcceptDirectoriesRequest request =
+        AcceptDirectoriesRequest.newBuilder()
+            .setChangeId(node.getDirectoryChange().getChangeId())
+            .setAcceptDataLoss(acceptDataLoss)
+            .build();
+    // The leader first checks each block of the node.
+    LoopCalls.callCancelable(
+        client, scope -> scope.call(AdminMethods.ACCEPT_DIRECTORIES, request, Duration.ofHours(1)));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.chainfs.protocol;
 
+import io.chainfs.protocol.message.AcceptDirectoriesRequest;
 import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CheckFileResponse;
 import io.chainfs.protocol.message.ClusterSummary;
@@ -77,6 +78,10 @@ public final class AdminMethods {
           Role.ADMIN,
           DeclareLostRequest.parser(),
           DeclareLostResponse.parser());
+
+  public static final RpcMethod<AcceptDirectoriesRequest, Empty> ACCEPT_DIRECTORIES =
+      new RpcMethod<>(
+          335, "AcceptDirectories", Role.ADMIN, AcceptDirectoriesRequest.parser(), Empty.parser());
 
   private AdminMethods() {}
 }

@@ -14,6 +14,7 @@ import io.chainfs.simulation.invariant.LinearizableNamespace;
 import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.simulation.invariant.MonotonicLength;
 import io.chainfs.simulation.invariant.NoDiscardedFollowerBytes;
+import io.chainfs.simulation.invariant.NoServiceFromMountPoints;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
 import io.chainfs.simulation.invariant.NoUnexpectedErrors;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
@@ -176,6 +177,7 @@ public final class SeededRun {
         new NoUnrequestedDeletions(cluster),
         new NoUnexpectedErrors(),
         new NoUnexplainedExits(cluster),
+        new NoServiceFromMountPoints(cluster),
         new RecoveryPathCounter(coverage));
   }
 }

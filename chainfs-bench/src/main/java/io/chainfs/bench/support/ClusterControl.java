@@ -53,6 +53,9 @@ public interface ClusterControl extends Closeable {
   /** Waits until a started node serves requests, or throws after the start-up timeout. */
   void awaitNodeReady(String name) throws IOException;
 
+  /** Like {@link #awaitNodeReady}, and runs {@code admin accept-directories} if the node waits. */
+  void acceptDirectories(String name) throws IOException;
+
   /** Stops and deletes a temporary cluster. Leaves an attached cluster running. */
   @Override
   void close() throws IOException;

@@ -138,6 +138,11 @@ class FaultScheduleTest {
     }
 
     @Override
+    public void acceptDirectories(String name) {
+      awaitNodeReady(name);
+    }
+
+    @Override
     public void close() {}
   }
 }

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       NodesCommand.class,
       OpenFilesCommand.class,
       RecoveriesCommand.class,
+      AcceptDirectoriesCommand.class,
       DeclareLostCommand.class,
       DecommissionCommand.class,
       MaintenanceCommand.class,

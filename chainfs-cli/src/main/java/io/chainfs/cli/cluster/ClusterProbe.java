@@ -9,10 +9,14 @@ import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.AcceptDirectoriesRequest;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ListNodesRequest;
+import io.chainfs.protocol.message.ListNodesResponse;
 import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
@@ -27,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +40,8 @@ final class ClusterProbe implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterProbe.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration CHANGE_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_ACCEPTANCE_ATTEMPTS = 30;
   private static final Duration WRITABLE_TIMEOUT = Duration.ofSeconds(20);
 
   private final LocalCluster cluster;
@@ -64,9 +71,58 @@ final class ClusterProbe implements AutoCloseable {
     awaitNode(node, List.of(), "listening", () -> isListening(node));
   }
 
-  /** Fails early if {@code node} or one of its {@code dependencies} exits. */
+  /**
+   * Fails early if {@code node} or one of its {@code dependencies} exits, or if its directories
+   * have changed. Only a move of the cluster's directory is accepted without an operator.
+   */
   void awaitReady(LocalNode node, List<LocalNode> dependencies) throws IOException {
-    awaitNode(node, dependencies, "ready", () -> isReady(node));
+    awaitReady(node, dependencies, change -> change.getDirectoryChange().getMoved());
+  }
+
+  void awaitReady(LocalNode node, List<LocalNode> dependencies, Predicate<NodeInfo> isAcceptable)
+      throws IOException {
+    awaitNode(node, dependencies, "listening", () -> isListening(node));
+    int[] attemptCount = {0};
+    awaitNode(
+        node,
+        dependencies,
+        "ready",
+        () -> {
+          if (Polling.waitUntil(CHANGE_CHECK_INTERVAL, () -> isReady(node))) {
+            return true;
+          }
+          Optional<NodeInfo> change = findChange(node);
+          if (change.isPresent()) {
+            // The leader refuses until other holders of the node's blocks have started.
+            if (!isAcceptable.test(change.get()) || ++attemptCount[0] > MAX_ACCEPTANCE_ATTEMPTS) {
+              throw new ChangedNodeException(node, change.get(), cluster.getUri());
+            }
+            callLeader(
+                AdminMethods.ACCEPT_DIRECTORIES,
+                AcceptDirectoriesRequest.newBuilder()
+                    .setChangeId(change.get().getDirectoryChange().getChangeId())
+                    .build());
+          }
+          return false;
+        });
+  }
+
+  private Optional<NodeInfo> findChange(LocalNode node) {
+    ListNodesRequest.Builder request = ListNodesRequest.newBuilder();
+    while (true) {
+      ListNodesResponse page =
+          callLeader(AdminMethods.LIST_NODES, request.build())
+              .orElse(ListNodesResponse.getDefaultInstance());
+      Optional<NodeInfo> change =
+          page.getNodesList().stream()
+              .filter(
+                  info -> info.hasDirectoryChange() && info.getAddress().equals(node.getAddress()))
+              .findFirst();
+      if (change.isPresent() || !page.getHasMore()) {
+        return change;
+      }
+      request.setStartAfterStorageId(page.getNodes(page.getNodesCount() - 1).getStorageId());
+    }
   }
 
   /** Waits for all storage nodes to enter placement, which full or decommissioned ones never do. */
@@ -124,11 +180,21 @@ final class ClusterProbe implements AutoCloseable {
   }
 
   private int countWritableNodes() {
-    return findLeader(cluster.getNodes(ServerRole.METADATA))
-        .map(leader -> call(leader, AdminMethods.GET_CLUSTER_SUMMARY, Empty.getDefaultInstance()))
-        .map(call -> call.exceptionally(error -> ClusterSummary.getDefaultInstance()).join())
+    return callLeader(AdminMethods.GET_CLUSTER_SUMMARY, Empty.getDefaultInstance())
         .map(ClusterSummary::getWritableNodeCount)
         .orElse(0);
+  }
+
+  /** Yields no response without a leader, or after an error. */
+  private <Q extends MessageLite, R extends MessageLite> Optional<R> callLeader(
+      RpcMethod<Q, R> method, Q request) {
+    return findLeader(cluster.getNodes(ServerRole.METADATA))
+        .flatMap(
+            leader ->
+                call(leader, method, request)
+                    .thenApply(Optional::of)
+                    .exceptionally(error -> Optional.empty())
+                    .join());
   }
 
   /** Yields the default status if the member does not answer. */

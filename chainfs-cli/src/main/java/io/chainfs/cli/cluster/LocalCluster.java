@@ -128,7 +128,8 @@ public final class LocalCluster {
 
   /**
    * Starts every stopped node, and returns when they all serve and the cluster accepts writes. If
-   * one fails to start, the nodes that this call started are killed.
+   * one fails to start, the nodes that this call started are killed, unless it waits for an
+   * operator.
    */
   public synchronized void start() throws IOException {
     try (FileChannel lockFile = openLockFile(directory);
@@ -152,6 +153,8 @@ public final class LocalCluster {
         for (LocalNode node : stoppedNodes) {
           probe.awaitReady(node, members);
         }
+      } catch (ChangedNodeException e) {
+        throw e;
       } catch (IOException | RuntimeException e) {
         killNodes(stoppedNodes);
         throw e;
@@ -180,6 +183,13 @@ public final class LocalCluster {
   public void awaitReady(LocalNode node) throws IOException {
     try (ClusterProbe probe = new ClusterProbe(this)) {
       probe.awaitReady(node, List.of());
+    }
+  }
+
+  /** Like {@link #awaitReady}, but accepts any change of directories that loses no last replica. */
+  public void acceptDirectories(LocalNode node) throws IOException {
+    try (ClusterProbe probe = new ClusterProbe(this)) {
+      probe.awaitReady(node, List.of(), change -> true);
     }
   }
 

@@ -102,6 +102,11 @@ public final class LocalClusterLauncher implements ClusterLauncher {
     }
 
     @Override
+    public void acceptDirectories(String name) throws IOException {
+      cluster.acceptDirectories(getNode(name));
+    }
+
+    @Override
     public void close() throws IOException {
       closeAction.close();
     }

@@ -80,7 +80,8 @@ class IdentityIT {
     assertExitsWith(copy, "is in use by the running node at " + original.getAddress());
     assertThat(original.isRunning()).isTrue();
     Directories.deleteRecursively(copy.getDataDirectory());
-    Files.createFile(Files.createDirectory(copy.getDataDirectory()).resolve("replaced"));
+    cluster.startNode(copy);
+    cluster.acceptDirectories(copy);
   }
 
   private static void assertExitsWith(LocalNode node, String expectedMessage) throws IOException {

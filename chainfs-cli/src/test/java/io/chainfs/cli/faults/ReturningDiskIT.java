@@ -8,6 +8,7 @@ import io.chainfs.cli.cluster.LocalCluster;
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.testing.ClusterFixture;
+import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import java.io.IOException;
@@ -50,6 +51,8 @@ class ReturningDiskIT {
 
   private final LocalCluster cluster = CLUSTER.getCluster();
   private final List<LocalNode> nodes = cluster.getNodes(ServerRole.STORAGE);
+  private final CommandRunner runner =
+      new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()));
   private ChainFsClient client;
   private ChainFsClient reader;
   private TestFile file;
@@ -132,44 +135,30 @@ class ReturningDiskIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"journal", "data"})
-  void openFileReturnsAfterAWrongDeclaration(String disk) throws IOException {
+  void openFileReturnsAfterAWrongAcceptance(String disk) throws IOException {
     killNodes();
-    for (Path mountPoint : unmountDisks(disk)) {
-      Files.createFile(mountPoint.resolve("replaced"));
-      if (disk.equals("journal")) {
-        Files.createFile(mountPoint.resolveSibling("data").resolve("replaced"));
-      }
-    }
-    cluster.start();
+    unmountDisks(disk);
+    startAndAcceptNodes();
     assertThatThrownBy(() -> file.verifyContent(reader)).isInstanceOf(IOException.class);
 
     killNodes();
     mountDisks(disk);
-    declareDisksOnSeparateMount(disk);
-    cluster.start();
+    startAndAcceptNodes();
     assertFileContinues();
   }
 
   @Test
   void openFileReturnsAfterAStartWithoutAnyDisk() throws IOException {
     killNodes();
-    List<Path> mountPoints = unmountDisks("journal");
-    mountPoints.addAll(unmountDisks("data"));
-    assertThatThrownBy(cluster::start).hasMessageContaining("Mount its disks");
-
-    killNodes();
-    for (Path mountPoint : mountPoints) {
-      Files.createFile(mountPoint.resolve("replaced"));
-    }
-    cluster.start();
+    unmountDisks("journal");
+    unmountDisks("data");
+    startAndAcceptNodes();
     assertThatThrownBy(() -> file.verifyContent(reader)).isInstanceOf(IOException.class);
 
     killNodes();
     mountDisks("journal");
     mountDisks("data");
-    declareDisksOnSeparateMount("journal");
-    declareDisksOnSeparateMount("data");
-    cluster.start();
+    startAndAcceptNodes();
     assertFileContinues();
   }
 
@@ -182,15 +171,12 @@ class ReturningDiskIT {
     file.awaitFullReplication();
   }
 
-  /**
-   * If the build directory is outside the root file system, its mount points pass for new disks.
-   */
-  private void declareDisksOnSeparateMount(String disk) throws IOException {
-    if (!Files.getAttribute(DISKS, "unix:dev")
-        .equals(Files.getAttribute(DISKS.getRoot(), "unix:dev"))) {
-      for (LocalNode node : nodes) {
-        Files.createFile(getDirectory(node.getName(), disk).resolve("replaced"));
-      }
+  /** The same change on all holders needs the flag, at least for the first of them. */
+  private void startAndAcceptNodes() throws IOException {
+    assertThatThrownBy(cluster::start).hasMessageContaining("Mount its disks");
+    for (LocalNode node : nodes) {
+      runner.expectSuccess("admin", "accept-directories", "--accept-data-loss", node.getAddress());
+      cluster.awaitReady(node);
     }
   }
 

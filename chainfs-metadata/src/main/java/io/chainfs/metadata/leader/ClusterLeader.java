@@ -28,6 +28,9 @@ import io.chainfs.metadata.leader.lease.QuarantineSearch;
 import io.chainfs.metadata.leader.lease.RecoveryContext;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
 import io.chainfs.metadata.leader.placement.NodeSelector;
+import io.chainfs.metadata.leader.registration.AcceptanceService;
+import io.chainfs.metadata.leader.registration.RegistrationService;
+import io.chainfs.metadata.leader.registration.WaitingNodes;
 import io.chainfs.metadata.leader.repair.ReplicationManager;
 import io.chainfs.metadata.leader.restore.RestoreGate;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
@@ -111,16 +114,21 @@ final class ClusterLeader implements Leader {
     NodeMirror mirror = new NodeMirror(runtime, registry, liveness);
     replication = new ReplicationManager(runtime, registry, mirror, settings);
     recoveryLog = new PipelineRecoveryLog(runtime);
+    WaitingNodes waitingNodes = new WaitingNodes(runtime);
     ClusterReporter reporter =
-        new ClusterReporter(runtime, registry, mirror, leases, recoveries, settings);
+        new ClusterReporter(runtime, registry, waitingNodes, mirror, leases, recoveries, settings);
     new StatusReporter(runtime, registry, graph, reporter, recoveryLog, replication)
         .registerHandlers();
 
     HealthMonitor health = new HealthMonitor(runtime, registry, graph, settings);
     restoreGate = new RestoreGate(registry);
     history = new HistoryCheck(runtime, registry, historyConfirmed);
-    new MembershipService(runtime, registry, liveness, health, history, settings)
+    MembershipService membership =
+        new MembershipService(runtime, registry, liveness, health, history, settings);
+    membership.registerHandlers();
+    new RegistrationService(runtime, registry, liveness, history, membership, waitingNodes)
         .registerHandlers();
+    new AcceptanceService(runtime, registry, waitingNodes).registerHandlers();
     new AdminService(runtime, registry, liveness, nodeClient, reporter, restoreGate)
         .registerHandlers(history);
     new QuarantineService(runtime, registry, nodeClient, reporter, settings).registerHandlers();

@@ -142,6 +142,9 @@ public final class MethodPolicies {
           // These must not wait for a confirmed history, because they provide it, keep
           // leases alive, or show an operator why it is missing.
           declareMethod(MembershipMethods.REGISTER_NODE, Server.LEADER, NONE),
+          declareMethod(MembershipMethods.CHECK_DIRECTORIES, Server.LEADER, NONE),
+          declareMethod(MembershipMethods.REPLACE_DIRECTORIES, Server.LEADER, NONE),
+          declareMethod(AdminMethods.ACCEPT_DIRECTORIES, Server.LEADER, CALL),
           declareMethod(MembershipMethods.HEARTBEAT, Server.LEADER, NONE),
           declareMethod(NamespaceMethods.RENEW_LEASES, Server.LEADER, NONE),
           declareMethod(

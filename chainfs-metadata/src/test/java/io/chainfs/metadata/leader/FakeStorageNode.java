@@ -165,7 +165,6 @@ final class FakeStorageNode {
         .setAddress(address)
         .setHost(host)
         .setRack(rack)
-        .setDeclaredReplacement(true)
         .setDurableSequence(durableSequence)
         .addAllOpenReplicas(
             replicas.values().stream().filter(replica -> !replica.getSealed()).toList());

@@ -17,6 +17,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.message.AcceptDirectoriesRequest;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.protocol.message.BlockProblem;
@@ -31,6 +32,7 @@ import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.MemberStatus;
+import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
@@ -223,6 +225,27 @@ final class LeaderFixture {
         new RpcClient(clientProcess).call(getLeaderAddress(), method, request, CALL_TIMEOUT));
   }
 
+  NodeInfo getChangedNode(String address) {
+    return call(AdminMethods.LIST_NODES, ListNodesRequest.getDefaultInstance())
+        .getNodesList()
+        .stream()
+        .filter(
+            node -> node.getState() == NodeState.NODE_CHANGED && node.getAddress().equals(address))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Completes once the node has repeated its registration. */
+  CompletableFuture<Empty> acceptDirectories(String address, boolean acceptDataLoss) {
+    return channel.call(
+        AdminMethods.ACCEPT_DIRECTORIES,
+        AcceptDirectoriesRequest.newBuilder()
+            .setChangeId(getChangedNode(address).getDirectoryChange().getChangeId())
+            .setAcceptDataLoss(acceptDataLoss)
+            .build(),
+        CALL_TIMEOUT);
+  }
+
   ClusterSummary getSummary() {
     return call(AdminMethods.GET_CLUSTER_SUMMARY, Empty.getDefaultInstance());
   }
@@ -286,6 +309,7 @@ final class LeaderFixture {
     commit(
         CommitRequest.newBuilder()
             .setHandle(handle)
+            .setConfirmMembers(false)
             .setBlock(
                 BlockCommit.newBuilder().setBlockIndex(blockIndex).setStamp(pipeline.getStamp())));
   }

@@ -11,6 +11,7 @@ import io.chainfs.protocol.message.CommitRequest;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RepairTest {
@@ -157,7 +159,13 @@ class RepairTest {
     cluster.nodes.get(0).process.crash();
     FakeStorageNode successor = new FakeStorageNode(cluster, 4, cluster.nodes.get(0));
     cluster.nodes.add(successor);
+    // The simulated node sends one request, which the leader then lists for the operator.
     successor.start();
+    cluster.runForSeconds(1);
+    CompletableFuture<Empty> acceptance = cluster.acceptDirectories(successor.address, false);
+    cluster.runForSeconds(1);
+    successor.restart();
+    cluster.simulation.await(acceptance);
     cluster.runForSeconds(3);
     cluster.assertFilesReplicated(10);
     assertThat(cluster.getSummary().getNodeCount()).isEqualTo(3);

@@ -27,12 +27,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** A production storage node and replica store on simulated disks. */
 public final class StorageHost extends SimulatedHost {
-  private final LongSupplier diskClock;
+  static final String MOUNT_POINT_PREFIX = "/mount-point/";
+
+  private final DiskOperator operator;
   private final ClusterOptions options;
   private Settings settings;
   private final MeterRegistry meters;
@@ -46,6 +47,8 @@ public final class StorageHost extends SimulatedHost {
   private final Map<String, WitnessMemory> witnessMemories = new HashMap<>();
 
   private List<ReplicaStore> stores = List.of();
+  private boolean mountPointsAccepted;
+  private String kernelBootId = getName();
   private StorageNode node;
   private ChainFsException exitCause;
   private Consumer<ChainFsException> exitListener = cause -> {};
@@ -57,7 +60,8 @@ public final class StorageHost extends SimulatedHost {
       Settings settings,
       MeterRegistry meters) {
     super(simulation, name);
-    diskClock = simulation::nanoTime;
+    operator =
+        new DiskOperator(simulation, this, settings.get(TransportSettings.METADATA_ADDRESSES));
     this.options = options;
     this.settings =
         settings.withOverrides(Map.of(TransportSettings.LISTEN_ADDRESS.key(), getAddress()));
@@ -128,6 +132,15 @@ public final class StorageHost extends SimulatedHost {
     restart();
   }
 
+  /** Makes the next process run on the kernel of {@code other}, as in a container. */
+  public void shareKernelWith(StorageHost other) {
+    kernelBootId = other.kernelBootId;
+  }
+
+  public DiskOperator getOperator() {
+    return operator;
+  }
+
   public String getMachineName() {
     String machineName = settings.get(NodeSettings.HOST);
     return machineName.isEmpty() ? getName() : machineName;
@@ -156,17 +169,39 @@ public final class StorageHost extends SimulatedHost {
                     .whenComplete((closed, error) -> exit(error)));
   }
 
-  /** Stops the host and replaces its disks. It restarts under a new storage ID. */
+  /** Stops the host and replaces its disks. It restarts under a new, accepted storage ID. */
   public void wipe() {
     crash();
     disks.forEach(SimulatedDisk::wipe);
-    disks.forEach(SimulatedDisk::declareReplaced);
+    operator.watchHost(/* acceptDataLoss= */ true);
   }
 
   /** Stops the host. Until {@link #mountDisks}, it finds the returned empty directory instead. */
   public SimulatedDisk unmountDisk(SimulatedDisk disk) {
     crash();
-    return mountPoints.computeIfAbsent(disk, unused -> new SimulatedDisk(disk.getName(), 0));
+    return mountPoints.computeIfAbsent(disk, StorageHost::createMountPoint);
+  }
+
+  /** Like {@link #unmountDisk}, but the mount point holds the same files as the disk. */
+  public void unmountCopiedDisk(SimulatedDisk disk) {
+    SimulatedDisk mountPoint = unmountDisk(disk);
+    mountPoint.rollBack(disk.takeSnapshot());
+    mountPoint.mountCopy(MOUNT_POINT_PREFIX + disk.getName());
+  }
+
+  private static SimulatedDisk createMountPoint(SimulatedDisk disk) {
+    SimulatedDisk mountPoint = new SimulatedDisk(disk.getName(), 0);
+    mountPoint.mountCopy(MOUNT_POINT_PREFIX + disk.getName());
+    return mountPoint;
+  }
+
+  /** Until {@link #mountDisks}, the operator overlooks that disks are not mounted. */
+  public void acceptMountPoints() {
+    mountPointsAccepted = true;
+  }
+
+  public boolean areMountPointsAccepted() {
+    return mountPointsAccepted;
   }
 
   /** Stops the host if a disk was unmounted. */
@@ -174,6 +209,7 @@ public final class StorageHost extends SimulatedHost {
     if (hasUnmountedDisk()) {
       crash();
       mountPoints.clear();
+      mountPointsAccepted = false;
       exitCause = null;
     }
   }
@@ -203,6 +239,11 @@ public final class StorageHost extends SimulatedHost {
             options,
             settings.withOverrides(Map.of(NodeSettings.HOST.key(), getName())),
             meters);
+    // A copy has the configuration, and so the paths, of its original.
+    copy.disks.replaceAll(
+        disk ->
+            new SimulatedDisk(
+                disks.get(copy.disks.indexOf(disk)).getName(), simulation.getRandom().nextLong()));
     copy.rollBack(takeSnapshot());
     return copy;
   }
@@ -211,7 +252,6 @@ public final class StorageHost extends SimulatedHost {
   void onStarted() {
     node = null;
     exitCause = null;
-    disks.forEach(disk -> resolveMount(disk).setClock(diskClock));
     Disk journalDisk = options.journalDiskDecorator.apply(resolveMount(getJournalDisk()));
     List<? extends Disk> dataDisks =
         disks.size() == 1
@@ -270,6 +310,7 @@ public final class StorageHost extends SimulatedHost {
                 witnessMemories.computeIfAbsent(
                     getStore().getStorageId() + "-" + index,
                     unused -> new SimulatedWitnessMemory()),
+            kernelBootId,
             settings,
             meters,
             this::exit);

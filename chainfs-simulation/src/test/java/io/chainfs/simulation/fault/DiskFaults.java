@@ -146,11 +146,7 @@ final class DiskFaults {
   private void wipeDisks(Injection injection) {
     StorageHost host = chooseDamagedHost(injection);
     stopHost(injection, host);
-    for (SimulatedDisk disk : sampler.chooseSubset(host.getDisks(), 0.7)) {
-
-      disk.wipe();
-      disk.declareReplaced();
-    }
+    sampler.chooseSubset(host.getDisks(), 0.7).forEach(SimulatedDisk::wipe);
     allowWipe(host);
   }
 
@@ -283,26 +279,27 @@ final class DiskFaults {
         damageFile(host.getJournalDisk(), name);
       }
     }
-    host.getJournalDisk().declareReplaced();
   }
 
-  /** The node must refuse to start, so this loses nothing and is not within the budget. */
+  /** The node must wait, so this loses nothing and is not within the budget. */
   private void unmountOneDisk(Injection injection) {
     for (StorageHost host :
         sampler.chooseSubset(cluster.getStorageHosts(), sampler.choose(List.of(0.3, 1.0)))) {
-      if (host.isReady() && host.getDisks().size() > 1 && !host.hasUnmountedDisk()) {
-        startWithoutDisks(injection, host, List.of(sampler.choose(host.getDisks())));
+      if (host.isReady() && !host.hasUnmountedDisk()) {
+        SimulatedDisk disk = sampler.choose(host.getDisks());
+        if (sampler.chooseBoolean(0.5)) {
+          host.unmountCopiedDisk(disk);
+        }
+        startWithoutDisks(injection, host, List.of(disk));
       }
     }
   }
 
-  /** After a wrong declaration, the node joins as a new one, whose replicas vanish later. */
+  /** After a wrong acceptance, the node joins as a new one, whose replicas vanish later. */
   private void unmountAllDisks(Injection injection) {
     StorageHost host = chooseDamagedHost(injection);
     if (cluster.getSimulation().getSeed() % 2 == 0) {
-      host.getDisks().forEach(disk -> host.unmountDisk(disk).declareReplaced());
-    } else if (cluster.getSimulation().getSeed() % 4 == 1) {
-      host.unmountDisk(host.getJournalDisk()).declareReplaced();
+      host.acceptMountPoints();
     }
     startWithoutDisks(injection, host, host.getDisks());
   }

@@ -8,6 +8,7 @@ import io.chainfs.simulation.Sampler;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.invariant.Redundancy;
+import io.chainfs.storage.volume.VolumeMarker;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -112,10 +113,10 @@ public final class NodeOperations {
     disk.setUnmounted(true);
     simulation.runFor(Duration.ofSeconds(3));
     disk.wipe();
-    disk.declareReplaced();
     disk.setUnmounted(false);
     host.start();
-    simulation.runUntil(() -> host.isReady() && !disk.listFiles().contains("replaced"));
+    host.getOperator().watchHost(/* acceptDataLoss= */ true);
+    simulation.runUntil(() -> host.isReady() && disk.listFiles().contains(VolumeMarker.NAME));
   }
 
   private void disableNode(StorageHost host) {

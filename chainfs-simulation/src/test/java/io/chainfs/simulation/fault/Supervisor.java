@@ -26,6 +26,10 @@ final class Supervisor {
   Supervisor(SimulatedCluster cluster, FaultBudget budget) {
     this.cluster = cluster;
     this.budget = budget;
+    // Within the budget, another holder confirms each block sooner or later.
+    cluster
+        .getStorageHosts()
+        .forEach(host -> host.getOperator().watchHost(/* acceptDataLoss= */ false));
     restartExitedNodes();
     declareDestroyedNodesLost();
   }
@@ -89,14 +93,9 @@ final class Supervisor {
         boolean refused =
             !host.hasOpenedStore()
                 || host.getExitCause().get().getCode() == ErrorCode.STORAGE_ID_IN_USE;
-        if (!host.hasUnmountedDisk()
-            && host.getExitCause().get().getMessage().contains("If all data disks are mounted")) {
-          host.getDataDisks().forEach(SimulatedDisk::declareReplaced);
-        } else if (!host.hasUnmountedDisk() && refused && wipeCandidates.remove(host)) {
-          host.wipe();
-        } else if (!host.hasUnmountedDisk()
-            && host.getExitCause().get().getMessage().contains("'replaced'")) {
-          host.getDisks().forEach(SimulatedDisk::declareReplaced);
+        if (!host.hasUnmountedDisk() && refused && wipeCandidates.remove(host)) {
+          host.crash();
+          host.getDisks().forEach(SimulatedDisk::wipe);
         }
         startHost(host);
       }

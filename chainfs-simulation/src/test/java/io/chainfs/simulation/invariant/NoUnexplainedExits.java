@@ -1,20 +1,14 @@
 package io.chainfs.simulation.invariant;
 
-import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
-import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.DiskFault;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
 /** A storage node stops itself only for a fault of its own disks, and once for a transient one. */
 public final class NoUnexplainedExits implements HistoryListener {
@@ -22,17 +16,9 @@ public final class NoUnexplainedExits implements HistoryListener {
 
   private final SimulatedCluster cluster;
   private final List<HostFault> faults = new ArrayList<>();
-  private final Set<Long> declaredStorageIds = new HashSet<>();
-  private final Map<String, Set<Long>> storageIdsByHost = new HashMap<>();
 
   public NoUnexplainedExits(SimulatedCluster cluster) {
     this.cluster = cluster;
-    cluster
-        .getStorageHosts()
-        .forEach(
-            host ->
-                storageIdsByHost.put(
-                    host.getName(), new HashSet<>(Set.of(host.getStore().getStorageId()))));
   }
 
   @Override
@@ -48,9 +34,6 @@ public final class NoUnexplainedExits implements HistoryListener {
   /** A node that registers has accepted its store. */
   @Override
   public void onFrameSent(SimulatedFrame frame) {
-    if (frame.isRequest(MembershipMethods.REGISTER_NODE)) {
-      recordIdentity(frame.getSource(), frame.parseRequest(MembershipMethods.REGISTER_NODE));
-    }
     if (frame.isRequest(MembershipMethods.REGISTER_NODE)
         && !cluster.getStorageHost(frame.getSource()).hasUnmountedDisk()) {
       faults.removeIf(new HostFault(frame.getSource(), DiskFault.DAMAGED_STORE)::equals);
@@ -66,17 +49,14 @@ public final class NoUnexplainedExits implements HistoryListener {
             || switch (cause.getCode()) {
               // A full disk may prevent a start, but never stops a node that serves.
               case NO_SPACE ->
-                  !host.hasOpenedStore()
-                      && faults.contains(new HostFault(name, DiskFault.NO_SPACE));
+                  isStarting(host) && faults.contains(new HostFault(name, DiskFault.NO_SPACE));
               case DISK_FAILED ->
                   faults.contains(new HostFault(name, DiskFault.FAILED_DISK))
-                      || (!host.hasOpenedStore()
+                      || (isStarting(host)
                           && faults.contains(new HostFault(name, DiskFault.UNMOUNTED)))
                       || faults.remove(new HostFault(name, DiskFault.FAILED_SYNC));
               case STORAGE_ID_IN_USE ->
-                  faults.contains(new HostFault(name, DiskFault.COPIED_STORE))
-                      || needsAnotherDeclaration(host, cause)
-                      || isRemovedAndDisplaced(host, cause);
+                  faults.contains(new HostFault(name, DiskFault.COPIED_STORE));
               default -> false;
             };
     if (!explained) {
@@ -85,42 +65,8 @@ public final class NoUnexplainedExits implements HistoryListener {
     }
   }
 
-  private void recordIdentity(String hostName, RegisterNodeRequest request) {
-    if (request.getDeclaredReplacement()) {
-      declaredStorageIds.add(request.getStorageId());
-    }
-    if (request.getDeclaredReplacement() || !request.getClusterId().isEmpty()) {
-      storageIdsByHost
-          .computeIfAbsent(hostName, unused -> new HashSet<>())
-          .add(request.getStorageId());
-    }
-  }
-
-  /** A declared node that returns after another has used its host may be in a bare mount point. */
-  private boolean needsAnotherDeclaration(StorageHost host, ChainFsException cause) {
-    return cause.getMessage().contains("'replaced'")
-        && declaredStorageIds.contains(host.getStore().getStorageId())
-        && storageIdsByHost.get(host.getName()).size() > 1;
-  }
-
-  /**
-   * A removed node needs a declaration at the address of a node that has no recorded predecessor.
-   * It needs none at that of its declared replacement.
-   */
-  private boolean isRemovedAndDisplaced(StorageHost host, ChainFsException cause) {
-    return cause.getMessage().contains("'replaced'")
-        && !host.getStore().getClusterId().isEmpty()
-        && cluster.getMetadataHosts().stream()
-            .map(member -> member.readState())
-            .filter(state -> state.getNode(host.getStore().getStorageId()) == null)
-            .flatMap(state -> state.getNodes().stream())
-            .anyMatch(node -> isUnrelatedOwner(node, host, cause));
-  }
-
-  private static boolean isUnrelatedOwner(
-      NodeRecord node, StorageHost host, ChainFsException cause) {
-    return node.getAddress().equals(host.getAddress())
-        && node.getPredecessorStorageIdsCount() == 0
-        && cause.getMessage().contains("belong to storageId=" + node.getStorageId());
+  /** A new directory is formatted after the store has opened, and before the node serves. */
+  private static boolean isStarting(StorageHost host) {
+    return !host.hasOpenedStore() || host.getStore().getDirectories().findFormatError().isPresent();
   }
 }

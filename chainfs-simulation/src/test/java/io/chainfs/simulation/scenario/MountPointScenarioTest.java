@@ -3,16 +3,21 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.NodeInfo;
+import io.chainfs.protocol.message.NodeState;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
-import io.chainfs.testing.ExpectedFailure;
+import io.chainfs.storage.volume.VolumeMarker;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,15 +36,30 @@ class MountPointScenarioTest extends Scenario {
     host = file.locateChain().get(0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,2", "0,2", "1,3", "0,3"})
+  void nodeWithoutSomeMountsWaitsUntilTheyReturn(int fromIndex, int toIndex) {
+    List<SimulatedDisk> mountPoints =
+        host.getDisks().subList(fromIndex, toIndex).stream().map(host::unmountDisk).toList();
+
+    assertThat(assertWaits(host).getStateReason()).contains("is on another mount");
+    cluster.changeLeader();
+    assertWaits(host);
+    if (toIndex - fromIndex < 3) {
+      assertThat(mountPoints).noneMatch(disk -> disk.listFiles().contains(VolumeMarker.NAME));
+    }
+
+    host.mountDisks();
+    assertServes(host);
+    file.closeAndVerify();
+  }
+
   @Test
-  void nodeWithoutDisksIsRefusedAtAnotherAddress() {
+  void nodeWithoutDisksWaitsAtAnotherAddress() {
     host.crash();
     StorageHost moved = cluster.startCopy(host);
-    moved.crash();
-    for (int index = 0; index < host.getDisks().size(); index++) {
-      moved.getDisks().set(index, new SimulatedDisk(host.getDisks().get(index).getName(), 1));
-    }
-    assertRefused(moved, "Mount its disks");
+    moved.getDisks().forEach(moved::unmountDisk);
+    assertWaits(moved);
   }
 
   @Test
@@ -47,12 +67,25 @@ class MountPointScenarioTest extends Scenario {
     host.crash();
     StorageHost added = cluster.startCopy(host);
     added.crash();
-    added.getDisks().forEach(SimulatedDisk::wipe);
-    assertAccepted(added);
+    added.getDisks().replaceAll(disk -> new SimulatedDisk("other-" + disk.getName(), 1));
+    assertServes(added);
   }
 
   @Test
-  void nodeWithoutDisksIsRefusedDuringItsDecommission() {
+  void containersWithEqualPathsRestartInAnyOrder() {
+    StorageHost sibling = cluster.startCopy(host);
+    sibling.crash();
+    sibling.getDisks().forEach(SimulatedDisk::wipe);
+    assertServes(sibling);
+
+    for (List<StorageHost> order : List.of(List.of(host, sibling), List.of(sibling, host))) {
+      order.forEach(StorageHost::losePower);
+      order.forEach(this::assertServes);
+    }
+  }
+
+  @Test
+  void nodeWithoutDisksWaitsDuringItsDecommission() {
     file.getClient().pause();
     simulation.await(
         cluster
@@ -62,26 +95,239 @@ class MountPointScenarioTest extends Scenario {
                 AdminMethods.DECOMMISSION_NODE,
                 DecommissionNodeRequest.newBuilder().setNode(host.getAddress()).build()));
     host.getDisks().forEach(host::unmountDisk);
-    assertRefused(host, "Mount its disks");
+    assertWaits(host);
+  }
+
+  /** Even without mounts, as when two disks take turns at one path, the IDs differ. */
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,2", "0,2", "0,3"})
+  void eachReturnOfAnEarlierDiskNeedsAnAcceptance(int fromIndex, int toIndex) {
+    List<SimulatedDisk> disks = host.getDisks().subList(fromIndex, toIndex);
+    List<SimulatedDisk.Snapshot> first = takeSnapshots(disks);
+    wipeDisks(disks);
+    assertNeedsAcceptance(host);
+    List<SimulatedDisk.Snapshot> second = takeSnapshots(disks);
+
+    restoreSnapshots(disks, first);
+    assertNeedsAcceptance(host);
+    simulation.runFor(REPAIR_DURATION);
+    restoreSnapshots(disks, second);
+    assertNeedsAcceptance(host);
+    file.closeAndVerify();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,2", "0,3"})
+  void filesOfAFormatBeforeTheFirstMountNeedAnAcceptance(int fromIndex, int toIndex) {
+    List<SimulatedDisk> disks = host.getDisks().subList(fromIndex, toIndex);
+    List<SimulatedDisk.Snapshot> mountPoints = takeSnapshots(disks);
+    wipeDisks(disks);
+    disks.forEach(disk -> disk.mountCopy("/chainfs"));
+    assertNeedsAcceptance(host);
+    simulation.runFor(REPAIR_DURATION);
+
+    restoreSnapshots(disks, mountPoints);
+    assertNeedsAcceptance(host);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,3", "0,3"})
+  void originalsThatWereCopiedOntoTheirDisksNeedAnAcceptance(int fromIndex, int toIndex) {
+    List<SimulatedDisk> disks = host.getDisks().subList(fromIndex, toIndex);
+    List<SimulatedDisk.Snapshot> originals = startOnCopies(disks);
+    List<SimulatedDisk.Snapshot> copies = takeSnapshots(disks);
+
+    restoreSnapshots(disks, originals);
+    assertWaits(host);
+    assertWaits(host);
+    restoreSnapshots(disks, copies);
+    assertServes(host);
+
+    restoreSnapshots(disks, originals);
+    assertNeedsAcceptance(host);
+    file.closeAndVerify();
+  }
+
+  /** The node has served from the copies for an instant, so no sequence number reveals them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiedOriginalsWaitBeforeASequenceNumberOfTheCopyIsCommitted(boolean leaderChanges) {
+    List<SimulatedDisk> disks = host.getDisks();
+    disks.forEach(disk -> disk.mountCopy("/disk/chainfs"));
+    assertNeedsAcceptance(host);
+    List<SimulatedDisk.Snapshot> originals = takeSnapshots(disks);
+    disks.forEach(disk -> disk.mountCopy("/chainfs"));
+    startAcceptance(host, assertWaits(host));
+    simulation.runUntil(host::isReady);
+
+    restoreSnapshots(disks, originals);
+    if (leaderChanges) {
+      cluster.changeLeader();
+    }
+    assertWaits(host);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,2", "0,3"})
+  void rollbackWithinSeparateMountsNeedsNoOperator(int fromIndex, int toIndex) {
+    startOnCopies(host.getDisks());
+    List<SimulatedDisk> disks = host.getDisks().subList(fromIndex, toIndex);
+    List<SimulatedDisk.Snapshot> images = takeSnapshots(disks);
+    assertServes(host);
+    simulation.runFor(SEQUENCE_COMMIT_DURATION);
+
+    restoreSnapshots(disks, images);
+    assertServes(host);
+    file.closeAndVerify();
   }
 
   @Test
-  void nodeThatAWrongDeclarationLeftInTheMountPointsNeedsAnotherOne() {
+  void addedDirectoryNeedsNoOperatorAndIsThenRecorded() {
+    SimulatedDisk added = new SimulatedDisk("added", 1);
     host.crash();
-    List<SimulatedDisk.Snapshot> mounted = host.takeSnapshot();
-    host.wipe();
-    assertAccepted(host);
-    host.crash();
-    List<SimulatedDisk.Snapshot> mountPoints = host.takeSnapshot();
-    host.rollBack(mounted);
-    assertAccepted(host);
-    simulation.runFor(REPAIR_DURATION);
+    host.getDisks().add(added);
+    assertServes(host);
 
-    host.rollBack(mountPoints);
-    assertRefused(host, "Mount its disks");
-    host.getDisks().forEach(SimulatedDisk::declareReplaced);
-    assertAccepted(host);
-    assertAccepted(host);
+    host.unmountDisk(added);
+    assertWaits(host);
+    host.mountDisks();
+    host.getDisks().remove(added);
+    assertThat(assertWaits(host).getStateReason())
+        .isEqualTo("data directory added is no longer configured");
+    assertNeedsAcceptance(host);
+  }
+
+  @Test
+  void olderJournalDoesNotTakeALaterVolumeForANewOne() {
+    List<SimulatedDisk.Snapshot> olderJournal = takeSnapshots(List.of(host.getJournalDisk()));
+    SimulatedDisk added = new SimulatedDisk("added", 1);
+    host.getDisks().add(added);
+    assertServes(host);
+
+    restoreSnapshots(List.of(host.getJournalDisk()), olderJournal);
+    added.wipe();
+    assertWaits(host);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void damagedJournalAcceptsNoMountPoint(int diskIndex) {
+    host.crash();
+    host.getJournalDisk().flipBit("checkpoint", 0);
+    host.unmountCopiedDisk(host.getDisks().get(diskIndex));
+    assertThat(assertWaits(host).getStateReason()).contains("is on another mount");
+  }
+
+  @Test
+  void failedStartOnAReplacementKeepsItsMountPointKnown() {
+    SimulatedDisk disk = host.getDataDisks().get(0);
+    wipeDisks(List.of(disk));
+    disk.setFull(true);
+    CompletableFuture<?> acceptance = startAcceptance(host, assertWaits(host));
+    assertThat(simulation.awaitFailure(acceptance)).hasMessageContaining("has not registered");
+    assertThat(host.getExitCause().orElseThrow()).hasMessageContaining("No space left");
+
+    SimulatedDisk mountPoint = host.unmountDisk(disk);
+    assertWaits(host);
+    assertThat(mountPoint.listFiles()).isEmpty();
+  }
+
+  @Test
+  void acceptanceAppliesOnlyToTheListedChangeAndOnlyOnce() {
+    SimulatedDisk disk = host.getDataDisks().get(0);
+    host.unmountCopiedDisk(disk);
+    NodeInfo change = assertWaits(host);
+    host.unmountDisk(host.getDataDisks().get(1));
+    assertWaits(host);
+    assertThat(simulation.awaitFailure(startAcceptance(host, change)))
+        .hasMessageContaining("no longer waits");
+
+    host.mountDisks();
+    assertServes(host);
+    host.unmountCopiedDisk(disk);
+    assertThat(assertWaits(host).getStateReason()).isEqualTo(change.getStateReason());
+    assertThat(simulation.awaitFailure(startAcceptance(host, change)))
+        .hasMessageContaining("no longer waits");
+  }
+
+  @Test
+  void runningNodeServesFromItsOtherDisksUntilItsReplacementIsAccepted() {
+    SimulatedDisk disk = host.getDataDisks().get(0);
+    disk.setUnmounted(true);
+    simulation.runFor(Duration.ofSeconds(5));
+    disk.wipe();
+    disk.setUnmounted(false);
+    simulation.runFor(REPAIR_DURATION);
+    assertThat(disk.listFiles()).isEmpty();
+    assertThat(host.isReady()).isTrue();
+    CompletableFuture<SimulatedFrame> registration =
+        interceptOnce(frame -> frame.isRequest(MembershipMethods.REGISTER_NODE), frame -> {});
+
+    simulation.await(startAcceptance(host, getChange(host)));
+    simulation.runUntil(() -> disk.listFiles().contains(VolumeMarker.NAME));
+
+    assertThat(registration).as("a registration, which ends the streams").isNotDone();
+    assertServes(host);
+    file.closeAndVerify();
+  }
+
+  /** A boot script that omits a mount affects all holders. */
+  @ParameterizedTest
+  @CsvSource({"0,1,false", "1,3,true", "0,3,false", "0,3,true"})
+  void lastReplicaIsGivenUpOnlyWithTheFlag(int fromIndex, int toIndex, boolean closed) {
+    List<StorageHost> holders = file.locateChain();
+    if (closed) {
+      file.closeAndVerify();
+      simulation.runFor(REPAIR_DURATION);
+    }
+    holders.forEach(holder -> wipeDisks(holder, holder.getDisks().subList(fromIndex, toIndex)));
+    holders.forEach(this::assertWaits);
+
+    assertThat(simulation.awaitFailure(startAcceptance(host, getChange(host))))
+        .hasMessageContainingAll(file.getPath(), "--accept-data-loss")
+        .matches(error -> ChainFsException.from(error).getCode() == ErrorCode.BLOCK_UNAVAILABLE);
+    assertThat(host.isReady()).isFalse();
+
+    simulation.await(host.getOperator().acceptChange(getChange(host), /* acceptDataLoss= */ true));
+    simulation.runUntil(host::isReady);
+  }
+
+  @Test
+  void waitingNodesConfirmTheReplicasOnTheirOtherDisks() {
+    List<StorageHost> holders = file.locateChain();
+    file.closeAndVerify();
+    simulation.runFor(REPAIR_DURATION);
+    cluster.getStorageHosts().forEach(StorageHost::crash);
+    for (StorageHost holder : holders) {
+      holder.getDataDisks().stream()
+          .filter(disk -> disk.listFiles().stream().noneMatch(name -> name.endsWith(".sealed")))
+          .forEach(SimulatedDisk::wipe);
+      assertWaits(holder);
+    }
+
+    holders.forEach(holder -> simulation.await(startAcceptance(holder, getChange(holder))));
+
+    file.verifyContent();
+  }
+
+  @Test
+  void returningDiskHidesNoLastReplicaOfAnAcceptedMountPoint() {
+    file.closeAndVerify();
+    List<StorageHost> hosts = cluster.getStorageHosts();
+    for (StorageHost other : hosts) {
+      other.getDisks().forEach(other::unmountDisk);
+      assertNeedsAcceptance(other);
+      simulation.runFor(REPAIR_DURATION);
+    }
+    ScenarioFile hidden = new ScenarioFile(cluster, "hidden");
+    hidden.writeAndFlush(1000);
+    StorageHost holder = hidden.locateChain().get(0);
+
+    hosts.forEach(StorageHost::mountDisks);
+    hosts.forEach(this::assertWaits);
+
+    assertThat(simulation.awaitFailure(startAcceptance(holder, getChange(holder))))
+        .hasMessageContaining("--accept-data-loss");
   }
 
   @Test
@@ -93,7 +339,7 @@ class MountPointScenarioTest extends Scenario {
 
     assertThat(host.getExitCause()).as("the successor's exit").isEmpty();
     assertThat(host.isReady()).isTrue();
-    assertAccepted(host);
+    assertServes(host);
   }
 
   @Test
@@ -106,29 +352,29 @@ class MountPointScenarioTest extends Scenario {
     host.start();
     simulation.runFor(Duration.ofSeconds(10));
 
-    assertThat(host.getExitCause().map(cause -> cause.getCode())).isEmpty();
+    assertThat(host.isReady()).isTrue();
   }
 
   @Test
   void lateRepeatedRegistrationDoesNotDisplaceAStoppedSuccessor() {
     List<SimulatedFrame> registrations = holdRegistrations(bootId -> bootId != 0);
-    host.wipe();
-    assertAccepted(host);
+    wipeDisks(host.getDisks());
+    assertNeedsAcceptance(host);
     host.crash();
 
     registrations.forEach(SimulatedFrame::release);
     simulation.runFor(Duration.ofSeconds(10));
 
-    assertAccepted(host);
+    assertServes(host);
   }
 
   /** Returns the held requests of the replaced node. */
   private List<SimulatedFrame> replaceNodeDuringRegistration() {
     long replacedStorageId = host.getStore().getStorageId();
     List<SimulatedFrame> registrations = holdRegistrations(bootId -> true);
-    host.wipe();
-    assertAccepted(host);
-    assertAccepted(host);
+    wipeDisks(host.getDisks());
+    assertNeedsAcceptance(host);
+    assertServes(host);
     // While the record exists, the leader only answers with its boot ID.
     simulation.runUntil(
         () -> cluster.getMetadataHosts().get(0).readState().getNode(replacedStorageId) == null);
@@ -157,102 +403,9 @@ class MountPointScenarioTest extends Scenario {
   }
 
   @Test
-  void nodeThatWasFirstFormattedInTheMountPointsNeedsADeclaration() {
-    host.crash();
-    List<SimulatedDisk.Snapshot> mountPoints = host.takeSnapshot();
-    host.getDisks().forEach(SimulatedDisk::mountEmptyFileSystem);
-    host.getDisks().forEach(SimulatedDisk::declareReplaced);
-    assertAccepted(host);
-    simulation.runFor(REPAIR_DURATION);
-
-    host.rollBack(mountPoints);
-    assertRefused(host, "Mount its disks");
-    host.getDisks().forEach(SimulatedDisk::declareReplaced);
-    assertAccepted(host);
-    assertAccepted(host);
-  }
-
-  @Test
-  void declarationsThatPrecedeTheLastStartAreStale() {
-    host.crash();
-    List<SimulatedDisk.Snapshot> mounted = host.takeSnapshot();
-    host.wipe();
-    List<SimulatedDisk.Snapshot> mountPoints = host.takeSnapshot();
-    host.rollBack(mounted);
-    assertAccepted(host);
-
-    host.rollBack(mountPoints);
-    assertRefused(host, "Mount its disks");
-    assertRefused(host, "Mount its disks");
-    host.getDisks().forEach(SimulatedDisk::declareReplaced);
-    assertAccepted(host);
-    assertAccepted(host);
-  }
-
-  @Test
-  void declarationsThatWereHiddenBeneathARunningNodeAreStale() {
-    host.getDisks().forEach(disk -> disk.setUnmounted(true));
-    simulation.runUntil(() -> !host.isReady());
-    SimulatedDisk mountPoint = new SimulatedDisk("mount-point", 1);
-    mountPoint.setClock(simulation::nanoTime);
-    mountPoint.declareReplaced();
-    host.getDisks().forEach(disk -> disk.setUnmounted(false));
-    simulation.runFor(REPAIR_DURATION);
-    assertThat(host.isReady()).isTrue();
-
-    host.rollBack(host.getDisks().stream().map(disk -> mountPoint.takeSnapshot()).toList());
-    assertRefused(host, "Mount its disks");
-    host.getDisks().forEach(SimulatedDisk::declareReplaced);
-    assertAccepted(host);
-  }
-
-  @Test
-  @ExpectedFailure("refusal of the bare mount points")
-  void copiedOriginalsAreRefusedBeforeASequenceNumberOfTheCopyIsCommitted() {
-    List<SimulatedDisk.Snapshot> originals = startOnCopies();
-
-    mountFileSystems(host.getDisks(), originals, "parent");
-    restartHost(host);
-    assertThat(host.getExitCause()).as("refusal of the bare mount points").isPresent();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void copiedOriginalsOutsideTheRootFileSystemAreRefused(int unmountedDiskCount) {
-    List<SimulatedDisk> disks = host.getDisks().subList(0, unmountedDiskCount);
-    List<SimulatedDisk.Snapshot> originals = startOnCopies();
-    simulation.runFor(SEQUENCE_COMMIT_DURATION);
-    host.crash();
-    List<SimulatedDisk.Snapshot> copies = host.takeSnapshot();
-
-    mountFileSystems(disks, originals, "parent");
-    assertRefused(host, "Mount its disks");
-    assertRefused(host, "Mount its disks");
-    mountFileSystems(disks, copies, "renumbered");
-    assertAccepted(host);
-
-    mountFileSystems(disks, originals, "parent");
-    disks.forEach(SimulatedDisk::declareReplaced);
-    assertAccepted(host);
-    assertAccepted(host);
-    file.closeAndVerify();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void rollbackWithinSeparateMountsNeedsNoDeclaration(int rolledBackDiskCount) {
-    List<SimulatedDisk.Snapshot> images = startOnCopies();
-    simulation.runFor(SEQUENCE_COMMIT_DURATION);
-
-    mountFileSystems(host.getDisks().subList(0, rolledBackDiskCount), images, "disk");
-    assertAccepted(host);
-    file.closeAndVerify();
-  }
-
-  @Test
-  void powerLossesDuringStartsWithRenumberedDevicesNeedNoDeclaration() {
+  void powerLossesDuringStartsWithRenumberedDevicesNeedNoOperator() {
     file.getClient().crash();
-    startOnCopies();
+    startOnCopies(host.getDisks());
     int delayMicros = 0;
     for (boolean interrupted = true; interrupted; delayMicros += 500) {
       host.losePower();
@@ -264,76 +417,32 @@ class MountPointScenarioTest extends Scenario {
     }
   }
 
-  @Test
-  void replacedJournalDiskNeedsOneDeclarationAlthoughItsFirstStartIsInterrupted() {
-    startOnCopies();
-    simulation.runFor(SEQUENCE_COMMIT_DURATION);
-    host.crash();
-    host.getJournalDisk().mountEmptyFileSystem();
-    host.getJournalDisk().setDeviceId("replacement");
-    host.getDisks().forEach(SimulatedDisk::declareReplaced);
-    host.start();
-    simulation.runUntil(host::hasOpenedStore);
-
-    assertAccepted(host);
-  }
-
-  /** Returns the originals, whose mount points are outside the root file system too. */
-  private List<SimulatedDisk.Snapshot> startOnCopies() {
-    host.crash();
-    host.getDisks().forEach(SimulatedDisk::mountCopy);
-    List<SimulatedDisk.Snapshot> originals = host.takeSnapshot();
-    mountFileSystems(host.getDisks(), originals, "disk");
-    assertAccepted(host);
-    return originals;
-  }
-
-  private void mountFileSystems(
-      List<SimulatedDisk> disks, List<SimulatedDisk.Snapshot> contents, String devicePrefix) {
-    host.crash();
-    for (int index = 0; index < disks.size(); index++) {
-      disks.get(index).rollBack(contents.get(index));
-      disks.get(index).setDeviceId(devicePrefix + index);
-    }
-  }
-
   @ParameterizedTest
-  @CsvSource({"0,1", "1,3", "0,3"})
-  void originalsThatWereCopiedOntoTheirDisksNeedADeclaration(int fromIndex, int toIndex) {
-    host.crash();
-    List<SimulatedDisk> disks = host.getDisks().subList(fromIndex, toIndex);
-    List<SimulatedDisk.Snapshot> originals =
-        disks.stream().map(SimulatedDisk::takeSnapshot).toList();
-    disks.forEach(SimulatedDisk::mountCopy);
-    assertAccepted(host);
-    host.crash();
-    List<SimulatedDisk.Snapshot> copies = disks.stream().map(SimulatedDisk::takeSnapshot).toList();
+  @CsvSource({"0,1", "0,3"})
+  void crashAfterTheAcceptanceNeedsNoSecondOne(int fromIndex, int toIndex) {
+    wipeDisks(host.getDisks().subList(fromIndex, toIndex));
+    NodeInfo change = assertWaits(host);
+    interceptOnce(
+        frame ->
+            frame.isSuccessfulResponse(MembershipMethods.REGISTER_NODE)
+                && frame.parseResponse(MembershipMethods.REGISTER_NODE).getRecordedBootId() == 0,
+        SimulatedFrame::drop);
+    simulation.await(startAcceptance(host, change));
+    assertThat(host.isReady()).isFalse();
 
-    disks.forEach(disk -> disk.rollBack(originals.get(disks.indexOf(disk))));
-    assertRefused(host, "Mount its disks");
-    assertRefused(host, "Mount its disk");
-    host.crash();
-    disks.forEach(disk -> disk.rollBack(copies.get(disks.indexOf(disk))));
-    assertAccepted(host);
-
-    host.crash();
-    disks.forEach(disk -> disk.rollBack(originals.get(disks.indexOf(disk))));
-    disks.forEach(SimulatedDisk::declareReplaced);
-    assertAccepted(host);
-    assertAccepted(host);
-    file.closeAndVerify();
+    host.losePower();
+    assertServes(host);
   }
 
   @Test
-  void realDisksAreAcceptedAfterARefusedStartHasFormattedAnEmptyOne() {
+  void realDisksServeAfterAWaitingStartHasFormattedAnEmptyOne() {
     long storageId = host.getStore().getStorageId();
     host.getDisks().subList(0, 2).forEach(host::unmountDisk);
     host.getDisks().get(2).wipe();
-    host.getDisks().get(2).declareReplaced();
-    assertRefused(host, "Mount its disks");
+    assertWaits(host);
 
     host.mountDisks();
-    assertAccepted(host);
+    assertNeedsAcceptance(host);
     assertThat(host.getStore().getStorageId()).isEqualTo(storageId);
     file.closeAndVerify();
   }
@@ -341,18 +450,29 @@ class MountPointScenarioTest extends Scenario {
   @Test
   void diskThatWasUnreadableAtTheFirstStartsIsRecognizedAfterAnUnmount() {
     SimulatedDisk disk = host.getDataDisks().get(0);
-    host.wipe();
+    wipeDisks(host.getDisks());
     disk.failNextSync(name -> name.startsWith("volume"));
-    assertRefused(host, disk.getName());
+    assertExits(disk.getName());
     disk.setFailed(true);
-    assertRefused(host, disk.getName());
+    assertExits(disk.getName());
     disk.setFailed(false);
-    assertAccepted(host);
+    assertNeedsAcceptance(host);
 
     host.unmountDisk(disk);
-    assertRefused(host, "Mount its disk");
+    assertWaits(host);
     host.mountDisks();
-    assertAccepted(host);
+    assertServes(host);
+  }
+
+  @Test
+  void waitingNodeExitsWhenAMountHidesItsEmptyDirectory() {
+    SimulatedDisk mountPoint = host.unmountDisk(host.getDataDisks().get(0));
+    assertWaits(host);
+
+    mountPoint.setUnmounted(true);
+    simulation.runUntil(() -> !host.isRunning());
+
+    assertThat(host.getExitCause().orElseThrow()).hasMessageContaining(mountPoint.getName());
   }
 
   @Test
@@ -374,21 +494,67 @@ class MountPointScenarioTest extends Scenario {
     }
   }
 
-  private void assertRefused(StorageHost target, String expectedMessage) {
-    restartHost(target);
-    assertThat(target.getExitCause())
-        .hasValueSatisfying(cause -> assertThat(cause).hasMessageContaining(expectedMessage));
+  /** Moves the disks to separate mounts, and returns the originals in their mount points. */
+  private List<SimulatedDisk.Snapshot> startOnCopies(List<SimulatedDisk> disks) {
+    List<SimulatedDisk.Snapshot> originals = takeSnapshots(disks);
+    disks.forEach(disk -> disk.mountCopy("/chainfs"));
+    assertNeedsAcceptance(host);
+    return originals;
   }
 
-  private void assertAccepted(StorageHost target) {
-    restartHost(target);
+  private List<SimulatedDisk.Snapshot> takeSnapshots(List<SimulatedDisk> disks) {
+    host.crash();
+    return disks.stream().map(SimulatedDisk::takeSnapshot).toList();
+  }
+
+  private void restoreSnapshots(List<SimulatedDisk> disks, List<SimulatedDisk.Snapshot> snapshots) {
+    host.crash();
+    disks.forEach(disk -> disk.rollBack(snapshots.get(disks.indexOf(disk))));
+  }
+
+  private void wipeDisks(List<SimulatedDisk> disks) {
+    wipeDisks(host, disks);
+  }
+
+  private static void wipeDisks(StorageHost target, List<SimulatedDisk> disks) {
+    target.crash();
+    disks.forEach(SimulatedDisk::wipe);
+  }
+
+  private NodeInfo getChange(StorageHost target) {
+    return simulation.await(target.getOperator().findChange()).orElseThrow();
+  }
+
+  private CompletableFuture<?> startAcceptance(StorageHost target, NodeInfo change) {
+    return target.getOperator().acceptChange(change, /* acceptDataLoss= */ false);
+  }
+
+  /** Restarts the node, and returns its row of {@code admin nodes}. */
+  private NodeInfo assertWaits(StorageHost target) {
+    target.restart();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(target.isReady()).as("%s serves", target).isFalse();
+    NodeInfo change = getChange(target);
+    assertThat(change.getState()).isEqualTo(NodeState.NODE_CHANGED);
+    return change;
+  }
+
+  private void assertNeedsAcceptance(StorageHost target) {
+    simulation.await(startAcceptance(target, assertWaits(target)));
+    simulation.runUntil(target::isReady);
+    assertServes(target);
+  }
+
+  private void assertServes(StorageHost target) {
+    target.restart();
+    simulation.runFor(Duration.ofMillis(1));
+    simulation.runUntil(() -> target.isReady() || !target.isRunning());
     assertThat(target.getExitCause()).isEmpty();
   }
 
-  private void restartHost(StorageHost target) {
-    target.crash();
-    target.start();
-    simulation.runFor(Duration.ofMillis(1));
-    simulation.runUntil(() -> target.isReady() || !target.isRunning());
+  private void assertExits(String expectedMessage) {
+    host.restart();
+    simulation.runUntil(() -> !host.isRunning());
+    assertThat(host.getExitCause().orElseThrow()).hasMessageContaining(expectedMessage);
   }
 }

@@ -8,6 +8,7 @@ import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CheckFileResponse;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.storage.volume.VolumeMarker;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,9 +47,9 @@ class NodeFailureScenarioTest extends Scenario {
     disk.setUnmounted(true);
     simulation.runFor(Duration.ofSeconds(2));
     disk.wipe();
-    disk.declareReplaced();
+    holder.getOperator().watchHost(/* acceptDataLoss= */ false);
     disk.setUnmounted(false);
-    simulation.runUntil(() -> !disk.listFiles().contains("replaced"));
+    simulation.runUntil(() -> disk.listFiles().contains(VolumeMarker.NAME));
 
     assertThat(checkFile().getProblemsList()).hasSize(1);
     simulation.runFor(REPAIR_DELAY);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.simulation.cluster.ClusterOptions;
+import io.chainfs.simulation.cluster.DiskOperator;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.volume.VolumeMarker;
@@ -26,8 +27,10 @@ class RefusedStartScenarioTest extends Scenario {
     List<SimulatedDisk> disks = hosts.stream().map(host -> host.getDataDisks().get(0)).toList();
     hosts.forEach(StorageHost::crash);
     var originals = disks.stream().map(SimulatedDisk::takeSnapshot).toList();
-    disks.forEach(SimulatedDisk::mountCopy);
-    startHosts(hosts);
+    disks.forEach(disk -> disk.mountCopy("/chainfs"));
+    hosts.forEach(StorageHost::start);
+    simulation.runFor(Duration.ofSeconds(1));
+    hosts.forEach(host -> acceptDirectories(host));
     file.writeAndFlush(1000);
     file.closeAndVerify();
     simulation.runFor(Duration.ofMillis(200));
@@ -51,7 +54,9 @@ class RefusedStartScenarioTest extends Scenario {
     hosts.forEach(StorageHost::start);
     simulation.runFor(REPAIR_DURATION);
     resumeRegistrations.run();
-    simulation.runUntil(() -> hosts.stream().noneMatch(StorageHost::isRunning));
+    simulation.runFor(REPAIR_DURATION);
+    assertThat(hosts).noneMatch(StorageHost::isReady);
+    hosts.forEach(StorageHost::crash);
 
     for (SimulatedDisk disk : disks) {
       assertThat(disk.listFiles()).noneMatch(name -> name.endsWith(".sealed"));
@@ -59,6 +64,14 @@ class RefusedStartScenarioTest extends Scenario {
     }
     startHosts(hosts);
     file.verifyContent();
+  }
+
+  private void acceptDirectories(StorageHost host) {
+    DiskOperator operator = host.getOperator();
+    simulation.await(
+        operator.acceptChange(
+            simulation.await(operator.findChange()).orElseThrow(), /* acceptDataLoss= */ false));
+    simulation.runUntil(host::isReady);
   }
 
   private void startHosts(List<StorageHost> hosts) {

@@ -155,13 +155,11 @@ class ReturningDiskScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void openFileSurvivesWrongDeclarationsOnAllMembers(int diskIndex) {
+  void openFileSurvivesWrongAcceptancesOnAllMembers(int diskIndex) {
     file.getClient().crash();
     hosts.forEach(StorageHost::crash);
     List<SimulatedDisk> disks = listDisks(diskIndex);
-    List<SimulatedDisk.Snapshot> intactDisks = declareReplaced(disks);
-    // A lost journal needs a declaration in the data directory too.
-    listDisks(1).forEach(SimulatedDisk::declareReplaced);
+    List<SimulatedDisk.Snapshot> intactDisks = acceptEmptyDisks(disks);
     restartHosts();
     CompletableFuture<?> recovery = file.startLeaseRecovery();
     simulation.runFor(OUTAGE_DURATION);
@@ -184,7 +182,7 @@ class ReturningDiskScenarioTest extends Scenario {
       host.crash();
       List<SimulatedDisk> unmounted = allDisks ? host.getDisks() : host.getDataDisks();
       disks.addAll(unmounted);
-      intactDisks.addAll(declareReplaced(unmounted));
+      intactDisks.addAll(acceptEmptyDisks(unmounted));
       host.start();
       simulation.runFor(REPAIR_DURATION);
       file.verifyReplicas();
@@ -196,13 +194,14 @@ class ReturningDiskScenarioTest extends Scenario {
   }
 
   @Test
-  void nodeWithoutAnyDiskIsRefusedAlsoAfterRestarts() {
+  void nodeWithoutAnyDiskWaitsAlsoAfterRestarts() {
     hosts.forEach(host -> host.getDisks().forEach(host::unmountDisk));
     for (int count = 0; count < 3; count++) {
-      hosts.forEach(StorageHost::start);
+      hosts.forEach(StorageHost::restart);
       simulation.runFor(REPAIR_DURATION);
       for (StorageHost host : hosts) {
-        assertThat(host.getExitCause().orElseThrow()).hasMessageContaining("Mount its disks");
+        assertThat(host.isReady()).isFalse();
+        assertThat(simulation.await(host.getOperator().findChange())).isPresent();
       }
     }
 
@@ -213,24 +212,11 @@ class ReturningDiskScenarioTest extends Scenario {
   }
 
   @Test
-  void declarationOfANewNodeLastsUntilItsRegistration() {
-    StorageHost host = hosts.get(0);
-    host.wipe();
-    host.start();
-    simulation.runUntil(host::hasOpenedStore);
-    host.crash();
-
-    host.start();
-    simulation.runUntil(host::isReady);
-    assertThat(host.getJournalDisk().listFiles()).doesNotContain("replaced");
-  }
-
-  @Test
   void fileInHiddenDirectoriesReturnsFromACopyAtAnotherAddress() {
     file.closeAndVerify();
     hosts.forEach(StorageHost::crash);
     List<SimulatedDisk> disks = hosts.stream().flatMap(host -> host.getDisks().stream()).toList();
-    List<SimulatedDisk.Snapshot> intactDisks = declareReplaced(disks);
+    List<SimulatedDisk.Snapshot> intactDisks = acceptEmptyDisks(disks);
     restartHosts();
     ScenarioFile hiddenFile = new ScenarioFile(cluster, "hidden");
     hiddenFile.writeAndFlush(1000);
@@ -271,7 +257,7 @@ class ReturningDiskScenarioTest extends Scenario {
 
   /**
    * The first host loses a flush of 100 bytes. Returns the other hosts, which are stopped and have
-   * all their bytes, but an older marker on a declared data disk.
+   * all their bytes, but an older marker on their data disk.
    */
   private List<StorageHost> rollBackLastFlushAndOtherDataDisks() {
     List<SimulatedDisk.Snapshot> snapshots = hosts.get(0).takeSnapshot();
@@ -286,7 +272,6 @@ class ReturningDiskScenarioTest extends Scenario {
       hosts.get(index).crash();
       SimulatedDisk disk = listDisks(1).get(index);
       disk.replaceFile(VolumeMarker.NAME, oldMarkers.get(index));
-      disk.declareReplaced();
     }
     return hosts.subList(1, hosts.size());
   }
@@ -295,11 +280,11 @@ class ReturningDiskScenarioTest extends Scenario {
     return hosts.stream().map(host -> host.getDisks().get(diskIndex)).toList();
   }
 
-  private static List<SimulatedDisk.Snapshot> declareReplaced(List<SimulatedDisk> disks) {
+  private List<SimulatedDisk.Snapshot> acceptEmptyDisks(List<SimulatedDisk> disks) {
     List<SimulatedDisk.Snapshot> snapshots =
         disks.stream().map(SimulatedDisk::takeSnapshot).toList();
     disks.forEach(SimulatedDisk::wipe);
-    disks.forEach(SimulatedDisk::declareReplaced);
+    hosts.forEach(host -> host.getOperator().watchHost(/* acceptDataLoss= */ true));
     return snapshots;
   }
 

@@ -137,6 +137,11 @@ public final class AccessControl {
           ErrorCode.UNAVAILABLE,
           "the journal directory of storageId=" + storageId + " is unavailable");
     }
+    checkIdentity(authority);
+  }
+
+  /** Checks that the request is meant for this node, which need not be registered. */
+  public void checkIdentity(Authority authority) throws ChainFsException {
     checkCluster(authority);
     checkAddressee(authority.getStorageId());
     commandReceived = true;

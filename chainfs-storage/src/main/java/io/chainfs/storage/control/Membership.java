@@ -27,6 +27,8 @@ final class Membership {
   private static final Logger logger = LoggerFactory.getLogger(Membership.class);
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MIN_HEARTBEAT_INTERVAL = Duration.ofMillis(20);
+  private static final Duration DIRECTORY_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration REPEATED_WARNING_INTERVAL = Duration.ofSeconds(10);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration WITNESS_RECORD_INTERVAL = Duration.ofSeconds(5);
   private static final Duration IDLE_REPORT_INTERVAL = Duration.ofSeconds(10);
@@ -53,6 +55,8 @@ final class Membership {
   private volatile boolean registered;
   private volatile boolean leaderIgnoresProbeRequests;
   private volatile NodeLoad lastLoad = NodeLoad.getDefaultInstance();
+  private String lastWarning = "";
+  private long lastWarningNanos;
   private long bootId;
   private long clockOffsetMillis;
   private long nextWitnessRecordNanos;
@@ -84,6 +88,27 @@ final class Membership {
 
   void start() {
     startRegistration();
+    loop.schedule(DIRECTORY_CHECK_INTERVAL, this::checkDirectories);
+  }
+
+  /** A node that waits beside a bare mount point exits when the disk is mounted over it. */
+  private void checkDirectories() {
+    if (closed) {
+      return;
+    }
+    store.getDirectories().findFormatError().ifPresent(fatalErrorHandler);
+    CompletableFuture<Void> check =
+        registered && store.isJournalAvailable()
+            ? registration.replaceVolumes(bootId)
+            : CompletableFuture.completedFuture(null);
+    check.whenComplete(
+        loop.guardCallback(
+            (result, error) -> {
+              if (error != null && !closed) {
+                logFailure("Replacement of a disk", ChainFsException.from(error));
+              }
+              loop.schedule(DIRECTORY_CHECK_INTERVAL, this::checkDirectories);
+            }));
   }
 
   /** An idle node's heartbeats are rare, so it reports new work at once. */
@@ -172,6 +197,8 @@ final class Membership {
                     access.startServing(response.getTokenKeysList());
                     registered = true;
                     sendHeartbeat();
+                  } else if (ChainFsException.from(error).getCode() == ErrorCode.INVALID_ARGUMENT) {
+                    fatalErrorHandler.accept(ChainFsException.from(error));
                   } else {
                     ChainFsException cause = ChainFsException.from(error);
                     boolean superseded = cause.getCode() == ErrorCode.NOT_REGISTERED;
@@ -237,10 +264,6 @@ final class Membership {
             .setLoad(lastLoad)
             .setDraining(draining)
             .setRequestsProbe(!access.hasReceivedCommand())
-            .addAllDirectories(store.listDirectories())
-            .addAllMountedDirectories(store.listMountedDirectories())
-            .setJournalFileSystem(store.getJournalFileSystem())
-            .setStartTimeNanos(store.getStartNanos())
             .addAllDamagedReplicaIds(mergeIds(reports, HeartbeatRequest::getDamagedReplicaIdsList))
             .addAllIdleOpenBlockIds(mergeIds(reports, HeartbeatRequest::getIdleOpenBlockIdsList))
             .build();
@@ -341,8 +364,19 @@ final class Membership {
         || error.getCode() == ErrorCode.PERMISSION_DENIED) {
       fatalErrorHandler.accept(error);
     } else {
-      logger.warn("{} failed: {}", callName, error.getMessage());
+      logFailure(callName, error);
       loop.schedule(RETRY_DELAY, retry);
+    }
+  }
+
+  /** A node can wait for an operator for days. */
+  private void logFailure(String callName, ChainFsException error) {
+    String warning = callName + " failed: " + error.getMessage();
+    if (!warning.equals(lastWarning)
+        || loop.nanoTime() - lastWarningNanos >= REPEATED_WARNING_INTERVAL.toNanos()) {
+      lastWarning = warning;
+      lastWarningNanos = loop.nanoTime();
+      logger.warn("{}", warning);
     }
   }
 }

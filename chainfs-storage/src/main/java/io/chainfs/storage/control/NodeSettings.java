@@ -9,7 +9,7 @@ public final class NodeSettings {
       Setting.ofString(
           "node.host",
           "",
-          "The machine's name. No block has two replicas on one host. Empty selects the host of advertised.address.");
+          "The machine's name. No block has two replicas on one host. Empty selects the host of advertised.address; nodes that share a machine but not that host must set it.");
   public static final Setting<String> RACK =
       Setting.ofString("node.rack", "", "The rack's name. Blocks span racks where racks are set.");
   public static final Setting<String> UPGRADE_CLUSTER_UUID =

@@ -2,8 +2,11 @@ package io.chainfs.storage.control;
 
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.DirectorySets;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.DirectorySet;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.RegisterNodeResponse;
@@ -16,6 +19,7 @@ import io.chainfs.storage.access.ClusterReference;
 import io.chainfs.storage.command.ReplicaSurvey;
 import io.chainfs.storage.shard.Shard;
 import io.chainfs.storage.shard.ShardSet;
+import io.chainfs.storage.store.NodeDirectories;
 import io.chainfs.storage.store.ReplicaStore;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.rpc.MetadataChannel;
@@ -38,24 +42,31 @@ final class Registration {
   private final ShardSet shards;
   private final AccessControl access;
   private final Settings settings;
+  private final String kernelBootId;
+  private final NodeDirectories directories;
 
   Registration(
       MetadataChannel metadata,
       ReplicaStore store,
       ShardSet shards,
       AccessControl access,
-      Settings settings) {
+      Settings settings,
+      String kernelBootId) {
     this.metadata = metadata;
     this.store = store;
     this.shards = shards;
     this.access = access;
     this.settings = settings;
+    this.kernelBootId = kernelBootId;
+    directories = store.getDirectories();
   }
 
   /** Completes with the merged responses once the reconciled state is durable. */
   CompletableFuture<RegisterNodeResponse> registerNode(long bootId) {
+    // The load's measurement also notices a directory that a mount has hidden.
     return shards
         .queryAll(Shard::collectLoad)
+        .thenCompose(loads -> formatDirectories(bootId).thenApply(formatted -> loads))
         .thenCompose(
             loads ->
                 shards
@@ -96,36 +107,8 @@ final class Registration {
 
   private CompletableFuture<RegisterNodeResponse> registerNode(
       long bootId, NodeLoad load, List<List<ReplicaReport>> reportsByShard) {
-    ClusterReference cluster = access.getCluster();
-    Authority witnessed = access.getWitnessedHistory();
     RegisterNodeRequest request =
-        RegisterNodeRequest.newBuilder()
-            .setClusterId(cluster.name())
-            .setClusterUuid(
-                cluster.uuid().isEmpty()
-                    ? settings.get(NodeSettings.UPGRADE_CLUSTER_UUID)
-                    : cluster.uuid())
-            .setStorageId(store.getStorageId())
-            .setBootId(bootId)
-            .setAddress(TransportSettings.getAdvertisedAddress(settings))
-            .setHost(getHost())
-            .setRack(settings.get(NodeSettings.RACK))
-            .setDurableSequence(store.getDurableSequence())
-            .setJournalLost(store.isJournalLost())
-            .setDeclaredReplacement(store.isDeclaredReplacement())
-            .setStartTimeNanos(store.getStartNanos())
-            .setDeclarationTimeNanos(store.getDeclarationNanos())
-            .addAllMountedDirectories(store.listMountedDirectories())
-            .setJournalFileSystem(store.getJournalFileSystem())
-            .addAllDeclaredDirectories(store.listDeclaredDirectories())
-            .addAllDirectories(store.listDirectories())
-            .setUsesSeparateMount(store.usesSeparateMount())
-            .setWitnessedLogIndex(witnessed.getLogIndex())
-            .setWitnessedLogTerm(witnessed.getLogTerm())
-            .setExpectedBootId(0)
-            .setLoad(load)
-            .setShardCount(shards.getShardCount())
-            .build();
+        createRequest(bootId, directories.getDirectorySet()).toBuilder().setLoad(load).build();
     // The first page has the highest ID, which shows whether the metadata history is too short.
     List<ReplicaReport> reports =
         reportsByShard.stream()
@@ -135,6 +118,81 @@ final class Registration {
     return recordSupersedingJournal(request)
         .thenCompose(own -> sendPages(own, reports, 0, RegisterNodeResponse.newBuilder()))
         .thenCompose(response -> reconcileReplicas(response).thenApply(reconciled -> response));
+  }
+
+  /**
+   * Asks the leader before it formats. A registration would not do, because a crash after its
+   * commit would leave the record with volumes that no directory holds, and because a leader of
+   * 0.4.0 compares no directories.
+   */
+  private CompletableFuture<Void> formatDirectories(long bootId) {
+    if (!directories.isChanged()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return metadata
+        .call(
+            MembershipMethods.CHECK_DIRECTORIES,
+            createRequest(bootId, directories.getDirectorySet()),
+            CALL_TIMEOUT)
+        .exceptionallyCompose(
+            error ->
+                CompletableFuture.failedFuture(
+                    ChainFsException.from(error).getCode() == ErrorCode.UNSUPPORTED_VERSION
+                        ? new ChainFsException(
+                            ErrorCode.UNAVAILABLE,
+                            "the node's directories have changed, which needs metadata members of release 0.5.0 or later",
+                            error)
+                        : error))
+        .thenCompose(checked -> directories.formatDirectories());
+  }
+
+  /** Offers the empty directories that have replaced failed ones, and uses them once accepted. */
+  CompletableFuture<Void> replaceVolumes(long bootId) {
+    return directories
+        .findReplacementSet()
+        .map(
+            set ->
+                metadata
+                    .call(
+                        MembershipMethods.REPLACE_DIRECTORIES,
+                        createRequest(bootId, set),
+                        CALL_TIMEOUT)
+                    .thenRun(() -> directories.replaceVolumes(set)))
+        .orElse(CompletableFuture.completedFuture(null));
+  }
+
+  private RegisterNodeRequest createRequest(long bootId, DirectorySet set) {
+    ClusterReference cluster = access.getCluster();
+    Authority witnessed = access.getWitnessedHistory();
+    DirectorySet located =
+        set.toBuilder()
+            .setKernelBootId(kernelBootId)
+            .setDefaultHost(settings.get(NodeSettings.HOST).isEmpty())
+            .build();
+    List<String> mountedPaths = directories.listMountedPaths();
+    return RegisterNodeRequest.newBuilder()
+        .setClusterId(cluster.name())
+        .setClusterUuid(
+            cluster.uuid().isEmpty()
+                ? settings.get(NodeSettings.UPGRADE_CLUSTER_UUID)
+                : cluster.uuid())
+        .setStorageId(store.getStorageId())
+        .setBootId(bootId)
+        .setAddress(TransportSettings.getAdvertisedAddress(settings))
+        .setHost(getHost())
+        .setRack(settings.get(NodeSettings.RACK))
+        .setDurableSequence(store.getDurableSequence())
+        .setJournalLost(store.isJournalLost())
+        .setJournalFileSystem(DirectorySets.encode(located))
+        .setVolumeMissing(directories.isVolumeMissing())
+        .addAllDirectories(DirectorySets.listPaths(set))
+        .addAllMountedDirectories(mountedPaths)
+        .setUsesSeparateMount(!mountedPaths.isEmpty())
+        .setWitnessedLogIndex(witnessed.getLogIndex())
+        .setWitnessedLogTerm(witnessed.getLogTerm())
+        .setExpectedBootId(0)
+        .setShardCount(shards.getShardCount())
+        .build();
   }
 
   /**

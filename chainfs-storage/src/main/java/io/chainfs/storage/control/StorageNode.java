@@ -56,6 +56,7 @@ public final class StorageNode {
    * @param networks the network on the loop of each store
    * @param probeNetwork accepts connections and answers probes, on a loop that carries no data
    * @param witnessMemories opens the memory of a shard index
+   * @param kernelBootId equal for the nodes of one machine, and for no others
    * @param fatalErrorHandler called after the node has closed itself, because its journal has
    *     failed or the cluster refuses it
    */
@@ -64,6 +65,7 @@ public final class StorageNode {
       Network probeNetwork,
       List<ReplicaStore> stores,
       IntFunction<WitnessMemory> witnessMemories,
+      String kernelBootId,
       Settings settings,
       MeterRegistry meters,
       Consumer<ChainFsException> fatalErrorHandler) {
@@ -109,7 +111,8 @@ public final class StorageNode {
               Empty.getDefaultInstance(),
               PEER_PING_TIMEOUT);
         });
-    var registration = new Registration(metadata, firstStore, shards, access, settings);
+    var registration =
+        new Registration(metadata, firstStore, shards, access, settings, kernelBootId);
     registerHandler(
         StorageMethods.SURVEY_NODE, (peer, request) -> registration.surveyNode(request));
     membership =

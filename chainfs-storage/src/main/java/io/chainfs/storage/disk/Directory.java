@@ -40,6 +40,16 @@ public interface Directory {
   record Space(long capacityBytes, long usableBytes) {}
 
   /**
+   * Where the directory is stored.
+   *
+   * @param deviceId equal for the directories of one file system
+   * @param fileSystemPath the path within that file system, which differs between a mounted disk
+   *     and its bare mount point
+   * @param separateMount whether the file system is not that of the root directory
+   */
+  record Location(String deviceId, String fileSystemPath, boolean separateMount) {}
+
+  /**
    * Creates the directory if it is absent and locks the named file until {@link Disk#close}.
    * Precedes all other calls, except those that open a file for reading.
    *
@@ -50,11 +60,8 @@ public interface Directory {
   /** Releases the named lock, if it is held, and closes all retained files. */
   void unlock(String name) throws IOException;
 
-  /** Returns a value that is equal for the directories of one file system. */
-  String getDeviceId() throws IOException;
-
-  /** Returns whether the directory is outside the root file system. */
-  boolean isOnSeparateMount() throws IOException;
+  /** Needs no lock. For an absent directory, returns where it would be created. */
+  Location getLocation() throws IOException;
 
   /**
    * @throws java.nio.file.NoSuchFileException if the file is absent and the mode does not create it
@@ -63,14 +70,8 @@ public interface Directory {
 
   List<String> listFiles() throws IOException;
 
-  /** Returns the file's modification time since the epoch, or 0 if it is absent. Needs no lock. */
-  long getModificationNanos(String name) throws IOException;
-
-  /** Durably records the current time of the file system's clock, and returns it. */
-  long recordStartTime() throws IOException;
-
-  /** Returns the latest result of {@link #recordStartTime} in this directory, or 0. */
-  long getStartNanos() throws IOException;
+  /** Lists whatever the path leads to now, which is nothing if it is absent. Needs no lock. */
+  List<String> listFilesWithoutLock() throws IOException;
 
   /** Atomically replaces {@code target}. */
   void rename(String source, String target) throws IOException;

@@ -3,7 +3,6 @@ package io.chainfs.storage.disk;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.chainfs.transport.DirectIo;
@@ -29,7 +28,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -54,8 +52,6 @@ final class LocalDirectory implements Directory, Closeable {
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
   private static final Set<PosixFilePermission> PRIVATE_DIRECTORY_MODE =
       PosixFilePermissions.fromString("rwx------");
-
-  private static final String START_FILE_NAME = "started";
 
   private final Path path;
   private final RetainedChannels retainedChannels;
@@ -214,41 +210,18 @@ final class LocalDirectory implements Directory, Closeable {
 
   @Override
   public List<String> listFiles() throws IOException {
-    return callVerified(
-        unused -> {
-          try (Stream<Path> files = Files.list(path)) {
-            return files.map(file -> file.getFileName().toString()).toList();
-          } catch (UncheckedIOException error) {
-            throw error.getCause();
-          }
-        });
+    return callVerified(Directory::listFilesWithoutLock);
   }
 
   @Override
-  public long getModificationNanos(String name) throws IOException {
-    try {
-      return Files.getLastModifiedTime(path.resolve(name)).to(TimeUnit.NANOSECONDS);
+  public List<String> listFilesWithoutLock() throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files.map(file -> file.getFileName().toString()).toList();
     } catch (NoSuchFileException absent) {
-      return 0;
+      return List.of();
+    } catch (UncheckedIOException error) {
+      throw error.getCause();
     }
-  }
-
-  @Override
-  public long recordStartTime() throws IOException {
-    return callVerified(
-        unused -> {
-          // O_TRUNC sets the modification time from the clock that touch(1) uses.
-          try (FileChannel channel =
-              openChannel(path.resolve(START_FILE_NAME), CREATE, WRITE, TRUNCATE_EXISTING)) {
-            channel.force(true);
-          }
-          return getStartNanos();
-        });
-  }
-
-  @Override
-  public long getStartNanos() throws IOException {
-    return getModificationNanos(START_FILE_NAME);
   }
 
   @Override
@@ -292,13 +265,20 @@ final class LocalDirectory implements Directory, Closeable {
   }
 
   @Override
-  public String getDeviceId() throws IOException {
-    return callVerified(unused -> readDeviceId(path));
-  }
-
-  @Override
-  public boolean isOnSeparateMount() throws IOException {
-    return !getDeviceId().equals(readDeviceId(Path.of("/")));
+  public Location getLocation() throws IOException {
+    Path ancestor = path;
+    while (Files.notExists(ancestor)) {
+      ancestor = Objects.requireNonNull(ancestor.getParent());
+    }
+    String realPath = ancestor.toRealPath().resolve(ancestor.relativize(path)).toString();
+    String deviceId = readDeviceId(ancestor);
+    boolean separateMount = !deviceId.equals(readDeviceId(Path.of("/")));
+    return MountTable.read()
+        .findMount(realPath)
+        .map(
+            mount ->
+                new Location(mount.deviceId(), mount.getFileSystemPath(realPath), separateMount))
+        .orElse(new Location(deviceId, realPath, separateMount));
   }
 
   private static String readDeviceId(Path file) throws IOException {

@@ -1,7 +1,6 @@
 package io.chainfs.storage.log;
 
 import io.chainfs.storage.disk.Disk;
-import io.chainfs.storage.volume.KnownDirectories;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -53,7 +52,7 @@ public record LogLayout(int shardIndex, int segmentBytes, long minBytes) {
 
   /** The name for shard 0 is that of format version 1, so one rename commits a migration. */
   public static String getCheckpointName(int shardIndex) {
-    return KnownDirectories.CHECKPOINT_FILE_NAME + (shardIndex == 0 ? "" : "-" + shardIndex);
+    return "checkpoint" + (shardIndex == 0 ? "" : "-" + shardIndex);
   }
 
   public String getSegmentName(int segmentNumber) {

@@ -11,8 +11,11 @@ public interface RecordHandler {
   /** The sequence number that removes a volume from the node. */
   long REMOVED_VOLUME = -1;
 
-  /** The removal of this volume ID makes every volume that was removed so far unknown. */
+  /** See {@link #removeVolume}. */
   long ALL_REMOVED_VOLUMES = 0;
+
+  /** See {@link #setJournalId}. */
+  int JOURNAL_ID_SHARD_INDEX = -1;
 
   void createReplica(long instanceId, long replicaId, long blockId, long stamp);
 
@@ -62,6 +65,17 @@ public interface RecordHandler {
   /** The marker of a data directory durably holds {@code sequence}. */
   void setVolumeSequence(long volumeId, long sequence);
 
+  /** Without the second record, release 0.4.0 would let the volume return unnoticed. */
+  default void removeVolume(long volumeId) {
+    setVolumeSequence(volumeId, REMOVED_VOLUME);
+    setVolumeSequence(ALL_REMOVED_VOLUMES, REMOVED_VOLUME);
+  }
+
   /** The log of another shard was durable up to {@code sequence}. */
   void setShardSequence(int shardIndex, long sequence);
+
+  /** Records the journal's random ID, in a form that release 0.4.0 ignores. */
+  default void setJournalId(long journalId) {
+    setShardSequence(JOURNAL_ID_SHARD_INDEX, journalId);
+  }
 }

@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,6 @@ public final class ReplayedState implements ReplayHandler {
 
   final Map<Long, ReplayedReplica> replicasByInstanceId = new LinkedHashMap<>();
   private final Map<Long, Long> volumeSequences = new LinkedHashMap<>();
-  private final Set<Long> replacedVolumeIds = new TreeSet<>();
   private final Map<Integer, Long> shardSequences = new HashMap<>();
   final Set<Long> damagedInstanceIds = new HashSet<>();
   final Set<Long> deletedInstanceIds = new HashSet<>();
@@ -59,18 +57,14 @@ public final class ReplayedState implements ReplayHandler {
     return nodeState;
   }
 
-  public Set<Long> getVolumeIds() {
-    return volumeSequences.keySet();
+  /** Returns the recorded sequence number of each marker, by volume ID. */
+  public Map<Long, Long> getVolumeSequences() {
+    return volumeSequences;
   }
 
-  /** Returns the volumes that an operator has declared replaced or removed. */
-  public Set<Long> getReplacedVolumeIds() {
-    return replacedVolumeIds;
-  }
-
-  /** Returns 0 for a volume without a record. */
-  public long getVolumeSequence(long volumeId) {
-    return volumeSequences.getOrDefault(volumeId, 0L);
+  /** Returns 0 if the journal is new or lost, or was last opened by release 0.4.0 or earlier. */
+  public long getJournalId() {
+    return getShardSequence(JOURNAL_ID_SHARD_INDEX);
   }
 
   /** Returns 0 for a shard without a record. */
@@ -194,14 +188,10 @@ public final class ReplayedState implements ReplayHandler {
 
   @Override
   public void setVolumeSequence(long volumeId, long sequence) {
-    if (volumeId == ALL_REMOVED_VOLUMES) {
-      replacedVolumeIds.clear();
-    } else if (sequence == REMOVED_VOLUME) {
+    if (sequence == REMOVED_VOLUME) {
       volumeSequences.remove(volumeId);
-      replacedVolumeIds.add(volumeId);
     } else {
       volumeSequences.put(volumeId, sequence);
-      replacedVolumeIds.remove(volumeId);
     }
   }
 

@@ -20,6 +20,8 @@ import io.chainfs.transport.netty.ReloadHandler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -42,6 +44,7 @@ public final class StorageServer implements AutoCloseable {
           .toList();
 
   private static final Logger logger = LoggerFactory.getLogger(StorageServer.class);
+  private static final Path KERNEL_BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(40);
 
   private final CompletableFuture<Void> termination;
@@ -119,6 +122,7 @@ public final class StorageServer implements AutoCloseable {
                             stores,
                             index ->
                                 SharedMemoryFile.openMemory(stores.get(0).getStorageId(), index),
+                            Files.readString(KERNEL_BOOT_ID_FILE).strip(),
                             fittedSettings,
                             meters,
                             termination::completeExceptionally);

@@ -113,7 +113,11 @@ public final class RequestRouter {
 
   private CompletableFuture<ListReplicasResponse> listReplicas(ListReplicasRequest request)
       throws ChainFsException {
-    access.checkCommand(request.getAuthority());
+    if (request.getAllowUnregistered()) {
+      access.checkIdentity(request.getAuthority());
+    } else {
+      access.checkCommand(request.getAuthority());
+    }
     int limit = Math.max(1, Math.min(request.getLimit(), MAX_INVENTORY_PAGE_ENTRIES));
     return shards
         .queryAll(

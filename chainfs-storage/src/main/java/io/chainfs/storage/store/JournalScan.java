@@ -4,8 +4,7 @@ import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.log.LogLayout;
 import io.chainfs.storage.log.Version1Journal;
-import io.chainfs.storage.volume.KnownDirectories;
-import io.chainfs.storage.volume.StartTime;
+import io.chainfs.storage.volume.ObsoleteFiles;
 import io.chainfs.storage.volume.VolumeScan;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,38 +14,15 @@ import java.util.List;
 record JournalScan(
     Directory directory,
     List<String> fileNames,
-    String deviceId,
-    boolean isOnSeparateMount,
-    Directory.Space space,
-    long declarationNanos,
-    long startNanos) {
+    Directory.Location location,
+    Directory.Space space) {
   /** Runs on an I/O thread. */
   static JournalScan scanDirectory(Disk disk, Directory directory) throws IOException {
     VolumeScan.acquireDirectory(disk, directory, "journal.lock");
     List<String> names =
         directory.listFiles().stream().filter(name -> !Character.isDigit(name.charAt(0))).toList();
-    return new JournalScan(
-        directory,
-        names,
-        directory.getDeviceId(),
-        directory.isOnSeparateMount(),
-        directory.getSpace(),
-        directory.getModificationNanos(KnownDirectories.REPLACEMENT_FILE_NAME),
-        directory.getStartNanos());
-  }
-
-  boolean hasJournalFiles() {
-    return fileNames.stream()
-        .anyMatch(
-            name -> name.equals(Version1Journal.NAME) || LogLayout.parseShardIndex(name) >= 0);
-  }
-
-  boolean isDeclaredReplaced() {
-    return fileNames.contains(KnownDirectories.REPLACEMENT_FILE_NAME);
-  }
-
-  boolean hasUsedDeclaration() {
-    return fileNames.contains(KnownDirectories.USED_DECLARATION_FILE_NAME);
+    ObsoleteFiles.deleteFiles(disk, directory, names);
+    return new JournalScan(directory, names, directory.getLocation(), directory.getSpace());
   }
 
   /** Deletes the checkpoints and segments. Runs on an I/O thread. */
@@ -60,21 +36,7 @@ record JournalScan(
       }
     }
     directory.sync();
-    return withFileNames(remainingNames);
-  }
-
-  JournalScan discardStaleDeclaration(Disk disk, StartTime startTime) {
-    return isDeclaredReplaced() && startTime.isDeclarationStale(disk, declarationNanos)
-        ? withFileNames(
-            fileNames.stream()
-                .filter(name -> !name.equals(KnownDirectories.REPLACEMENT_FILE_NAME))
-                .toList())
-        : this;
-  }
-
-  private JournalScan withFileNames(List<String> names) {
-    return new JournalScan(
-        directory, names, deviceId, isOnSeparateMount, space, declarationNanos, startNanos);
+    return new JournalScan(directory, remainingNames, location, space);
   }
 
   /** Removes what a migration or an interrupted format has left. Runs on an I/O thread. */

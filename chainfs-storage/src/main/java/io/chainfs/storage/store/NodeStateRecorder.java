@@ -14,8 +14,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,14 +29,16 @@ final class NodeStateRecorder implements VolumeSet.Registry {
   private final VolumeSet volumes;
   private final boolean primary;
   private final Map<SegmentedLog, Long> recordedSequences = new LinkedHashMap<>();
-  private final Set<Long> replacedVolumeIds = new TreeSet<>();
+
+  /** The journal's markers at start, which it keeps until the leader has accepted the node. */
+  private final Map<Long, Long> startVolumeSequences = new LinkedHashMap<>();
 
   /** The highest sequence number in the markers at start. */
   private final long markerSequence;
 
   private NodeState state;
   private NodeState durableState;
-  private boolean mayHideJournal;
+  private long journalId;
 
   NodeStateRecorder(
       EventLoop loop, SegmentedLog log, long storageId, VolumeSet volumes, NodeState state) {
@@ -60,23 +60,33 @@ final class NodeStateRecorder implements VolumeSet.Registry {
     return log.getDurableSequence() < markerSequence;
   }
 
-  void addReplacedVolumes(Set<Long> volumeIds) {
-    replacedVolumeIds.addAll(volumeIds);
+  boolean isJournalLost() {
+    return state.journalLost() || isSuperseded();
   }
 
-  void setMayHideJournal(boolean mayHideJournal) {
-    this.mayHideJournal = mayHideJournal;
+  /** Precedes the first checkpoint. Only shard 0 records these values. */
+  void restoreDirectories(long journalId, Map<Long, Long> volumeSequences) {
+    this.journalId = journalId;
+    startVolumeSequences.putAll(volumeSequences);
+  }
+
+  List<Long> listMissingVolumeIds() {
+    List<Long> presentIds = volumes.listMarkers().stream().map(VolumeMarker::volumeId).toList();
+    return startVolumeSequences.keySet().stream().filter(id -> !presentIds.contains(id)).toList();
   }
 
   long getMarkerSequence() {
     return markerSequence;
   }
 
-  /** Only for shard 0. Completes when every usable data directory has a marker. */
+  /** Only for shard 0. Also formats a node that has never joined a cluster, and so has no data. */
   CompletableFuture<Void> startRecording(List<SegmentedLog> otherLogs) {
     otherLogs.forEach(otherLog -> recordedSequences.put(otherLog, 0L));
     recordShardSequences();
-    return volumes.start(this);
+    volumes.start(this);
+    return state.clusterId().isEmpty()
+        ? volumes.formatVolumes()
+        : CompletableFuture.completedFuture(null);
   }
 
   void stopRecording() {
@@ -100,6 +110,8 @@ final class NodeStateRecorder implements VolumeSet.Registry {
               ErrorCode.LIMIT_EXCEEDED,
               "clusterId is longer than %d bytes".formatted(NodeState.MAX_CLUSTER_ID_BYTES)));
     }
+    listMissingVolumeIds().forEach(this::recordRemoval);
+    startVolumeSequences.clear();
     CompletableFuture<Void> recorded = recordState(state.withRegistration(clusterId, false));
     log.raiseSequence(Math.max(minimumSequence, markerSequence));
     return primary
@@ -122,10 +134,13 @@ final class NodeStateRecorder implements VolumeSet.Registry {
   void writeRecords(RecordHandler records) {
     state.writeRecord(records);
     if (primary) {
-      replacedVolumeIds.forEach(id -> records.setVolumeSequence(id, RecordHandler.REMOVED_VOLUME));
+      records.setJournalId(journalId);
+      Map<Long, Long> volumeSequences = new LinkedHashMap<>(startVolumeSequences);
       volumes
           .listMarkers()
-          .forEach(marker -> records.setVolumeSequence(marker.volumeId(), marker.sequence()));
+          .forEach(
+              marker -> volumeSequences.merge(marker.volumeId(), marker.sequence(), Math::max));
+      volumeSequences.forEach(records::setVolumeSequence);
       recordedSequences.forEach(
           (otherLog, sequence) ->
               records.setShardSequence(otherLog.getLayout().shardIndex(), sequence));
@@ -139,8 +154,7 @@ final class NodeStateRecorder implements VolumeSet.Registry {
         volumeId,
         Math.max(log.getDurableSequence(), markerSequence),
         durableState.witnessedLogIndex(),
-        state.clusterId(),
-        mayHideJournal);
+        state.clusterId());
   }
 
   @Override
@@ -149,15 +163,8 @@ final class NodeStateRecorder implements VolumeSet.Registry {
   }
 
   @Override
-  public CompletableFuture<Void> recordRemoval(long volumeId, boolean separateMount) {
-    replacedVolumeIds.add(volumeId);
-    log.getEncoder().setVolumeSequence(volumeId, RecordHandler.REMOVED_VOLUME);
-    if (separateMount) {
-      replacedVolumeIds.clear();
-      log.getEncoder()
-          .setVolumeSequence(RecordHandler.ALL_REMOVED_VOLUMES, RecordHandler.REMOVED_VOLUME);
-    }
-    return log.sync();
+  public void recordRemoval(long volumeId) {
+    log.getEncoder().removeVolume(volumeId);
   }
 
   private void recordShardSequences() {

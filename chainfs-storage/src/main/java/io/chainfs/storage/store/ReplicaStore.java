@@ -53,33 +53,8 @@ public interface ReplicaStore {
    */
   boolean isJournalLost();
 
-  /**
-   * Returns whether an operator has declared all directories of a new node, or the existing journal
-   * of another, so that it may displace a node. {@link #completeRegistration} removes that
-   * declaration.
-   */
-  boolean isDeclaredReplacement();
-
-  /** Returns the file modification time of the latest recorded start or declaration, or 0. */
-  long getStartNanos();
-
-  /** Returns the modification time of the oldest declaration that this start has used, or 0. */
-  long getDeclarationNanos();
-
-  /** Returns the paths of the journal and data directories. */
-  List<String> listDirectories();
-
-  /** Returns whether a directory was outside the root file system at the start. */
-  boolean usesSeparateMount();
-
-  /** Returns the device number and capacity that the journal's file system had at the start. */
-  String getJournalFileSystem();
-
-  /** Returns the directories that were outside the root file system at the start. */
-  List<String> listMountedDirectories();
-
-  /** Returns the directories whose declarations this start has used. */
-  List<String> listDeclaredDirectories();
+  /** Only for shard 0. */
+  NodeDirectories getDirectories();
 
   /** Returns false while the journal's directory is unmounted or inaccessible. Thread-safe. */
   boolean isJournalAvailable();

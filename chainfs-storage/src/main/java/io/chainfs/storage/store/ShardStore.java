@@ -3,12 +3,12 @@ package io.chainfs.storage.store;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.NodeDirectory;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.storage.cache.PagePool;
 import io.chainfs.storage.compaction.Compactor;
 import io.chainfs.storage.compaction.JournalBudget;
 import io.chainfs.storage.compaction.Relocator;
-import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.RetryableIoException;
 import io.chainfs.storage.log.CheckpointHeader;
 import io.chainfs.storage.log.Checkpointer;
@@ -29,8 +29,6 @@ import io.chainfs.storage.replica.UnfinalizedReplicas;
 import io.chainfs.storage.replica.VolumePartition;
 import io.chainfs.storage.stall.StallHistory;
 import io.chainfs.storage.volume.JournalMonitor;
-import io.chainfs.storage.volume.KnownDirectories;
-import io.chainfs.storage.volume.StartTime;
 import io.chainfs.storage.volume.Volume;
 import io.chainfs.storage.volume.VolumeSet;
 import io.chainfs.transport.EventLoop;
@@ -39,11 +37,11 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +57,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private final EventLoop loop;
   private final Volume logVolume;
   private final VolumeSet volumes;
-  private final StartTime startTime;
+  private final NodeDirectories directories;
   private final Supplier<CompletableFuture<Void>> diskCloser;
   private final long storageId;
   private final SegmentedLog log;
@@ -82,12 +80,6 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private @Nullable ChainFsException stopCause;
   private @Nullable CompletableFuture<Void> closed;
   private boolean started;
-  private boolean declaredReplacement;
-  private List<Long> declarationTimes = List.of();
-  private String journalFileSystem = "";
-  private List<String> mountedDirectories = List.of();
-  private List<String> declaredDirectories = List.of();
-  private List<Disk> declaredDisks = List.of();
 
   /**
    * @param diskCloser called once by each shard, when it needs the disks no longer
@@ -97,7 +89,8 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
       StoreEnvironment environment,
       Volume logVolume,
       VolumeSet volumes,
-      StartTime startTime,
+      NodeDirectory journal,
+      boolean journalOnSeparateMount,
       LogReplay replay,
       CheckpointHeader origin,
       NodeState initialState,
@@ -105,7 +98,6 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     this.loop = loop;
     this.logVolume = logVolume;
     this.volumes = volumes;
-    this.startTime = startTime;
     this.diskCloser = diskCloser;
     ByteBufAllocator allocator = environment.allocator();
     Settings settings = environment.settings();
@@ -116,6 +108,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     checkpointer =
         new Checkpointer(loop, logVolume, log, this::writeState, this::onLogError, meters);
     nodeState = new NodeStateRecorder(loop, log, storageId, volumes, initialState);
+    directories = new NodeDirectories(journal, journalOnSeparateMount, volumes, nodeState);
     long cacheBytes = settings.get(StoreSettings.CACHE_SIZE) / shardCount;
     unfinalized = new UnfinalizedReplicas(loop::nanoTime, cacheBytes);
     journalBudget =
@@ -186,39 +179,12 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   /** Completes when a restart would find the restored state, and no longer the previous one. */
-  CompletableFuture<Void> commitRestoredState(MountCheck.Result mounts) {
-    nodeState.addReplacedVolumes(mounts.replacedVolumeIds());
-    nodeState.setMayHideJournal(mounts.mayHideJournal());
-    journalFileSystem = mounts.journalFileSystem();
-    mountedDirectories = mounts.mountedDirectories();
-    declaredDirectories = mounts.declaredDirectories();
+  CompletableFuture<Void> commitRestoredState(long journalId, Map<Long, Long> volumeSequences) {
+    nodeState.restoreDirectories(journalId, volumeSequences);
     return checkpointer
         .writeCheckpoint()
         .exceptionallyCompose(
             error -> CompletableFuture.failedFuture(stopCause == null ? error : stopCause));
-  }
-
-  /** Leaves the declarations on {@code disks} to {@link #completeRegistration}. */
-  void retainDeclarations(List<Disk> disks, boolean coverNode) {
-    declaredDisks = disks;
-    declaredReplacement = coverNode;
-  }
-
-  void setDeclarationTimes(List<Long> timesNanos) {
-    declarationTimes = timesNanos;
-  }
-
-  /** Has no effect while declarations are retained, because a restart still needs them. */
-  CompletableFuture<Void> recordStart() {
-    return declaredDisks.isEmpty()
-        ? startTime.recordStart(loop)
-        : CompletableFuture.completedFuture(null);
-  }
-
-  private void recordJournalReturn() {
-    if (stopCause == null) {
-      startTime.recordReturn(loop, logVolume.getDisk());
-    }
   }
 
   /** Starts the background work, after every shard has committed its restored state. */
@@ -228,9 +194,6 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
       return CompletableFuture.failedFuture(stopCause);
     }
     started = true;
-    if (journalMonitor != null) {
-      logVolume.addRestoreListener(loop, this::recordJournalReturn);
-    }
     partitions.start();
     runMaintenance();
     LOG.info(
@@ -301,7 +264,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
 
   @Override
   public boolean isJournalLost() {
-    return nodeState.getState().journalLost() || nodeState.isSuperseded();
+    return nodeState.isJournalLost();
   }
 
   @Override
@@ -326,64 +289,12 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   @Override
   public CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence) {
     acceptDirectories();
-    return nodeState
-        .completeRegistration(clusterId, minimumSequence)
-        .thenCompose(unused -> removeDeclarations());
-  }
-
-  private CompletableFuture<Void> removeDeclarations() {
-    if (declaredDisks.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return CompletableFuture.allOf(
-            declaredDisks.stream()
-                .map(disk -> disk.call(loop, Disk.Queue.WRITE, KnownDirectories::removeDeclaration))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenRun(() -> retainDeclarations(List.of(), false))
-        .thenCompose(unused -> recordStart());
+    return nodeState.completeRegistration(clusterId, minimumSequence);
   }
 
   @Override
-  public long getStartNanos() {
-    return declarationTimes.stream().reduce(startTime.getNanos(), Math::max);
-  }
-
-  @Override
-  public long getDeclarationNanos() {
-    return declarationTimes.stream().reduce(Math::min).orElse(0L);
-  }
-
-  @Override
-  public boolean usesSeparateMount() {
-    return !mountedDirectories.isEmpty();
-  }
-
-  @Override
-  public String getJournalFileSystem() {
-    return journalFileSystem;
-  }
-
-  @Override
-  public List<String> listMountedDirectories() {
-    return mountedDirectories;
-  }
-
-  @Override
-  public List<String> listDeclaredDirectories() {
-    return declaredDirectories;
-  }
-
-  @Override
-  public List<String> listDirectories() {
-    return Stream.concat(Stream.of(logVolume), volumes.listVolumes().stream())
-        .map(volume -> volume.getDisk().getName())
-        .distinct()
-        .toList();
-  }
-
-  @Override
-  public boolean isDeclaredReplacement() {
-    return declaredReplacement;
+  public NodeDirectories getDirectories() {
+    return directories;
   }
 
   @Override

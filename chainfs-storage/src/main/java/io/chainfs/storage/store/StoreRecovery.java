@@ -2,6 +2,7 @@ package io.chainfs.storage.store;
 
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.NodeDirectory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.log.CheckpointHeader;
 import io.chainfs.storage.log.LogLayout;
@@ -9,17 +10,13 @@ import io.chainfs.storage.log.LogReplay;
 import io.chainfs.storage.replica.NodeState;
 import io.chainfs.storage.replica.Reconciler;
 import io.chainfs.storage.replica.ReplayedState;
-import io.chainfs.storage.volume.KnownDirectories;
-import io.chainfs.storage.volume.StartTime;
 import io.chainfs.storage.volume.Volume;
 import io.chainfs.storage.volume.VolumeFactory;
-import io.chainfs.storage.volume.VolumeMarker;
 import io.chainfs.storage.volume.VolumeScan;
 import io.chainfs.storage.volume.VolumeSet;
 import io.chainfs.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,9 +24,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,10 +44,8 @@ final class StoreRecovery {
   private final List<VolumeScan> scans;
   private final List<Shard> shards = new ArrayList<>();
   private final AtomicInteger closedShardCount = new AtomicInteger();
-  private final StartTime startTime;
   private int shardCount;
   private long storageId;
-  private Map<Long, String> pathsByVolumeId = Map.of();
 
   private final class Shard {
     private final int index;
@@ -97,60 +89,60 @@ final class StoreRecovery {
     settings = environment.settings();
     journalDisk = environment.journalDisk();
     scans = environment.dataDisks().stream().map(VolumeScan::new).toList();
-    startTime =
-        new StartTime(
-            Stream.concat(Stream.of(journalDisk), environment.dataDisks().stream())
-                .distinct()
-                .toList());
   }
 
   CompletableFuture<List<ReplicaStore>> openStores() {
+    if (!settings.get(StoreSettings.REMOVED_VOLUMES).isEmpty()) {
+      LOG.warn(
+          "storage.removed.volumes has no effect. After removing a data directory, run 'chainfs admin accept-directories NODE'");
+    }
     CompletableFuture<JournalScan> journalScan =
         call(journalDisk, directory -> JournalScan.scanDirectory(journalDisk, directory));
     return CompletableFuture.allOf(
             journalScan, runForEach(scans, scan -> call(scan.getDisk(), scan::scanDirectory)))
-        .thenCompose(unused -> replayFirstShard(discardStaleDeclarations(journalScan.join())))
+        .thenCompose(unused -> replayFirstShard(journalScan.join()))
         .thenCompose(this::discardAbandonedJournal)
         .thenCompose(
-            mounts ->
-                replayOtherShards(mounts)
+            journal ->
+                replayOtherShards(journal)
                     .thenCompose(unused -> runForEach(shards, this::preallocateLog))
-                    .thenCompose(unused -> restoreStores(mounts))
-                    .thenCompose(unused -> startStores(mounts.journal())))
+                    .thenCompose(unused -> restoreStores(journal))
+                    .thenCompose(unused -> startStores(journal)))
         .exceptionallyCompose(this::releaseResources);
   }
 
-  private JournalScan discardStaleDeclarations(JournalScan journal) {
-    startTime.advanceTo(journal.startNanos());
-    scans.forEach(scan -> startTime.advanceTo(scan.getStartNanos()));
-    scans.forEach(scan -> scan.discardStaleDeclaration(startTime));
-    return journal.discardStaleDeclaration(journalDisk, startTime);
-  }
-
-  private CompletableFuture<MountCheck> replayFirstShard(JournalScan journal) {
+  private CompletableFuture<JournalScan> replayFirstShard(JournalScan journal) {
     Shard first = new Shard(0, loop, journal);
     shards.add(first);
-    return first
-        .replayLog()
-        .thenApply(
-            unused ->
-                new MountCheck(journalDisk.getName(), journal, first.replay, first.state, scans));
+    return first.replayLog().thenApply(unused -> journal);
   }
 
-  private CompletableFuture<MountCheck> discardAbandonedJournal(MountCheck mounts) {
-    if (!mounts.isJournalAbandoned() || !mounts.journal().isDeclaredReplaced()) {
-      return CompletableFuture.completedFuture(mounts);
+  /** A start without any disk leaves the empty journal of a node that has never joined. */
+  private CompletableFuture<JournalScan> discardAbandonedJournal(JournalScan journal) {
+    Shard first = shards.get(0);
+    boolean abandoned =
+        first.replay.getLossReason().isEmpty()
+            && first.state.getNodeState().clusterId().isEmpty()
+            && scans.stream()
+                .map(VolumeScan::getMarker)
+                .anyMatch(
+                    marker ->
+                        !marker.clusterId().isEmpty()
+                            && marker.storageId() != first.replay.getStorageId());
+    if (!abandoned) {
+      return CompletableFuture.completedFuture(journal);
     }
     shards.remove(0).state.releaseBuffers();
-    return call(journalDisk, directory -> mounts.journal().deleteJournal())
+    return call(journalDisk, directory -> journal.deleteJournal())
         .thenCompose(this::replayFirstShard);
   }
 
-  private CompletableFuture<Void> replayOtherShards(MountCheck mounts) {
-    JournalScan journal = mounts.journal();
+  private CompletableFuture<Void> replayOtherShards(JournalScan journal) {
     Shard first = shards.get(0);
     try {
-      storageId = mounts.checkDirectories(settings.get(StoreSettings.REMOVED_VOLUMES));
+      storageId =
+          StorageIdentity.resolveStorageId(
+              first.replay.getStorageId(), journalDisk.getName(), scans);
     } catch (ChainFsException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
@@ -181,9 +173,7 @@ final class StoreRecovery {
     return call(journalDisk, directory -> shard.replay.preallocateSegments(journalDisk, minBytes));
   }
 
-  private CompletableFuture<Void> restoreStores(MountCheck mounts) {
-    JournalScan journal = mounts.journal();
-    MountCheck.Result mountResult = mounts.createResult();
+  private CompletableFuture<Void> restoreStores(JournalScan journal) {
     Reconciler.JournalState journalState = classifyJournal();
     if (storageId == 0) {
       storageId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
@@ -194,12 +184,15 @@ final class StoreRecovery {
             loop::nanoTime,
             settings.get(StoreSettings.DISK_THREADS),
             settings.get(StoreSettings.RESERVED_SIZE));
-    Volume logVolume = factory.createVolume(journalDisk, journal.deviceId(), journal.space());
+    Volume logVolume =
+        factory.createVolume(journalDisk, journal.location().deviceId(), journal.space());
     logVolume.setLogCount(shardCount);
-    VolumeSet volumes = new VolumeSet(loop, scans, factory, startTime);
-    pathsByVolumeId = volumes.getPathsByVolumeId();
+    VolumeSet volumes = new VolumeSet(loop, scans, factory);
+    long replayedId = shards.get(0).state.getJournalId();
+    long journalId = replayedId != 0 ? replayedId : loop.getRandom().nextLong(1, Long.MAX_VALUE);
+    NodeDirectory journalDirectory = describeJournal(journal, journalId);
     NodeState nodeState = mergeNodeState(journalState == Reconciler.JournalState.LOST);
-    List<VolumeScan> rolledBackScans = scans.stream().filter(mounts::isRolledBack).toList();
+    List<VolumeScan> rolledBackScans = scans.stream().filter(this::isRolledBack).toList();
     rolledBackScans.forEach(this::logRollback);
     Function<Shard, CompletableFuture<?>> restoration =
         shard ->
@@ -215,17 +208,31 @@ final class StoreRecovery {
                           environment,
                           logVolume,
                           volumes,
-                          startTime,
+                          journalDirectory,
+                          journal.location().separateMount(),
                           shard.replay,
                           createOrigin(shard, nodeState),
                           nodeState,
                           createDiskCloser(environment, closedShardCount, shardCount));
                   reconciler.restoreReplicas(
                       shard.getStore().getLifecycle(), volumes.listVolumes());
-                  return shard.getStore().commitRestoredState(mountResult);
+                  return shard
+                      .getStore()
+                      .commitRestoredState(journalId, shard.state.getVolumeSequences());
                 });
     return runForEach(listOtherShards(), restoration)
         .thenCompose(unused -> runForEach(shards.subList(0, 1), restoration));
+  }
+
+  /** A marker identifies a shared directory, and unlike the journal's ID outlasts its damage. */
+  private NodeDirectory describeJournal(JournalScan journal, long journalId) {
+    String path = journalDisk.getName();
+    boolean shared = scans.stream().anyMatch(scan -> scan.getDisk().getName().equals(path));
+    return NodeDirectory.newBuilder()
+        .setPath(path)
+        .setFileSystemPath(journal.location().fileSystemPath())
+        .setId(shared ? 0 : journalId)
+        .build();
   }
 
   /** Static, so that the stores do not keep the scans in memory. */
@@ -279,14 +286,20 @@ final class StoreRecovery {
         recordsLost || shards.stream().anyMatch(shard -> shard.state.getNodeState().journalLost()));
   }
 
+  private long getRecordedSequence(VolumeScan scan) {
+    return shards.get(0).state.getVolumeSequences().getOrDefault(scan.getMarker().volumeId(), 0L);
+  }
+
+  private boolean isRolledBack(VolumeScan scan) {
+    return scan.getMarker().sequence() < getRecordedSequence(scan);
+  }
+
   private void logRollback(VolumeScan scan) {
-    VolumeMarker marker = scan.getMarker();
-    long recordedSequence = shards.get(0).state.getVolumeSequence(marker.volumeId());
     LOG.warn(
         "Data directory {} has been rolled back: sequence={}, expected at least {}",
         scan.getDisk().getName(),
-        marker.sequence(),
-        recordedSequence);
+        scan.getMarker().sequence(),
+        getRecordedSequence(scan));
   }
 
   /** A superseded journal keeps its sequence number, which vouches for its replicas. */
@@ -298,62 +311,11 @@ final class StoreRecovery {
 
   private CompletableFuture<List<ReplicaStore>> startStores(JournalScan journal) {
     List<ShardStore> stores = shards.stream().map(Shard::getStore).toList();
-    List<Disk> declared =
-        scans.stream()
-            .filter(VolumeScan::isDeclaredReplaced)
-            .map(VolumeScan::getDisk)
-            .filter(disk -> !disk.getName().equals(journalDisk.getName()))
-            .collect(Collectors.toCollection(ArrayList::new));
-    if (journal.isDeclaredReplaced()) {
-      declared.add(journalDisk);
-    }
-    stores
-        .get(0)
-        .setDeclarationTimes(
-            LongStream.concat(
-                    LongStream.of(journal.declarationNanos())
-                        .filter(unused -> journal.isDeclaredReplaced()),
-                    scans.stream()
-                        .filter(VolumeScan::isDeclaredReplaced)
-                        .mapToLong(VolumeScan::getDeclarationNanos))
-                .boxed()
-                .toList());
-    // A node that may displace another needs its declaration until the leader has accepted it.
-    if (stores.get(0).getClusterId().isEmpty()) {
-      stores
-          .get(0)
-          .retainDeclarations(
-              List.copyOf(declared),
-              journal.isDeclaredReplaced()
-                  && scans.stream().allMatch(VolumeScan::isDeclaredReplaced));
-      declared.clear();
-    } else if (journal.hasJournalFiles() && declared.remove(journalDisk)) {
-      stores.get(0).retainDeclarations(List.of(journalDisk), true);
-    }
     return call(journalDisk, directory -> journal.removeObsoleteFiles(shardCount))
         .thenCompose(
             unused ->
                 runForEach(shards, shard -> shard.runStep(() -> shard.getStore().start(stores))))
-        .thenCompose(unused -> runForEach(declared, this::removeDeclaration))
-        .thenCompose(unused -> stores.get(0).recordStart())
-        .thenCompose(
-            unused ->
-                call(
-                    journalDisk,
-                    directory ->
-                        new VolumePaths(journal.fileNames())
-                            .createFiles(directory, pathsByVolumeId)))
         .thenApply(unused -> List.copyOf(stores));
-  }
-
-  /** A data directory that had a marker was not formatted on this declaration. */
-  private CompletableFuture<?> removeDeclaration(Disk disk) {
-    boolean wasFormatted =
-        !disk.getName().equals(journalDisk.getName())
-            && scans.stream().anyMatch(scan -> scan.getDisk().equals(disk) && scan.hasMarker());
-    return call(
-        disk,
-        wasFormatted ? KnownDirectories::deleteDeclaration : KnownDirectories::removeDeclaration);
   }
 
   private CompletableFuture<List<ReplicaStore>> releaseResources(Throwable error) {

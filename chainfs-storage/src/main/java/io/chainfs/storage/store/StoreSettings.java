@@ -15,7 +15,7 @@ public final class StoreSettings {
       Setting.ofList(
           "storage.removed.volumes",
           "",
-          "Volume IDs of data directories that are permanently gone. A refused start prints them.");
+          "Has no effect. Run 'chainfs admin accept-directories' to give up a data directory.");
 
   public static final Setting<String> JOURNAL_DIRECTORY =
       Setting.ofPath(

@@ -19,16 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence a durable sequence number of the journal. The journal records it in turn, so the
  *     rollback of either side is detectable.
- * @param mayHideJournal whether that journal was declared on a separate mount, whose mount point
- *     may hold an earlier one
  */
 public record VolumeMarker(
-    long storageId,
-    long volumeId,
-    long sequence,
-    long witnessedLogIndex,
-    String clusterId,
-    boolean mayHideJournal) {
+    long storageId, long volumeId, long sequence, long witnessedLogIndex, String clusterId) {
   public static final String NAME = "volume";
 
   private static final String TEMPORARY_NAME = NAME + ".new";
@@ -50,8 +43,7 @@ public record VolumeMarker(
               page.readLong(),
               page.readLong(),
               page.readLong(),
-              page.readSlice(page.readUnsignedShort()).toString(UTF_8),
-              page.readBoolean());
+              page.readSlice(page.readUnsignedShort()).toString(UTF_8));
         }
       }
       return null;
@@ -66,7 +58,7 @@ public record VolumeMarker(
     ByteBuf page = Unpooled.wrappedBuffer(new byte[Disk.PAGE_BYTES]).clear();
     page.writeInt(MAGIC).writeInt(FORMAT_VERSION).writeLong(storageId).writeLong(volumeId);
     page.writeLong(sequence).writeLong(witnessedLogIndex);
-    page.writeShort(clusterIdBytes.length).writeBytes(clusterIdBytes).writeBoolean(mayHideJournal);
+    page.writeShort(clusterIdBytes.length).writeBytes(clusterIdBytes);
     page.writerIndex(CHECKSUM_INDEX).writeInt(Checksums.compute(page, 0, CHECKSUM_INDEX));
     try (DiskFile file = directory.open(TEMPORARY_NAME, Directory.Mode.WRITE)) {
       file.write(0, page.nioBuffer(), page.nioBuffer());

@@ -22,7 +22,7 @@ public final class VolumeScan {
   static final String LOCK_NAME = "volume.lock";
 
   private static final Logger LOG = LoggerFactory.getLogger(VolumeScan.class);
-  private static final VolumeMarker NO_MARKER = new VolumeMarker(0, 0, 0, 0, "", false);
+  private static final VolumeMarker NO_MARKER = new VolumeMarker(0, 0, 0, 0, "");
 
   /** The file of a replica that is not finalized. */
   public record OpenFile(ReplicaFileName name, long size) {}
@@ -33,13 +33,7 @@ public final class VolumeScan {
   private VolumeMarker marker = NO_MARKER;
   private Directory.Space space = new Directory.Space(0, 0);
   private @Nullable ChainFsException failure;
-  private boolean declaredReplaced;
-  private long declarationNanos;
-  private long startNanos;
-  private boolean hasJournal;
-  private boolean separateMount;
-  private boolean hasUsedDeclaration;
-  private String deviceId = "";
+  private Directory.Location location = new Directory.Location("", "", false);
 
   public VolumeScan(Disk disk) {
     this.disk = disk;
@@ -63,10 +57,9 @@ public final class VolumeScan {
       acquireDirectory(disk, directory, LOCK_NAME);
       VolumeMarker storedMarker = VolumeMarker.read(directory);
       marker = storedMarker == null ? NO_MARKER : storedMarker;
-      for (String fileName : directory.listFiles()) {
-        declaredReplaced |= fileName.equals(KnownDirectories.REPLACEMENT_FILE_NAME);
-        hasUsedDeclaration |= fileName.equals(KnownDirectories.USED_DECLARATION_FILE_NAME);
-        hasJournal |= fileName.equals(KnownDirectories.CHECKPOINT_FILE_NAME);
+      List<String> fileNames = directory.listFiles();
+      ObsoleteFiles.deleteFiles(disk, directory, fileNames);
+      for (String fileName : fileNames) {
         ReplicaFileName name = ReplicaFileName.parse(fileName);
         if (name != null && name.isSealed()) {
           sealedFiles.add(name);
@@ -78,10 +71,7 @@ public final class VolumeScan {
           directory.delete(fileName);
         }
       }
-      declarationNanos = directory.getModificationNanos(KnownDirectories.REPLACEMENT_FILE_NAME);
-      startNanos = directory.getStartNanos();
-      deviceId = directory.getDeviceId();
-      separateMount = directory.isOnSeparateMount();
+      location = directory.getLocation();
       space = directory.getSpace();
       sealedFiles.sort(Comparator.comparingLong(ReplicaFileName::replicaId));
     } catch (ChainFsException refusal) {
@@ -106,32 +96,8 @@ public final class VolumeScan {
     return disk;
   }
 
-  public String getDeviceId() {
-    return deviceId;
-  }
-
-  public boolean isOnSeparateMount() {
-    return separateMount;
-  }
-
-  public boolean isDeclaredReplaced() {
-    return declaredReplaced;
-  }
-
-  public long getDeclarationNanos() {
-    return declarationNanos;
-  }
-
-  public long getStartNanos() {
-    return startNanos;
-  }
-
-  public void discardStaleDeclaration(StartTime startTime) {
-    declaredReplaced = declaredReplaced && !startTime.isDeclarationStale(disk, declarationNanos);
-  }
-
-  public boolean hasUsedDeclaration() {
-    return hasUsedDeclaration;
+  public Directory.Location getLocation() {
+    return location;
   }
 
   /** Returns whether no node that joined a cluster has left a marker or a replica here. */
@@ -139,12 +105,8 @@ public final class VolumeScan {
     return marker.clusterId().isEmpty() && !hasReplicaFiles();
   }
 
-  void discardMarker() {
+  public void discardMarker() {
     marker = NO_MARKER;
-  }
-
-  public boolean hasJournal() {
-    return hasJournal;
   }
 
   public boolean hasReplicaFiles() {

@@ -1,6 +1,8 @@
 package io.chainfs.storage.volume;
 
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.NodeDirectory;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.DirectoryUnavailableException;
 import io.chainfs.storage.disk.Disk;
@@ -15,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -35,13 +36,7 @@ public final class VolumeSet {
 
     void recordMarker(VolumeMarker marker);
 
-    /**
-     * Completes when the removal and all earlier records are durable.
-     *
-     * @param separateMount whether the successor is on one. No removed volume may then return
-     *     without a declaration, because it could be that mount point.
-     */
-    CompletableFuture<Void> recordRemoval(long volumeId, boolean separateMount);
+    void recordRemoval(long volumeId);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(VolumeSet.class);
@@ -52,19 +47,17 @@ public final class VolumeSet {
 
   private final EventLoop loop;
   private final VolumeFactory factory;
-  private final StartTime startTime;
   private final List<Member> members = new ArrayList<>();
   private volatile List<Volume> volumes = List.of();
 
   /** Null before {@link #start} and after {@link #stop}. */
   private @Nullable Registry registry;
 
-  public VolumeSet(
-      EventLoop loop, List<VolumeScan> scans, VolumeFactory factory, StartTime startTime) {
-    this.startTime = startTime;
+  public VolumeSet(EventLoop loop, List<VolumeScan> scans, VolumeFactory factory) {
     this.loop = loop;
     this.factory = factory;
-    scans.forEach(scan -> members.add(new Member(scan)));
+    scans.forEach(
+        scan -> members.add(new Member(scan, scan.hasMarker() ? scan.getMarker() : null)));
     publishVolumes();
   }
 
@@ -118,10 +111,30 @@ public final class VolumeSet {
     }
   }
 
-  public Map<Long, String> getPathsByVolumeId() {
-    Map<Long, String> paths = new TreeMap<>();
-    members.forEach(member -> paths.put(member.volumeId, member.volume.getDisk().getName()));
-    return paths;
+  /** A proposal is an empty directory at the path of a failed volume, until it is accepted. */
+  public List<NodeDirectory> listDirectories(boolean includeProposals) {
+    return members.stream()
+        .map(
+            member ->
+                member.proposal != null && (includeProposals || member.proposalAccepted)
+                    ? member.proposal
+                    : member.identity)
+        .toList();
+  }
+
+  /** The next poll formats each proposal that is among {@code directories}. */
+  public void acceptReplacements(List<NodeDirectory> directories) {
+    members.stream()
+        .filter(member -> member.proposal != null && directories.contains(member.proposal))
+        .forEach(member -> member.proposalAccepted = true);
+  }
+
+  /** Returns the paths that are outside the root file system. */
+  public List<String> listMountedPaths() {
+    return members.stream()
+        .filter(member -> member.separateMount)
+        .map(member -> member.identity.getPath())
+        .toList();
   }
 
   /** Returns the durable markers. */
@@ -129,21 +142,31 @@ public final class VolumeSet {
     return members.stream().map(member -> member.marker).filter(Objects::nonNull).toList();
   }
 
-  /**
-   * Writes the markers of new directories, and starts to watch for failures. An error fails the
-   * start, because a directory without a marker cannot be recognized when it returns.
-   */
-  public CompletableFuture<Void> start(Registry newRegistry) {
+  /** Starts to watch for failures. */
+  public void start(Registry newRegistry) {
     registry = newRegistry;
     members.forEach(Member::watchFailure);
-    List<Member> unmarked = members.stream().filter(member -> member.marker == null).toList();
-    return updateMarkers(unmarked::contains)
+  }
+
+  public boolean hasUnformattedVolume() {
+    return members.stream().anyMatch(member -> member.marker == null);
+  }
+
+  /** Returns the failure of a volume without a marker. Such a volume never returns to service. */
+  public Optional<ChainFsException> findFormatError() {
+    return members.stream()
+        .filter(member -> member.marker == null)
+        .map(member -> member.volume.getFailure())
+        .filter(Objects::nonNull)
+        .findFirst();
+  }
+
+  /** Writes the markers of new directories, or fails with {@link #findFormatError}. */
+  public CompletableFuture<Void> formatVolumes() {
+    return updateMarkers(member -> member.marker == null)
         .thenCompose(
             unused ->
-                unmarked.stream()
-                    .map(member -> member.volume.getFailure())
-                    .filter(Objects::nonNull)
-                    .findFirst()
+                findFormatError()
                     .map(CompletableFuture::<Void>failedFuture)
                     .orElse(CompletableFuture.completedFuture(null)));
   }
@@ -181,56 +204,53 @@ public final class VolumeSet {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Like {@link #updateMarkers()}, but skips the volumes whose previous update is running. */
+  /** Like {@link #updateMarkers()}, but formats nothing, and skips updates that are running. */
   public void refreshMarkers() {
-    updateMarkers(member -> member.markerUpdate.isDone());
+    updateMarkers(member -> member.marker != null && member.markerUpdate.isDone());
   }
 
   private void publishVolumes() {
     volumes = members.stream().map(member -> member.volume).toList();
   }
 
-  private VolumeScan scanReplacement(Disk disk, Directory directory) throws IOException {
-    directory.open(KnownDirectories.REPLACEMENT_FILE_NAME, Directory.Mode.READ).close();
-    if (startTime.isDeclarationStale(
-        disk, directory.getModificationNanos(KnownDirectories.REPLACEMENT_FILE_NAME))) {
-      throw new IOException("the declaration in %s is stale".formatted(disk.getName()));
-    }
-    VolumeScan scan = new VolumeScan(disk).scanDirectory(directory);
-    if (scan.isFailed() || scan.hasMarker() || scan.hasReplicaFiles()) {
-      throw new IOException("the replacement in %s is not empty".formatted(disk.getName()));
-    }
-    return scan;
-  }
+  /** What a poll has found at the path of a failed volume. */
+  private sealed interface PollResult {}
 
-  /** The directory is locked and has its volume's marker, but no space for a new one. */
-  private static final class MarkerSpaceException extends IOException {
-    private static final long serialVersionUID = 1;
+  /** The volume is back. A full disk takes no new marker, but must serve reads and deletions. */
+  private record Returned(@Nullable VolumeMarker marker) implements PollResult {}
 
-    MarkerSpaceException(ResourceExhaustedException cause) {
-      super(cause);
-    }
-  }
+  private record EmptyDirectory(String fileSystemPath) implements PollResult {}
+
+  private record Formatted(VolumeScan scan, VolumeMarker marker) implements PollResult {}
 
   private final class Member {
     private final Volume volume;
-    private final long volumeId;
+    private final NodeDirectory identity;
     private final boolean separateMount;
-
-    /** The volumes that this one replaces, until the log has recorded that. */
-    private final List<Long> replacedVolumeIds = new ArrayList<>();
 
     private Duration restoreDelay = Volume.RETRY_DELAY;
     private long restoreNanos;
     private @Nullable VolumeMarker marker;
     private CompletableFuture<Void> markerUpdate = CompletableFuture.completedFuture(null);
+    private @Nullable NodeDirectory proposal;
+    private boolean proposalAccepted;
 
-    Member(VolumeScan scan) {
-      volume = factory.createVolume(scan.getDisk(), scan.getDeviceId(), scan.getSpace());
-      separateMount = scan.isOnSeparateMount();
-      marker = scan.hasMarker() ? scan.getMarker() : null;
-      volumeId = marker == null ? loop.getRandom().nextLong(1, Long.MAX_VALUE) : marker.volumeId();
+    Member(VolumeScan scan, @Nullable VolumeMarker marker) {
+      Directory.Location location = scan.getLocation();
+      volume = factory.createVolume(scan.getDisk(), location.deviceId(), scan.getSpace());
+      separateMount = location.separateMount();
+      this.marker = marker;
+      identity =
+          NodeDirectory.newBuilder()
+              .setPath(scan.getDisk().getName())
+              .setFileSystemPath(location.fileSystemPath())
+              .setId(marker == null ? createVolumeId() : marker.volumeId())
+              .build();
       restoreNanos = loop.nanoTime() - MAX_RESTORE_DELAY.toNanos();
+    }
+
+    private long createVolumeId() {
+      return loop.getRandom().nextLong(1, Long.MAX_VALUE);
     }
 
     CompletableFuture<Void> updateMarker() {
@@ -243,7 +263,7 @@ public final class VolumeSet {
         return CompletableFuture.completedFuture(null);
       }
       Registry target = registry;
-      VolumeMarker next = target.createMarker(volumeId);
+      VolumeMarker next = target.createMarker(identity.getId());
       WriteLatencyMeter.Sample sample = volume.getLatencyMeter().startSample(1);
       return volume
           .getDisk()
@@ -267,10 +287,8 @@ public final class VolumeSet {
           loop,
           cause -> {
             LOG.error(
-                "A data directory is out of service until it works again: {}. To replace it, mount an empty disk and run 'touch {}/{}'",
-                cause.getMessage(),
-                volume.getDisk().getName(),
-                KnownDirectories.REPLACEMENT_FILE_NAME);
+                "A data directory is out of service until it works again: {}. To replace it, mount an empty disk and run 'chainfs admin accept-directories NODE'",
+                cause.getMessage());
             // The volume's writes no longer count against the other volumes of its device.
             volume.getQueue().dispatchRequests(loop);
             boolean repeated = loop.nanoTime() - restoreNanos < MAX_RESTORE_DELAY.toNanos();
@@ -283,118 +301,132 @@ public final class VolumeSet {
     }
 
     private void pollDirectory() {
+      if (registry == null || marker == null) {
+        return;
+      }
+      VolumeMarker next = registry.createMarker(identity.getId());
+      long minSequence = marker.sequence();
+      NodeDirectory accepted = proposalAccepted ? proposal : null;
+      VolumeMarker first = accepted == null ? next : registry.createMarker(accepted.getId());
+      volume
+          .getDisk()
+          .<PollResult>call(
+              loop,
+              Disk.Queue.WRITE,
+              directory -> {
+                // The operator must be able to unmount the disk, so a failed poll holds no file.
+                directory.unlock(VolumeScan.LOCK_NAME);
+                try {
+                  if (holdsVolume(directory, identity, minSequence)) {
+                    return restoreVolume(directory, next, minSequence);
+                  }
+                  return accepted != null && isAtLocation(directory, accepted)
+                      ? formatReplacement(directory, accepted, first)
+                      : requireEmpty(directory);
+                } catch (IOException error) {
+                  directory.unlock(VolumeScan.LOCK_NAME);
+                  throw error;
+                }
+              })
+          .whenComplete(loop.guardCallback((result, error) -> applyPollResult(result)));
+    }
+
+    private void applyPollResult(@Nullable PollResult result) {
       if (registry == null) {
         return;
       }
-      VolumeMarker next = registry.createMarker(volumeId);
-      long minSequence = marker == null ? 0 : marker.sequence();
-      volume
-          .getDisk()
-          .call(loop, Disk.Queue.WRITE, directory -> acquireDirectory(directory, next, minSequence))
-          .whenComplete(
-              loop.guardCallback(
-                  (replacement, error) -> {
-                    // A full disk takes no new marker, but must serve reads and deletions.
-                    boolean full = error instanceof MarkerSpaceException;
-                    if ((error != null && !full) || registry == null) {
-                      loop.schedule(POLL_INTERVAL, this::pollDirectory);
-                    } else if (!full && replacement.isPresent()) {
-                      replaceVolume(replacement.get(), registry);
-                    } else {
-                      if (!full) {
-                        marker = next;
-                        registry.recordMarker(next);
-                      }
-                      restoreNanos = loop.nanoTime();
-                      volume.restore();
-                      recordReturn();
-                      commitReplacement(registry);
-                    }
-                  }));
+      if (result instanceof Returned returned) {
+        if (returned.marker() != null) {
+          marker = returned.marker();
+          registry.recordMarker(returned.marker());
+        }
+        setProposal(null);
+        restoreNanos = loop.nanoTime();
+        volume.restore();
+      } else if (result instanceof Formatted formatted) {
+        Member successor = new Member(formatted.scan(), formatted.marker());
+        members.set(members.indexOf(this), successor);
+        registry.recordMarker(formatted.marker());
+        registry.recordRemoval(identity.getId());
+        successor.watchFailure();
+        publishVolumes();
+        LOG.info("Data directory {} has been replaced", identity.getPath());
+      } else {
+        if (result instanceof EmptyDirectory empty) {
+          if (proposal == null || !proposal.getFileSystemPath().equals(empty.fileSystemPath())) {
+            setProposal(
+                identity.toBuilder()
+                    .setFileSystemPath(empty.fileSystemPath())
+                    .setId(createVolumeId())
+                    .build());
+          }
+        } else if (!proposalAccepted) {
+          setProposal(null);
+        }
+        loop.schedule(POLL_INTERVAL, this::pollDirectory);
+      }
     }
 
-    /**
-     * Locks the directory and writes {@code next} if it is this volume, or returns the scan of its
-     * declared replacement. Otherwise it throws, having created no file and left none open, so that
-     * the operator can unmount the disk. Runs on an I/O thread.
-     */
-    private Optional<VolumeScan> acquireDirectory(
-        Directory directory, VolumeMarker next, long minSequence) throws IOException {
-      directory.unlock(VolumeScan.LOCK_NAME);
+    private void setProposal(@Nullable NodeDirectory directory) {
+      proposal = directory;
+      proposalAccepted = false;
+    }
+
+    /** Runs on an I/O thread, like the methods below. */
+    private Returned restoreVolume(Directory directory, VolumeMarker next, long minSequence)
+        throws IOException {
+      VolumeScan.acquireDirectory(volume.getDisk(), directory, VolumeScan.LOCK_NAME);
+      if (!holdsVolume(directory, identity, minSequence)) {
+        throw new DirectoryUnavailableException(identity.getPath(), null);
+      }
       try {
-        if (!hasOwnMarker(directory, minSequence)) {
-          return Optional.of(scanReplacement(volume.getDisk(), directory));
-        }
-        VolumeScan.acquireDirectory(volume.getDisk(), directory, VolumeScan.LOCK_NAME);
-        if (!hasOwnMarker(directory, minSequence)) {
-          throw new DirectoryUnavailableException(volume.getDisk().getName(), null);
-        }
-        try {
-          next.write(directory);
-        } catch (ResourceExhaustedException error) {
-          throw new MarkerSpaceException(error);
-        }
-        return Optional.empty();
-      } catch (MarkerSpaceException acquired) {
-        throw acquired;
-      } catch (IOException error) {
-        directory.unlock(VolumeScan.LOCK_NAME);
-        throw error;
+        return new Returned(next.write(directory));
+      } catch (ResourceExhaustedException full) {
+        return new Returned(null);
       }
     }
 
-    private boolean hasOwnMarker(Directory directory, long minSequence) throws IOException {
-      try {
-        VolumeMarker stored = VolumeMarker.read(directory);
-        return stored != null && stored.volumeId() == volumeId && stored.sequence() >= minSequence;
-      } catch (DirectoryUnavailableException absent) {
-        return false;
+    private Formatted formatReplacement(
+        Directory directory, NodeDirectory accepted, VolumeMarker first) throws IOException {
+      // An earlier attempt may have failed after it wrote the marker.
+      if (!holdsVolume(directory, accepted, 0)) {
+        requireEmpty(directory);
       }
+      VolumeScan scan = new VolumeScan(volume.getDisk()).scanDirectory(directory);
+      if (scan.isFailed()
+          || scan.hasReplicaFiles()
+          || (scan.hasMarker() && scan.getMarker().volumeId() != accepted.getId())
+          || !isAtLocation(directory, accepted)) {
+        throw new DirectoryUnavailableException(identity.getPath(), null);
+      }
+      return new Formatted(scan, first.write(directory));
     }
 
-    private void replaceVolume(VolumeScan scan, Registry target) {
-      Member successor = new Member(scan);
-      successor.replacedVolumeIds.addAll(replacedVolumeIds);
-      if (marker != null) {
-        // The log does not know a volume whose first marker has failed.
-        successor.replacedVolumeIds.add(volumeId);
+    private EmptyDirectory requireEmpty(Directory directory) throws IOException {
+      if (directory.listFilesWithoutLock().stream()
+          .anyMatch(
+              name -> name.equals(VolumeMarker.NAME) || ReplicaFileName.parse(name) != null)) {
+        throw new DirectoryUnavailableException(identity.getPath(), null);
       }
-      members.set(members.indexOf(this), successor);
-      successor.watchFailure();
-      successor.updateMarker().thenRun(() -> successor.commitReplacement(target));
+      return new EmptyDirectory(directory.getLocation().fileSystemPath());
     }
+  }
 
-    private void recordReturn() {
-      if (registry != null && replacedVolumeIds.isEmpty()) {
-        startTime.recordReturn(loop, volume.getDisk());
-      }
+  private static boolean holdsVolume(Directory directory, NodeDirectory expected, long minSequence)
+      throws IOException {
+    try {
+      VolumeMarker stored = VolumeMarker.read(directory);
+      return stored != null
+          && stored.volumeId() == expected.getId()
+          && stored.sequence() >= minSequence
+          && isAtLocation(directory, expected);
+    } catch (DirectoryUnavailableException absent) {
+      return false;
     }
+  }
 
-    /** The declaration stays until the log knows the new volume, so a crash needs no operator. */
-    private void commitReplacement(Registry target) {
-      if (replacedVolumeIds.isEmpty() || volume.isFailed()) {
-        return;
-      }
-      CompletableFuture.allOf(
-              replacedVolumeIds.stream()
-                  .map(replacedId -> target.recordRemoval(replacedId, separateMount))
-                  .toArray(CompletableFuture<?>[]::new))
-          .thenCompose(
-              unused ->
-                  volume
-                      .getDisk()
-                      .call(loop, Disk.Queue.WRITE, KnownDirectories::removeDeclaration))
-          .whenComplete(
-              (unused, error) -> {
-                if (error == null) {
-                  LOG.info("Data directory {} has been replaced", volume.getDisk().getName());
-                  replacedVolumeIds.clear();
-                  recordReturn();
-                  publishVolumes();
-                } else {
-                  volume.fail(error);
-                }
-              });
-    }
+  private static boolean isAtLocation(Directory directory, NodeDirectory expected)
+      throws IOException {
+    return directory.getLocation().fileSystemPath().equals(expected.getFileSystemPath());
   }
 }

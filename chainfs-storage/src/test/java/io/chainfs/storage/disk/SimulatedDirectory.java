@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -34,6 +33,7 @@ final class SimulatedDirectory implements Directory {
   boolean readsFailed;
   boolean unmounted;
   boolean separateMount;
+  String fileSystemPath;
   double errorRate;
   Predicate<String> failingSync;
   Predicate<String> undeletableFiles = name -> false;
@@ -44,8 +44,6 @@ final class SimulatedDirectory implements Directory {
   long readCount;
   int maxFileCount = Integer.MAX_VALUE;
   boolean copyOnWrite;
-  LongSupplier clock = () -> 0;
-  long startNanos;
 
   String deviceId;
   private final RandomGenerator random;
@@ -54,6 +52,7 @@ final class SimulatedDirectory implements Directory {
 
   SimulatedDirectory(String deviceId, RandomGenerator random) {
     this.deviceId = deviceId;
+    fileSystemPath = "/" + deviceId;
     this.random = random;
   }
 
@@ -69,13 +68,8 @@ final class SimulatedDirectory implements Directory {
   }
 
   @Override
-  public String getDeviceId() {
-    return deviceId;
-  }
-
-  @Override
-  public boolean isOnSeparateMount() {
-    return separateMount;
+  public Location getLocation() {
+    return new Location(deviceId, fileSystemPath, separateMount);
   }
 
   @Override
@@ -98,20 +92,8 @@ final class SimulatedDirectory implements Directory {
   }
 
   @Override
-  public long getModificationNanos(String name) {
-    return files.containsKey(name) ? files.get(name).modificationNanos : 0;
-  }
-
-  @Override
-  public long recordStartTime() throws IOException {
-    beginOperation();
-    startNanos = clock.getAsLong();
-    return startNanos;
-  }
-
-  @Override
-  public long getStartNanos() {
-    return startNanos;
+  public List<String> listFilesWithoutLock() throws IOException {
+    return listFiles();
   }
 
   @Override
@@ -175,7 +157,6 @@ final class SimulatedDirectory implements Directory {
   void createDurably(String name) {
     applyChanges();
     files.put(name, new SimulatedFile());
-    files.get(name).modificationNanos = clock.getAsLong();
     durableFiles.put(name, files.get(name));
   }
 

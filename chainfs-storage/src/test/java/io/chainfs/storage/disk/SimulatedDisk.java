@@ -1,6 +1,5 @@
 package io.chainfs.storage.disk;
 
-import io.chainfs.storage.volume.KnownDirectories;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.simulation.BandwidthLimit;
 import java.io.IOException;
@@ -13,7 +12,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -46,7 +44,7 @@ public final class SimulatedDisk implements Disk {
   public static final class Snapshot {
     private final Map<String, SimulatedFile> files = new TreeMap<>();
     private boolean separateMount;
-    private long startNanos;
+    private String fileSystemPath;
 
     private Snapshot() {}
   }
@@ -85,14 +83,6 @@ public final class SimulatedDisk implements Disk {
   public ByteBuffer allocateAlignedBuffer(int capacity) {
     allocatedBufferBytes += capacity;
     return ByteBuffer.allocate(capacity);
-  }
-
-  /** Sets the source of modification times, and gives its time to the files that have none. */
-  public void setClock(LongSupplier clock) {
-    directory.clock = clock;
-    directory.files.values().stream()
-        .filter(file -> file.modificationNanos == 0)
-        .forEach(file -> file.modificationNanos = clock.getAsLong());
   }
 
   /** Disks with one {@code deviceId} count as one file system when a store opens them. */
@@ -305,7 +295,7 @@ public final class SimulatedDisk implements Disk {
   public Snapshot takeSnapshot() {
     Snapshot snapshot = new Snapshot();
     snapshot.separateMount = directory.separateMount;
-    snapshot.startNanos = directory.startNanos;
+    snapshot.fileSystemPath = directory.fileSystemPath;
     directory.files.forEach((fileName, file) -> snapshot.files.put(fileName, file.copy()));
     return snapshot;
   }
@@ -315,23 +305,19 @@ public final class SimulatedDisk implements Disk {
     killProcess();
     directory.replaceFiles(snapshot.files);
     directory.separateMount = snapshot.separateMount;
-    directory.startNanos = snapshot.startNanos;
+    directory.fileSystemPath = snapshot.fileSystemPath;
   }
 
-  /** Kills the process and removes every file. */
+  /** Kills the process and removes every file. The mount stays. */
   public void wipe() {
-    rollBack(new Snapshot());
+    killProcess();
+    directory.replaceFiles(Map.of());
   }
 
-  /** Like {@link #wipe}, and the directory is then outside the root file system. */
-  public void mountEmptyFileSystem() {
-    wipe();
+  /** Moves the directory, with its files, to a path within a file system other than the root. */
+  public void mountCopy(String fileSystemPath) {
     directory.separateMount = true;
-  }
-
-  /** Moves the directory, with its files, to a file system other than the root. */
-  public void mountCopy() {
-    directory.separateMount = true;
+    directory.fileSystemPath = fileSystemPath;
   }
 
   /** Returns the names in ascending order. Replica files end in ".open" or ".sealed". */
@@ -365,11 +351,6 @@ public final class SimulatedDisk implements Disk {
 
   public void removeFile(String fileName) {
     directory.removeDurably(fileName);
-  }
-
-  /** Performs the operator's step that lets a node start although this disk has lost its files. */
-  public void declareReplaced() {
-    directory.createDurably(KnownDirectories.REPLACEMENT_FILE_NAME);
   }
 
   /** Limits the number of files, like a file system with few inodes. */

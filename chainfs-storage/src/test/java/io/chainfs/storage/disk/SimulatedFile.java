@@ -17,8 +17,6 @@ final class SimulatedFile {
   private int durableSize;
 
   /** Set only for the files that a test creates. */
-  long modificationNanos;
-
   int getSize() {
     return size;
   }
@@ -101,7 +99,6 @@ final class SimulatedFile {
     SimulatedFile copy = new SimulatedFile();
     copy.write(0, ByteBuffer.wrap(cached, 0, size));
     copy.sync();
-    copy.modificationNanos = modificationNanos;
     return copy;
   }
 

@@ -37,7 +37,6 @@ class FileFormatTest {
       } else {
         disk.truncateFile(LogLayout.getCheckpointName(0), trial - size);
       }
-      fixture.declareDataDisks();
       fixture.openStore();
       assertThat(fixture.store.isJournalLost()).as("trial=%d", trial).isTrue();
       assertThat(fixture.store.getReplica(1).isDamaged()).as("trial=%d", trial).isTrue();

@@ -44,7 +44,6 @@ class StaleFileTest {
     returnedDisk.replaceFile(ReplicaFileName.createOpen(1, 1, 7).toString(), new byte[0]);
     fixture.losePower();
     fixture.journalDisk.wipe();
-    fixture.declareReplacement(fixture.journalDisk);
 
     fixture.startStore().runBackgroundWork();
 

@@ -8,7 +8,6 @@ import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.disk.TemporaryFault;
 import io.chainfs.storage.replica.Replica;
-import io.chainfs.storage.volume.VolumeMarker;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded comparisons with {@link StoreModel}. Run more seeds with -Dchainfs.store.seeds=N. */
 class StoreCrashTest {
@@ -76,7 +74,7 @@ class StoreCrashTest {
       model.awaitOperations();
     }
     crashRepeatedly(fixture);
-    fixture.openStoreWithDeclarationsOnRequest();
+    fixture.openStore();
     assertThat(fixture.store.isJournalLost()).isFalse();
     assertThat(fixture.store.getDurableSequence()).isGreaterThanOrEqualTo(sequence);
     model.verifyRecovery(false);
@@ -157,10 +155,8 @@ class StoreCrashTest {
         .toList();
   }
 
-  /** Only with the declarations in place do the crashes interrupt a start without the journal. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void damagedFileNeverYieldsShortOrWrongReplica(boolean declaredInAdvance) {
+  @Test
+  void damagedFileNeverYieldsShortOrWrongReplica() {
     runSeeds(
         (fixture, model) -> {
           RandomGenerator random = fixture.simulation.getRandom();
@@ -178,14 +174,8 @@ class StoreCrashTest {
                     .ints(1 + size / 20_000, 0, size)
                     .forEach(position -> disk.flipBit(name, position));
           }
-          if (name.equals(VolumeMarker.NAME)) {
-            disk.declareReplaced();
-          }
-          if (declaredInAdvance) {
-            fixture.declareDataDisks();
-          }
           crashRepeatedly(fixture);
-          fixture.openStoreWithDeclarationsOnRequest();
+          fixture.openStore();
           model.verifyRecovery(true);
         });
   }

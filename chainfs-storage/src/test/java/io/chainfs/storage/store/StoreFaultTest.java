@@ -167,7 +167,6 @@ class StoreFaultTest {
     } else {
       fixture.getDataDisk().rollBack(snapshot);
     }
-    fixture.getDataDisk().declareReplaced();
     fixture.openStore();
 
     assertOnlyUnavailable(expectedIds);
@@ -197,11 +196,9 @@ class StoreFaultTest {
     switch (fault) {
       case "wiped" -> {
         fixture.journalDisk.wipe();
-        fixture.journalDisk.declareReplaced();
       }
       default -> fixture.flipBitOfLoggedBytes(1, 9000);
     }
-    fixture.declareDataDisks();
     fixture.openStore();
     fixture.restartAfterPowerLoss();
 

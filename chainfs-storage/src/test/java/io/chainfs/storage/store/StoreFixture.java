@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -69,8 +68,6 @@ public final class StoreFixture implements ReplicaStore.Listener {
 
   CompletableFuture<List<ReplicaStore>> startOpening() {
     process = simulation.startProcess("storage");
-    journalDisk.setClock(simulation::nanoTime);
-    dataDisks.forEach(disk -> disk.setClock(simulation::nanoTime));
     storeFailure = null;
     return ReplicaStores.openShards(
         shardCount,
@@ -82,20 +79,10 @@ public final class StoreFixture implements ReplicaStore.Listener {
         meters);
   }
 
-  /** Follows the manual: a new journal disk needs a declaration in each data directory too. */
-  void declareReplacement(SimulatedDisk disk) {
-    disk.declareReplaced();
-    if (disk.equals(journalDisk)) {
-      declareDataDisks();
-    }
-  }
-
-  void declareDataDisks() {
-    dataDisks.forEach(SimulatedDisk::declareReplaced);
-  }
-
+  /** Opens the store, and accepts its directories as a leader and an operator would. */
   void openStore() {
     openStoreWithoutLeader();
+    simulation.await(store.getDirectories().formatDirectories());
     stores.forEach(ReplicaStore::acceptDirectories);
   }
 
@@ -103,21 +90,6 @@ public final class StoreFixture implements ReplicaStore.Listener {
     stores = simulation.await(startOpening());
     store = stores.get(0);
     stores.forEach(shard -> shard.setListener(this));
-  }
-
-  /** Declares the data disks only if the start is refused for a lost journal. */
-  void openStoreWithDeclarationsOnRequest() {
-    try {
-      openStore();
-    } catch (CompletionException refusal) {
-      if (!refusal.getMessage().contains("If all data disks are mounted")) {
-        throw refusal;
-      }
-      crashProcess(SimulatedDisk::killProcess);
-      declareDataDisks();
-      openStore();
-      assertThat(store.isJournalLost()).isTrue();
-    }
   }
 
   void registerStore() {

@@ -59,14 +59,13 @@ class UnavailableReplicaTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void diskThatWasDeclaredReplacedReturnsWithItsOpenReplicas(boolean journal) throws Exception {
+  void diskThatWasReplacedReturnsWithItsOpenReplicas(boolean journal) throws Exception {
     createUncachedReplica();
     fixture.registerStore();
     fixture.losePower();
     SimulatedDisk disk = journal ? fixture.journalDisk : fixture.getDataDisk();
     SimulatedDisk.Snapshot intact = disk.takeSnapshot();
     disk.wipe();
-    fixture.declareReplacement(disk);
     fixture.startStore();
     fixture.createReplica(2, 600_000, false);
     fixture.runBackgroundWork();

@@ -22,23 +22,19 @@ class UnregisteredStoreTest {
   private final SimulatedDisk dataDisk = fixture.getDataDisk();
 
   @Test
-  void rolledBackDataDirectoryIsRefusedBeforeTheJournalChanges() throws ChainFsException {
-    dataDisk.mountCopy();
-    fixture.createFinalizedReplica(1, REPLICA_BYTES);
-    fixture.losePower();
+  void rollbackOfADataDirectoryStaysKnownUntilTheRegistration() throws ChainFsException {
+    fixture.createReplica(1, REPLICA_BYTES, true);
     SimulatedDisk.Snapshot original = dataDisk.takeSnapshot();
-    fixture.startStore().losePower();
-    dataDisk.rollBack(original);
-    long writtenBytes = fixture.journalDisk.getWrittenBytes();
-
-    assertThat(fixture.simulation.awaitFailure(fixture.startOpening()))
-        .hasMessageContaining("touch data-0/replaced");
-    assertThat(fixture.journalDisk.getWrittenBytes()).isEqualTo(writtenBytes);
-
+    fixture.registerStore();
     fixture.losePower();
-    dataDisk.declareReplaced();
-    runWithoutLeader();
-    fixture.restartAfterPowerLoss();
+    dataDisk.rollBack(original);
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      runWithoutLeader();
+      assertThat(fixture.getReplica(1).isAvailable()).isFalse();
+      fixture.losePower();
+    }
+    fixture.startStore().runBackgroundWork();
     fixture.assertIntact(1, REPLICA_BYTES);
   }
 
@@ -59,7 +55,6 @@ class UnregisteredStoreTest {
     fixture.registerStore();
     fixture.losePower();
     dataDisk.rollBack(original);
-    dataDisk.declareReplaced();
     String fileName = fixture.getFileName(1);
     switch (fault) {
       case "flipped bit" -> dataDisk.flipBit(fileName, REPLICA_BYTES / 2);

@@ -147,7 +147,7 @@ class VolumeFaultTest {
   }
 
   @Test
-  void failedDiskIsReplacedWithoutRestartOnlyAfterTheDeclaration() throws Exception {
+  void failedDiskIsReplacedWithoutRestartOnlyAfterItsAcceptance() throws Exception {
     Replica lost = createReplicaOn(faultyDisk);
     for (long replicaId = 100; replicaId < 110; replicaId++) {
       fixture.createReplica(replicaId, 100, false);
@@ -163,10 +163,10 @@ class VolumeFaultTest {
     assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
     assertThat(faultyDisk.listFiles()).isEmpty();
 
-    faultyDisk.declareReplaced();
+    acceptReplacement();
     fixture.runBackgroundWork();
     assertThat(fixture.collectLoad().getFailedDiskCount()).isZero();
-    assertThat(faultyDisk.listFiles()).containsExactly("declared", VolumeMarker.NAME);
+    assertThat(faultyDisk.listFiles()).containsExactly(VolumeMarker.NAME);
     Replica added = createReplicaOn(faultyDisk);
     fixture.restartAfterPowerLoss();
     fixture.assertIntact(added.getReplicaId(), 9000);
@@ -184,18 +184,55 @@ class VolumeFaultTest {
     faultyDisk.listFiles().forEach(faultyDisk::removeFile);
     faultyDisk.setFailed(false);
     faultyDisk.setFull(true);
-    faultyDisk.declareReplaced();
+    fixture.runBackgroundWork();
+    acceptReplacement();
     fixture.runBackgroundWork();
     assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
-    assertThat(faultyDisk.listFiles()).contains("replaced");
+    assertThat(faultyDisk.listFiles()).isEmpty();
 
     faultyDisk.setFull(false);
     fixture.runBackgroundWork();
     assertThat(fixture.collectLoad().getFailedDiskCount()).isZero();
-    assertThat(faultyDisk.listFiles()).containsExactly("declared", VolumeMarker.NAME);
+    assertThat(faultyDisk.listFiles()).containsExactly(VolumeMarker.NAME);
     Replica added = createReplicaOn(faultyDisk);
     fixture.restartAfterPowerLoss();
     fixture.assertIntact(added.getReplicaId(), 9000);
+  }
+
+  private void acceptReplacement() {
+    NodeDirectories directories = fixture.store.getDirectories();
+    directories.replaceVolumes(directories.findReplacementSet().orElseThrow());
+  }
+
+  @Test
+  void acceptanceDoesNotCoverTheMountPointOfTheNewDisk() {
+    faultyDisk.setUnmounted(true);
+    fixture.collectLoad();
+    fixture.runBackgroundWork();
+    faultyDisk.listFiles().forEach(faultyDisk::removeFile);
+    faultyDisk.setUnmounted(false);
+    fixture.runBackgroundWork();
+
+    acceptReplacement();
+    faultyDisk.mountCopy("/mount-point");
+    fixture.simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(faultyDisk.listFiles()).isEmpty();
+    assertThat(fixture.store.getDirectories().findReplacementSet()).isPresent();
+  }
+
+  @Test
+  void copyOfTheVolumeInItsMountPointStaysOutOfService() {
+    faultyDisk.setUnmounted(true);
+    fixture.collectLoad();
+    fixture.runBackgroundWork();
+
+    faultyDisk.mountCopy("/mount-point");
+    faultyDisk.setUnmounted(false);
+    fixture.simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+    assertThat(fixture.store.getDirectories().findReplacementSet()).isEmpty();
   }
 
   @Test

@@ -11,7 +11,6 @@ import io.chainfs.bench.chaos.history.Event.NodeStopped;
 import io.chainfs.bench.chaos.history.Recorder;
 import io.chainfs.bench.support.ClusterControl;
 import io.chainfs.bench.support.ClusterControl.Node;
-import io.chainfs.bench.support.ClusterControl.NodeRole;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -29,6 +28,9 @@ public final class NodeController {
 
   /** Nodes with corrupted files, which may therefore exit or refuse to start. */
   private final Set<String> corruptedNodes = ConcurrentHashMap.newKeySet();
+
+  /** Nodes whose next start may wait for an operator. */
+  private final Set<String> wipedNodes = ConcurrentHashMap.newKeySet();
 
   public NodeController(ClusterControl cluster, Recorder recorder, Path logDirectory) {
     this.cluster = cluster;
@@ -74,9 +76,7 @@ public final class NodeController {
 
   void wipeDisk(Node node) throws IOException {
     DataDirectories.deleteContents(node.dataDirectory());
-    if (node.role() == NodeRole.STORAGE) {
-      Files.createFile(node.dataDirectory().resolve("replaced"));
-    }
+    wipedNodes.add(node.name());
     corruptedNodes.remove(node.name());
   }
 
@@ -93,7 +93,7 @@ public final class NodeController {
   void awaitAllReady() throws IOException {
     for (Node node : cluster.listNodes()) {
       try {
-        cluster.awaitNodeReady(node.name());
+        awaitReady(node);
       } catch (IOException e) {
         saveLogs(node, node.name() + "-failed-" + System.currentTimeMillis());
         if (corruptedNodes.contains(node.name()) && !isRunning(node)) {
@@ -104,8 +104,17 @@ public final class NodeController {
           killNode(node);
         }
         startNode(node);
-        cluster.awaitNodeReady(node.name());
+        awaitReady(node);
       }
+    }
+  }
+
+  /** A node whose disk no fault has touched must not wait. */
+  private void awaitReady(Node node) throws IOException {
+    if (wipedNodes.remove(node.name()) || corruptedNodes.contains(node.name())) {
+      cluster.acceptDirectories(node.name());
+    } else {
+      cluster.awaitNodeReady(node.name());
     }
   }
 

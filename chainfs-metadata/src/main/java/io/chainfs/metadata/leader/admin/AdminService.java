@@ -347,18 +347,17 @@ public final class AdminService {
   private ListNodesResponse listNodes(ListNodesRequest request) {
     ListNodesResponse.Builder page = ListNodesResponse.newBuilder();
     int pageBytes = 0;
-    for (Node node :
-        registry.getNodes().stream()
-            .sorted(Comparator.comparingLong(Node::getStorageId))
+    for (NodeInfo node :
+        reporter.describeNodes().stream()
+            .sorted(Comparator.comparingLong(NodeInfo::getStorageId))
             .toList()) {
       if (pageBytes >= MAX_NODE_PAGE_BYTES || page.getNodesCount() == Limits.MAX_PAGE_ENTRIES) {
         return page.setHasMore(true).build();
       }
       if (!request.hasStartAfterStorageId()
           || node.getStorageId() > request.getStartAfterStorageId()) {
-        NodeInfo info = registry.describeNode(node);
-        page.addNodes(info);
-        pageBytes += info.getSerializedSize();
+        page.addNodes(node);
+        pageBytes += node.getSerializedSize();
       }
     }
     return page.build();

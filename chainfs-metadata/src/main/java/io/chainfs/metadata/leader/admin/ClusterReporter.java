@@ -6,6 +6,7 @@ import io.chainfs.metadata.leader.health.NodeMirror;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
+import io.chainfs.metadata.leader.registration.WaitingNodes;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
@@ -19,6 +20,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.ListOpenFilesResponse;
+import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenFileInfo;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterReporter {
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
+  private final WaitingNodes waitingNodes;
   private final LeaseMonitor leases;
   private final LeaseRecoveryService recoveries;
   private final BlockCensus census;
@@ -43,12 +46,14 @@ public final class ClusterReporter {
   public ClusterReporter(
       LeaderRuntime runtime,
       NodeRegistry registry,
+      WaitingNodes waitingNodes,
       NodeMirror mirror,
       LeaseMonitor leases,
       LeaseRecoveryService recoveries,
       Settings settings) {
     this.runtime = runtime;
     this.registry = registry;
+    this.waitingNodes = waitingNodes;
     this.leases = leases;
     this.recoveries = recoveries;
     census = new BlockCensus(runtime, registry, mirror.getCopies());
@@ -102,11 +107,14 @@ public final class ClusterReporter {
         .build();
   }
 
+  List<NodeInfo> describeNodes() {
+    return waitingNodes.markNodes(
+        registry.getNodes().stream().map(registry::describeNode).toList());
+  }
+
   public Map<NodeState, Integer> countNodesByState() {
     Map<NodeState, Integer> counts = new EnumMap<>(NodeState.class);
-    registry
-        .getNodes()
-        .forEach(node -> counts.merge(registry.describeNode(node).getState(), 1, Integer::sum));
+    describeNodes().forEach(node -> counts.merge(node.getState(), 1, Integer::sum));
     return counts;
   }
 

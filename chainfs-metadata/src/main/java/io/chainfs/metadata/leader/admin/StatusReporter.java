@@ -69,8 +69,7 @@ public final class StatusReporter {
                         && !node.getLoad().getOpenReplicaLimitReached()
                         && node.hasSpace(summary.getDefaultBlockSize())))
         .addAllNodes(
-            registry.getNodes().stream()
-                .map(registry::describeNode)
+            reporter.describeNodes().stream()
                 .sorted(Comparator.comparing(NodeWarnings::isHealthy))
                 .limit(MAX_NODE_COUNT)
                 .toList())

@@ -128,7 +128,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
     }
   }
 
-  CompletableFuture<Empty> checkReady(Node node) {
+  public CompletableFuture<Empty> checkReady(Node node) {
     return checkReady(node, node.getAddress());
   }
 

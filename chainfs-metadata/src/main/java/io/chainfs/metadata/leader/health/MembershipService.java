@@ -6,10 +6,8 @@ import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.message.RecordDirectoriesCommand;
 import io.chainfs.metadata.message.RecordInventoryCommand;
 import io.chainfs.metadata.service.context.LeaderContext;
-import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.Arguments;
@@ -22,13 +20,12 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.HeartbeatResponse;
 import io.chainfs.protocol.message.RegisterNodeRequest;
-import io.chainfs.protocol.message.RegisterNodeResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves the registrations and heartbeats of storage nodes. */
+/** Serves the heartbeats of storage nodes. */
 public final class MembershipService {
   private static final Logger logger = LoggerFactory.getLogger(MembershipService.class);
 
@@ -37,7 +34,6 @@ public final class MembershipService {
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
   private final SequenceRecorder sequences;
-  private final LocationCheck locations;
   private final HealthMonitor health;
   private final HistoryCheck history;
   private final long defaultBlockSize;
@@ -55,7 +51,6 @@ public final class MembershipService {
     this.liveness = liveness;
     context = runtime.getContext();
     sequences = new SequenceRecorder(runtime);
-    locations = new LocationCheck(context, registry, liveness);
     this.health = health;
     this.history = history;
     defaultBlockSize = settings.get(ServiceSettings.BLOCK_SIZE);
@@ -63,130 +58,7 @@ public final class MembershipService {
   }
 
   public void registerHandlers() {
-    context.register(MembershipMethods.REGISTER_NODE, (peer, request) -> registerNode(request));
     context.register(MembershipMethods.HEARTBEAT, (peer, request) -> handleHeartbeat(request));
-  }
-
-  private CompletableFuture<RegisterNodeResponse> registerNode(RegisterNodeRequest request)
-      throws ChainFsException {
-    long storageId = request.getStorageId();
-    if (!request.getClusterId().isEmpty()) {
-      if (!isOwnNode(storageId, request.getClusterId(), request.getClusterUuid())) {
-        return refuseForeignNode(storageId, request.getClusterId(), request.getClusterUuid());
-      }
-      history.checkWitness(
-          storageId,
-          request.getWitnessedLogIndex(),
-          request.getWitnessedLogTerm(),
-          request.getJournalLost());
-    }
-    // The node may have returned with another IP address.
-    runtime.getHostCache().refreshHost(request.getAddress());
-    // A later leadership would accept these nodes as witnesses, although they know no other log.
-    CompletableFuture<Void> confirmation =
-        registry.findNode(storageId) == null || request.getJournalLost()
-            ? history.awaitConfirmation()
-            : CompletableFuture.completedFuture(null);
-    return confirmation
-        .thenCompose(confirmed -> locations.checkLocationUnused(request))
-        .thenCompose(unused -> locations.checkAddressUnused(request))
-        .thenCompose(unused -> registerIfCurrent(request));
-  }
-
-  /**
-   * Makes the request conditional on the boots of the nodes that it would displace, as the command
-   * is on the node's own boot. The sender of a delayed request has ended, and does not repeat it.
-   */
-  private CompletableFuture<RegisterNodeResponse> registerIfCurrent(RegisterNodeRequest request) {
-    Node node = registry.findNode(request.getStorageId());
-    long ownBootId = node == null ? 0 : node.record.getBootId();
-    long combinedBootId =
-        locations.listSuccessors(request).stream()
-            .mapToLong(successor -> successor.record.getBootId())
-            .reduce(ownBootId, (first, second) -> first ^ second);
-    if (!request.hasExpectedBootId()
-        || request.getBootId() == ownBootId
-        || combinedBootId == ownBootId
-        || combinedBootId == 0) {
-      return registerIfUnused(request);
-    }
-    return request.getExpectedBootId() == combinedBootId
-        ? registerIfUnused(request.toBuilder().setExpectedBootId(ownBootId).build())
-        : CompletableFuture.completedFuture(
-            RegisterNodeResponse.newBuilder().setRecordedBootId(combinedBootId).build());
-  }
-
-  private CompletableFuture<RegisterNodeResponse> registerIfUnused(RegisterNodeRequest request) {
-    return checkStorageIdUnused(request).thenCompose(unused -> commitRegistration(request));
-  }
-
-  /** A process serves only after its registration, so one that answers the probe is another. */
-  private CompletableFuture<Void> checkStorageIdUnused(RegisterNodeRequest request) {
-    Node node = registry.findNode(request.getStorageId());
-    if (node == null
-        || node.record.getBootId() == request.getBootId()
-        || (request.hasExpectedBootId()
-            && request.getExpectedBootId() != node.record.getBootId())) {
-      return CompletableFuture.completedFuture(null);
-    }
-    String address = node.getAddress();
-    return liveness
-        .checkReady(node)
-        .handle((ready, error) -> error == null && node.record.getBootId() != request.getBootId())
-        .thenCompose(
-            inUse -> {
-              if (!inUse) {
-                return CompletableFuture.completedFuture(null);
-              }
-              String message =
-                  "storageId=%d is in use by the running node at %s, so the node at %s has a copy of its directories; start a new node on empty ones"
-                      .formatted(request.getStorageId(), address, request.getAddress());
-              logger.warn("Refused a storage node: {}", message);
-              return CompletableFuture.failedFuture(
-                  new ChainFsException(ErrorCode.STORAGE_ID_IN_USE, message));
-            });
-  }
-
-  private CompletableFuture<RegisterNodeResponse> commitRegistration(RegisterNodeRequest request) {
-    long storageId = request.getStorageId();
-    return runtime
-        .propose(
-            Command.newBuilder().setRegisterNode(request.toBuilder().clearLoad()),
-            RequestClass.MEMBERSHIP)
-        .thenApply(
-            result -> {
-              // A later command of the same log entry may have removed the node.
-              Node node = registry.findNode(storageId);
-              if (node != null && node.record.getBootId() == request.getBootId()) {
-                node.reportedDirectories = describeDirectories(request);
-                logRegistration(node);
-              }
-              return result.getRegistration().toBuilder()
-                  .setAuthority(context.createAuthority(storageId))
-                  .setLastReplicaId(runtime.getView().getSummary().getLastReplicaId())
-                  .build();
-            });
-  }
-
-  private static RecordDirectoriesCommand describeDirectories(RegisterNodeRequest request) {
-    return RecordDirectoriesCommand.newBuilder()
-        .setStorageId(request.getStorageId())
-        .setBootId(request.getBootId())
-        .addAllDirectories(request.getDirectoriesList())
-        .addAllMountedDirectories(request.getMountedDirectoriesList())
-        .setJournalFileSystem(request.getJournalFileSystem())
-        .setStartTimeNanos(request.getStartTimeNanos())
-        .build();
-  }
-
-  private void logRegistration(Node node) {
-    runtime.countEvent(LeaderEvent.NODE_REGISTERED);
-    if (node.record.getUnverified()) {
-      runtime.countEvent(LeaderEvent.NODE_OLD_DISK);
-      logger.warn("Node {} registered with an old disk; its replicas count once verified", node);
-    } else {
-      logger.info("Node {} registered", node);
-    }
   }
 
   private CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request)
@@ -236,7 +108,6 @@ public final class MembershipService {
       registry.notifyListeners(listener -> listener.onNodeUpdated(node));
     }
     sequences.recordSequence(node.record, request.getDurableSequence());
-    recordDirectories(node, request);
 
     registry.notifyListeners(listener -> listener.onLoadReported(request.getLoad()));
     if (disksChanged) {
@@ -262,33 +133,6 @@ public final class MembershipService {
         .setOtherRackAvailable(hasSpareInOtherRack(node))
         .setLeavePipelines(
             (node.isSlow() || node.isLeaving()) && registry.canFormChain(this::isSpare));
-  }
-
-  /**
-   * Completes a record from below feature level 4, or advances its start time. After a failure, the
-   * next heartbeat retries.
-   */
-  private void recordDirectories(Node node, HeartbeatRequest request) {
-    boolean current =
-        node.record.getDirectoriesCount() > 0
-            && node.record.getStartTimeNanos() >= request.getStartTimeNanos();
-    if (current || request.getDirectoriesCount() == 0) {
-      return;
-    }
-    node.reportedDirectories =
-        RecordDirectoriesCommand.newBuilder()
-            .setStorageId(request.getStorageId())
-            .setBootId(request.getBootId())
-            .addAllDirectories(request.getDirectoriesList())
-            .addAllMountedDirectories(request.getMountedDirectoriesList())
-            .setJournalFileSystem(request.getJournalFileSystem())
-            .setStartTimeNanos(request.getStartTimeNanos())
-            .build();
-    Command.Builder command = Command.newBuilder().setRecordDirectories(node.reportedDirectories);
-    if (FeatureSet.CURRENT.getLevel(runtime.getView().getSummary())
-        >= FeatureSet.CURRENT.getRequiredLevel(command.build())) {
-      runtime.propose(command, RequestClass.MEMBERSHIP);
-    }
   }
 
   /** Such a node may get no heartbeat response, so the other members tell its idle writers. */
@@ -358,6 +202,22 @@ public final class MembershipService {
             ErrorCode.NOT_REGISTERED,
             "storageId=%d is not registered with bootId=%d"
                 .formatted(request.getStorageId(), request.getBootId())));
+  }
+
+  /** Fails for a node of another cluster, and for one that has seen entries that this log lacks. */
+  public CompletableFuture<Void> checkCluster(RegisterNodeRequest request) throws ChainFsException {
+    long storageId = request.getStorageId();
+    if (!request.getClusterId().isEmpty()) {
+      if (!isOwnNode(storageId, request.getClusterId(), request.getClusterUuid())) {
+        return refuseForeignNode(storageId, request.getClusterId(), request.getClusterUuid());
+      }
+      history.checkWitness(
+          storageId,
+          request.getWitnessedLogIndex(),
+          request.getWitnessedLogTerm(),
+          request.getJournalLost());
+    }
+    return CompletableFuture.completedFuture(null);
   }
 
   private boolean isOwnNode(long storageId, String clusterId, String clusterUuid) {

@@ -2,8 +2,6 @@ package io.chainfs.metadata.leader.health;
 
 import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.metadata.message.NodeRecord;
-import io.chainfs.metadata.message.RecordDirectoriesCommand;
-import io.chainfs.metadata.state.node.NodeSuccession;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.NodeLoad;
 import java.util.LinkedHashMap;
@@ -18,9 +16,6 @@ public final class Node implements NodeView {
   private final LongSupplier clockMillis;
 
   NodeRecord record;
-
-  /** What the node has told this leader. Below feature level 4, the record cannot hold it. */
-  RecordDirectoriesCommand reportedDirectories = RecordDirectoriesCommand.getDefaultInstance();
 
   NodeLoad load = NodeLoad.getDefaultInstance();
   Liveness liveness = Liveness.SERVING;
@@ -209,14 +204,6 @@ public final class Node implements NodeView {
 
   public boolean hasRecoveryCopy() {
     return clockMillis.getAsLong() < recoveryCopyEndMillis;
-  }
-
-  /** Returns the record, completed by the report of its boot if it has no directories. */
-  NodeRecord getRecordWithDirectories() {
-    return record.getDirectoriesCount() == 0
-            && reportedDirectories.getBootId() == record.getBootId()
-        ? NodeSuccession.mergeDirectories(record, reportedDirectories)
-        : record;
   }
 
   Node createCopy() {

@@ -22,10 +22,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks nodes, once, whether they hold the replicas that block records attribute to them. */
 public final class ReplicaCheck {
+  /** Sends one query to a node. */
+  public interface Lister {
+    CompletableFuture<ListReplicasResponse> listReplicas(
+        NodeView node, ListReplicasRequest.Builder request);
+  }
+
   private static final int MAX_PAGE_SIZE = 32;
 
   private final NodeSet<?> nodes;
-  private final NodeClient nodeClient;
+  private final Lister lister;
   private final long verifiedSuffixBytes;
   private final Map<Long, NodeQuery> queries = new LinkedHashMap<>();
   private final Set<Long> confirmedReplicaIds = new HashSet<>();
@@ -38,9 +44,17 @@ public final class ReplicaCheck {
    * A node reads up to {@code verifiedSuffixBytes} at the end of a replica before it confirms it.
    */
   public ReplicaCheck(NodeSet<?> nodes, NodeClient nodeClient, long verifiedSuffixBytes) {
+    this(nodes, nodeClient::listReplicas, verifiedSuffixBytes);
+  }
+
+  public ReplicaCheck(NodeSet<?> nodes, Lister lister) {
+    this(nodes, lister, 0);
+  }
+
+  private ReplicaCheck(NodeSet<?> nodes, Lister lister, long verifiedSuffixBytes) {
     this.verifiedSuffixBytes = verifiedSuffixBytes;
     this.nodes = nodes;
-    this.nodeClient = nodeClient;
+    this.lister = lister;
   }
 
   /** Must precede {@link #queryNodes}. */
@@ -106,7 +120,7 @@ public final class ReplicaCheck {
             .setVerifiedSuffixBytes(verifiedSuffixBytes)
             .addAllVerifiedReplicaIds(remainingBlocks.keySet());
       }
-      return nodeClient
+      return lister
           .listReplicas(node, request)
           .handle(
               (page, error) -> {

@@ -1,0 +1,152 @@
+package io.chainfs.metadata.leader.registration;
+
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.health.ReplicaCheck;
+import io.chainfs.metadata.leader.node.NodeView;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.NodeRecord;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.state.ReplicaView.IndexedReplica;
+import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ListReplicasRequest;
+import io.chainfs.protocol.message.ListReplicasResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that a change of directories leaves a replica of each block that the node, or a node that
+ * it displaces, has held. Only fresh answers count, because the same fault may have affected the
+ * other holders. Waiting nodes answer from their new directories.
+ */
+record LastReplicaCheck(
+    LeaderRuntime runtime,
+    NodeRegistry registry,
+    WaitingNodes waitingNodes,
+    DirectoryComparison change) {
+  private static final int REPLICAS_PER_STEP = 512;
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Fails with {@code BLOCK_UNAVAILABLE} for the first block without a confirmed replica. */
+  CompletableFuture<Void> run() {
+    CompletableFuture<Void> result = scanReplicas(change.request().getStorageId(), 0);
+    for (NodeRecord node : change.displacedNodes()) {
+      result = result.thenCompose(checked -> scanReplicas(node.getStorageId(), 0));
+    }
+    return result;
+  }
+
+  private CompletableFuture<Void> scanReplicas(long storageId, long startAfterReplicaId) {
+    return runtime
+        .loadBlocksOfNode(storageId, startAfterReplicaId, REPLICAS_PER_STEP)
+        .thenCompose(
+            loaded -> {
+              List<IndexedReplica> page =
+                  runtime.getView().listReplicas(storageId, startAfterReplicaId, REPLICAS_PER_STEP);
+              return checkPage(page)
+                  .thenCompose(
+                      checked ->
+                          page.size() < REPLICAS_PER_STEP
+                              ? completedFuture(null)
+                              : scanReplicas(storageId, page.get(page.size() - 1).replicaId()));
+            });
+  }
+
+  private CompletableFuture<Void> checkPage(List<IndexedReplica> page) {
+    ReplicaCheck check = new ReplicaCheck(registry, this::listReplicas);
+    List<BlockRecord> blocks = new ArrayList<>();
+    for (IndexedReplica entry : page) {
+      BlockRecord block = runtime.getView().getBlock(entry.blockId());
+      if (block != null && isAtRisk(block, entry.replicaId())) {
+        blocks.add(block);
+        block.getReplicasList().stream()
+            .filter(replica -> isTrusted(block, replica))
+            .forEach(replica -> check.addReplica(block, replica));
+      }
+    }
+    return check
+        .queryNodes()
+        .thenCompose(
+            confirmedIds ->
+                blocks.stream()
+                    .filter(block -> isUnconfirmed(block, confirmedIds))
+                    .findFirst()
+                    .map(block -> CompletableFuture.<Void>failedFuture(createRefusal(block)))
+                    .orElse(completedFuture(null)));
+  }
+
+  /** An invalid replica on a disk that is given up may be all that remains of its block. */
+  private boolean isAtRisk(BlockRecord block, long replicaId) {
+    ReplicaRecord replica = Blocks.findReplica(block.getReplicasList(), replicaId);
+    return block.getStamp() != 0
+        && replica != null
+        && (change.lacksData() || replica.getState() == REPLICA_VALID);
+  }
+
+  private boolean isTrusted(BlockRecord block, ReplicaRecord replica) {
+    DirectoryComparison waiting = findWaitingNode(replica.getStorageId());
+    if (replica.getState() != REPLICA_VALID) {
+      // The acceptance of a returning disk gives this replica back.
+      return change.equals(waiting);
+    }
+    // The committed length of an open block is too low to reveal an old journal.
+    return waiting == null
+        ? registry.getNode(replica).isReachable()
+        : block.getSealed() || !waiting.hasOldJournal();
+  }
+
+  private boolean isUnconfirmed(BlockRecord block, Set<Long> confirmedIds) {
+    return block.getReplicasList().stream()
+            .noneMatch(replica -> confirmedIds.contains(replica.getReplicaId()))
+        && runtime.getView().getBlock(block.getBlockId()) != null;
+  }
+
+  private @Nullable DirectoryComparison findWaitingNode(long storageId) {
+    return storageId == change.request().getStorageId()
+        ? change
+        : waitingNodes.findNode(storageId).orElse(null);
+  }
+
+  private CompletableFuture<ListReplicasResponse> listReplicas(
+      NodeView node, ListReplicasRequest.Builder request) {
+    Optional<String> waitingAddress =
+        Optional.ofNullable(findWaitingNode(node.getStorageId()))
+            .map(waiting -> waiting.request().getAddress());
+    return runtime
+        .getContext()
+        .getRpcClient()
+        .call(
+            waitingAddress.orElse(node.getAddress()),
+            StorageMethods.LIST_REPLICAS,
+            request
+                .setAuthority(runtime.getContext().createAuthority(node.getStorageId()))
+                .setAllowUnregistered(waitingAddress.isPresent())
+                .build(),
+            QUERY_TIMEOUT);
+  }
+
+  private ChainFsException createRefusal(BlockRecord block) {
+    String path = runtime.getView().getPath(block.getFileId());
+    return new ChainFsException(
+        ErrorCode.BLOCK_UNAVAILABLE,
+        "the new directories at %s lack blockId=%d of %s, and no other holder among %s has confirmed it. Mount the disks and start those nodes. If its replicas are lost for good, repeat with --accept-data-loss"
+            .formatted(
+                change.request().getAddress(),
+                block.getBlockId(),
+                path == null ? "a deleted file" : path,
+                block.getReplicasList().stream()
+                    .map(replica -> registry.findNode(replica.getStorageId()))
+                    .toList()));
+  }
+}
