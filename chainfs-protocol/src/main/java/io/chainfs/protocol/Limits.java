@@ -2,7 +2,7 @@ package io.chainfs.protocol;
 
 /** Constants of the wire protocol. */
 public final class Limits {
-  public static final int WIRE_VERSION = 2;
+
   public static final int REPLICA_COUNT = 3;
   public static final int MAX_FRAME_BYTES = 8 << 20;
   public static final int MAX_PACKET_PAYLOAD_BYTES = 1 << 20;

@@ -4,8 +4,11 @@ import java.util.OptionalInt;
 
 /** The versions that a release supports, with both ends included. See docs/upgrade.md. */
 public record VersionRange(int min, int max) {
-  /** A later wire version may add frame types, but never redefines one. */
-  public static final VersionRange WIRE_VERSIONS = new VersionRange(2, Limits.WIRE_VERSION);
+  /**
+   * Each release from 0.5.0 on raises the maximum, so that HELLO identifies a client's release: 2
+   * is 0.2.0 to 0.4.0, and 3 is 0.5.0. A version may add frame types, but never redefines one.
+   */
+  public static final VersionRange WIRE_VERSIONS = new VersionRange(2, 3);
 
   /** The levels at which this release serves. It opens the data of lower ones, and raises it. */
   public static final VersionRange FEATURE_LEVELS = new VersionRange(4, 5);

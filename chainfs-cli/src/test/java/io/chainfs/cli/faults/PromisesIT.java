@@ -215,6 +215,7 @@ class PromisesIT {
         RenameRequest.newBuilder()
             .setCall(
                 CallId.newBuilder()
+                    .setStartElapsedMillis(0)
                     .setClientId("retrying-client")
                     .setSequence(1)
                     .setLowestPendingSequence(1))

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.FrameType;
-import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.StreamError;
@@ -35,7 +34,7 @@ final class FramePeer implements Closeable {
   FramePeer(Socket socket) throws IOException {
     this.socket = socket;
     socket.setSoTimeout(READ_TIMEOUT_MILLIS);
-    sendFrame(FrameType.HELLO, new byte[] {'C', 'H', 'F', 'S', 0, Limits.WIRE_VERSION, 0});
+    sendFrame(FrameType.HELLO, new byte[] {'C', 'H', 'F', 'S', 0, 2, 0});
   }
 
   static byte[] encodeFrame(int frameBytes, int type, byte[] body) {

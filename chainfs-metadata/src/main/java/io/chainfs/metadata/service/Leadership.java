@@ -15,6 +15,7 @@ import io.chainfs.metadata.service.group.UpgradeHandler;
 import io.chainfs.metadata.service.namespace.NamespaceHandlers;
 import io.chainfs.metadata.service.namespace.NamespaceMaintenance;
 import io.chainfs.metadata.service.queue.PendingFutures;
+import io.chainfs.metadata.service.runtime.OldClients;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.ChainFsException;
@@ -84,6 +85,7 @@ final class Leadership {
       RpcMethod<Q, R> method, PeerIdentity peer, Q request) throws ChainFsException {
     MethodPolicy<Q> policy = MethodPolicies.getPolicy(method);
     policy.checkRequestSize(request);
+    OldClients.checkRequest(request);
     CompletableFuture<R> handled = runHandler(method, peer, request);
     if (handled.isDone() && deletionBarrier.isOpen()) {
       return handled;

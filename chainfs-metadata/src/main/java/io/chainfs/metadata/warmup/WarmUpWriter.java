@@ -156,6 +156,7 @@ final class WarmUpWriter {
     CommitRequest.Builder request =
         CommitRequest.newBuilder()
             .setHandle(handle)
+            .setConfirmMembers(false)
             .setSurvivorsSuffice(continuation)
             .setBlock(
                 BlockCommit.newBuilder()

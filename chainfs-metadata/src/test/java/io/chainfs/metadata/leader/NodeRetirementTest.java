@@ -52,6 +52,7 @@ class NodeRetirementTest {
     CommitRequest.Builder commit =
         CommitRequest.newBuilder()
             .setHandle(writer.getHandle())
+            .setConfirmMembers(false)
             .setBlock(BlockCommit.newBuilder().setStamp(writer.getPipeline().getStamp()));
 
     var result =
@@ -119,7 +120,7 @@ class NodeRetirementTest {
   void delayedDuplicatesOfCancellationsDoNotReturnNodesToService() {
     FakeStorageNode retired = cluster.nodes.get(0);
     FakeStorageNode maintained = cluster.nodes.get(1);
-    CallId.Builder call = CallId.newBuilder().setClientId("operator");
+    CallId.Builder call = CallId.newBuilder().setStartElapsedMillis(0).setClientId("operator");
     var decommission =
         DecommissionNodeRequest.newBuilder()
             .setNode(retired.address)

@@ -138,6 +138,7 @@ final class Operations {
     CommitRequest.Builder request =
         CommitRequest.newBuilder()
             .setHandle(writer.getHandle())
+            .setConfirmMembers(false)
             .setBlock(
                 BlockCommit.newBuilder()
                     .setStamp(pipeline.getStamp())

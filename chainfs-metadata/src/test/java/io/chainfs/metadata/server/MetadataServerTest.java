@@ -405,7 +405,11 @@ class MetadataServerTest {
   private static void relayCreateDirectory(Network network, String address, String path)
       throws IOException {
     CallId.Builder call =
-        CallId.newBuilder().setClientId(path).setSequence(1).setLowestPendingSequence(1);
+        CallId.newBuilder()
+            .setStartElapsedMillis(0)
+            .setClientId(path)
+            .setSequence(1)
+            .setLowestPendingSequence(1);
     callAddress(
         network,
         address,

@@ -451,7 +451,10 @@ class MetadataServiceTest {
     LocatedBlock block =
         callLeader(
                 NamespaceMethods.LOCATE_BLOCKS,
-                LocateBlocksRequest.newBuilder().setPath("/file").build())
+                LocateBlocksRequest.newBuilder()
+                    .setSupportsContinuations(true)
+                    .setPath("/file")
+                    .build())
             .getBlocks(0);
     tokens.verifyReadToken(
         block.getToken(), block.getBlockId(), client.getEventLoop().currentTimeMillis());
@@ -635,6 +638,7 @@ class MetadataServiceTest {
       WriterHandle handle, Pipeline pipeline, boolean close) {
     return CommitRequest.newBuilder()
         .setHandle(handle)
+        .setConfirmMembers(false)
         .setCloseFile(close)
         .setFileLength(10)
         .setBlock(
@@ -644,6 +648,7 @@ class MetadataServiceTest {
   private CallId createCall() {
     lastSequence++;
     return CallId.newBuilder()
+        .setStartElapsedMillis(0)
         .setClientId("test")
         .setSequence(lastSequence)
         .setLowestPendingSequence(lastSequence)

@@ -148,15 +148,30 @@ class ChainChangeScenarioTest extends Scenario {
   }
 
   @Test
-  void closeByAWriterOfThePreviousReleaseNeedsThreeRunningHolders() {
-    removeConfirmMembersField();
-    closeAfterASilentMemberLossSurvivesTheLossOfBothOthers(2, 8000);
+  void writerOfRelease030IsRefusedAndKeepsItsFlushedBytes() {
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(NamespaceMethods.COMMIT)) {
+            frame.replaceMessage(
+                frame.parseRequest(NamespaceMethods.COMMIT).toBuilder()
+                    .clearConfirmMembers()
+                    .build());
+          }
+        });
+    chain.get(2).pause();
+    simulation.runFor(Duration.ofSeconds(8));
+
+    assertThat(simulation.awaitFailure(file.startClose())).hasMessageContaining("upgrade it");
+
+    simulation.await(file.startLeaseRecovery());
+    assertThat(file.locateChain()).doesNotContain(chain.get(2));
+    assertThat(file.verifyReplicas()).isEqualTo(FLUSHED_BYTES);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"leader", "target", "source", "connection"})
-  void closeByAWriterOfThePreviousReleaseSurvivesAFailureDuringTheCopy(String failedComponent) {
-    removeConfirmMembersField();
+  void closeSurvivesAFailureDuringTheCopy(String failedComponent) {
+
     chain.get(0).pause();
     simulation.runFor(Duration.ofSeconds(8));
     CompletableFuture<SimulatedFrame> commit =
@@ -181,8 +196,8 @@ class ChainChangeScenarioTest extends Scenario {
   }
 
   @Test
-  void closeByAWriterOfThePreviousReleaseWaitsForAThirdHost() {
-    removeConfirmMembersField();
+  void closeWaitsForAThirdHost() {
+
     cluster.getStorageHosts().stream()
         .filter(host -> !chain.contains(host))
         .forEach(StorageHost::crash);

@@ -301,30 +301,14 @@ class ContinuationScenarioTest extends Scenario {
     assertThat(reader.getContent()).isEqualTo(file.getContent(SENT_BYTES + 100));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void blockThatAnOldReaderHasLocatedIsRebuilt(boolean continuationPending) {
-    Runnable locate =
-        () ->
-            simulation.await(
-                startReader()
-                    .getClient()
-                    .call(
-                        NamespaceMethods.LOCATE_BLOCKS,
-                        LocateBlocksRequest.newBuilder().setPath(file.getPath()).build()));
-    if (continuationPending) {
-      SimulatedFrame commit = crashHeadAndHoldCommit();
-      locate.run();
-      commit.release();
-    } else {
-      locate.run();
-      chain.get(0).crash();
-    }
+  @Test
+  void readerThatDoesNotKnowContinuationsIsRefused() {
+    LocateBlocksRequest request = LocateBlocksRequest.newBuilder().setPath(file.getPath()).build();
 
-    file.writeAndFlush(50);
-
-    file.closeAndVerify();
-    assertThat(listLengths()).containsExactly((long) SENT_BYTES);
+    assertThat(
+            simulation.awaitFailure(
+                startReader().getClient().call(NamespaceMethods.LOCATE_BLOCKS, request)))
+        .hasMessageContaining("upgrade it");
   }
 
   @Test

@@ -155,7 +155,10 @@ class DeletionScenarioTest extends Scenario {
         "LocateBlocks",
         client.call(
             NamespaceMethods.LOCATE_BLOCKS,
-            LocateBlocksRequest.newBuilder().setFileId(fileId).build()));
+            LocateBlocksRequest.newBuilder()
+                .setSupportsContinuations(true)
+                .setFileId(fileId)
+                .build()));
     calls.put(
         "ListTrash",
         client.call(NamespaceMethods.LIST_TRASH, TrashSelection.newBuilder().setPath("/").build()));

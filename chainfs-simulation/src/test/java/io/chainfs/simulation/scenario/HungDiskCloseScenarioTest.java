@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An idle log has kept a member with a hung disk, because no other node was running. */
@@ -37,12 +36,9 @@ class HungDiskCloseScenarioTest extends Scenario {
     otherFile.writeAndFlush(1000);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void closeWaitsForAReplacementOfAMemberThatCannotSync(boolean previousRelease) {
-    if (previousRelease) {
-      removeConfirmMembersField();
-    }
+  @Test
+  void closeWaitsForAReplacementOfAMemberThatCannotSync() {
+
     hungMember.getDisks().forEach(disk -> disk.setWritesBlocked(true));
     hungMember.getDisks().forEach(disk -> disk.setReadsBlocked(true));
     otherFile.startFlush(100);
@@ -59,11 +55,9 @@ class HungDiskCloseScenarioTest extends Scenario {
 
   /** Such a node acknowledges flushes too, and its hung disk may not hold this block. */
   @ParameterizedTest
-  @CsvSource({"false,0", "false,300", "true,0", "true,300"})
-  void closeOnThreeNodesSucceedsIfTheMemberStillSyncs(boolean previousRelease, int delayMillis) {
-    if (previousRelease) {
-      removeConfirmMembersField();
-    }
+  @ValueSource(ints = {0, 300})
+  void closeOnThreeNodesSucceedsIfTheMemberStillSyncs(int delayMillis) {
+
     blockReads();
     network.addInterceptor(
         frame -> {

@@ -64,12 +64,12 @@ class LeaderLinkScenarioTest extends Scenario {
   }
 
   @Test
-  void writerOfThePreviousReleaseClosesIfEachMemberMissesAnotherNode() {
-    assertPreviousReleaseCloses(createFileInPartition());
+  void writerClosesIfEachMemberMissesAnotherNode() {
+    assertFileCloses(createFileInPartition());
   }
 
   @Test
-  void writerOfThePreviousReleaseClosesBeforeTheLeaderHasDetectedThePartition() {
+  void writerClosesBeforeTheLeaderHasDetectedThePartition() {
     ScenarioFile openFile = new ScenarioFile(cluster, "open");
     openFile.writeAndFlush(1000);
     simulation.runFor(Duration.ofSeconds(5));
@@ -86,11 +86,10 @@ class LeaderLinkScenarioTest extends Scenario {
           });
     }
 
-    assertPreviousReleaseCloses(openFile);
+    assertFileCloses(openFile);
   }
 
-  private void assertPreviousReleaseCloses(ScenarioFile openFile) {
-    removeConfirmMembersField();
+  private void assertFileCloses(ScenarioFile openFile) {
 
     assertThat(simulation.tryRunUntil(openFile.startClose()::isDone, Duration.ofSeconds(10)))
         .as("the close returns")
@@ -102,7 +101,7 @@ class LeaderLinkScenarioTest extends Scenario {
   @ValueSource(ints = {0, 1, 2})
   void relayConfirmsNoPausedMember(int memberIndex) {
     ScenarioFile openFile = createFileInPartition();
-    removeConfirmMembersField();
+
     StorageHost member = openFile.locateChain().get(memberIndex);
     member.pause();
 

@@ -3,7 +3,6 @@ package io.chainfs.simulation.scenario;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.FrameType;
-import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.Frames;
@@ -115,18 +114,5 @@ abstract class Scenario {
   boolean isWriterOpenStream(SimulatedFrame frame) {
     return frame.getType() == FrameType.OPEN_STREAM
         && frame.getSource().equals(file.getClient().getName());
-  }
-
-  /** Makes every commit look like one of a 0.3.0 client. */
-  void removeConfirmMembersField() {
-    network.addInterceptor(
-        frame -> {
-          if (frame.isRequest(NamespaceMethods.COMMIT)) {
-            frame.replaceMessage(
-                frame.parseRequest(NamespaceMethods.COMMIT).toBuilder()
-                    .clearConfirmMembers()
-                    .build());
-          }
-        });
   }
 }

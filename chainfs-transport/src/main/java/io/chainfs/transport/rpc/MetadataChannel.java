@@ -379,10 +379,10 @@ public final class MetadataChannel {
               .setSequence(sequence)
               .setLowestPendingSequence(lowestPendingSequence)
               .addAllAbandonedSequences(reportedSequences);
-      if (pinnedNetwork != null) {
-        pinnedNetwork.getElapsedMillis().ifPresent(call::setStartElapsedMillis);
-      }
-      return call.build();
+      // A server's channel reads no clock, so its calls never expire. Only the warm-up mutates.
+      return call.setStartElapsedMillis(
+              pinnedNetwork == null ? Long.MAX_VALUE : pinnedNetwork.getElapsedMillis())
+          .build();
     }
 
     void end(Outcome outcome) {

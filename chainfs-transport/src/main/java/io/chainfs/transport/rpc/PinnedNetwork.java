@@ -18,7 +18,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -38,7 +37,7 @@ public final class PinnedNetwork implements Network {
   private AtomicReference<List<String>> sharedMembers = new AtomicReference<>(List.of());
 
   private String clusterUuid = "";
-  private OptionalLong elapsedMillis = OptionalLong.empty();
+  private long elapsedMillis;
 
   public PinnedNetwork(Network network, ClusterLocator locator) {
     this.network = network;
@@ -98,8 +97,8 @@ public final class PinnedNetwork implements Network {
     return locator;
   }
 
-  /** Returns a past value of the retry cache's clock, unless the members are too old to tell. */
-  OptionalLong getElapsedMillis() {
+  /** Returns a past value of the retry cache's clock. */
+  long getElapsedMillis() {
     return elapsedMillis;
   }
 
@@ -114,9 +113,7 @@ public final class PinnedNetwork implements Network {
   }
 
   void recordClock(MemberStatus status) {
-    if (status.hasElapsedMillis()) {
-      elapsedMillis = OptionalLong.of(status.getElapsedMillis());
-    }
+    elapsedMillis = status.getElapsedMillis();
   }
 
   boolean isPinned() {

@@ -8,6 +8,7 @@ import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
@@ -275,7 +276,7 @@ class NettyNetworkTest {
                   .skipBytes(Integer.BYTES));
       assertThat(refusal.getCode()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
       assertThat(refusal)
-          .hasMessageContainingAll("wireVersion=99", "wireVersion=" + Limits.WIRE_VERSION);
+          .hasMessageContainingAll("wireVersion=99", "wireVersion=" + VersionRange.WIRE_VERSIONS);
     }
   }
 

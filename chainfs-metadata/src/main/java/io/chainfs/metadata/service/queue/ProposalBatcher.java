@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.metadata.service.runtime.OldClients;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.state.store.FeatureLevel;
@@ -79,6 +80,9 @@ public final class ProposalBatcher {
   public CompletableFuture<CommandResult> propose(Command command, RequestClass requestClass) {
     if (command.getOperationCase() == Command.OperationCase.OPERATION_NOT_SET) {
       throw new IllegalArgumentException("command has no operation");
+    }
+    if (OldClients.isFromOldClient(command)) {
+      return CompletableFuture.failedFuture(OldClients.createRefusal());
     }
     int requiredLevel = dependencies.features().getRequiredLevel(command);
     if (requiredLevel > featureLevel) {
