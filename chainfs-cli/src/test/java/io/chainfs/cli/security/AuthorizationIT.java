@@ -145,7 +145,11 @@ class AuthorizationIT extends SecureClusterTestBase {
       assertThat(other.getStatus(path).length()).isEqualTo(CONTENT.length);
       assertThat(other.listDirectory(directory).get(0).length()).isEqualTo(CONTENT.length);
       LocateBlocksRequest request =
-          LocateBlocksRequest.newBuilder().setPath(path).setLengthOnly(true).build();
+          LocateBlocksRequest.newBuilder()
+              .setSupportsContinuations(true)
+              .setPath(path)
+              .setLengthOnly(true)
+              .build();
       LocatedBlock block =
           other.getAdmin().callLeader(NamespaceMethods.LOCATE_BLOCKS, request).getBlocks(0);
       assertDenied("invalid block token", () -> readReplica(other, block.getReplicas(0), block));
@@ -160,7 +164,10 @@ class AuthorizationIT extends SecureClusterTestBase {
     ChainFsClient other = connectClient(Role.USER, "guest");
     writeFile(owner, path, 0644, CONTENT);
     LocateBlocksRequest request =
-        LocateBlocksRequest.newBuilder().setFileId(owner.getStatus(path).fileId()).build();
+        LocateBlocksRequest.newBuilder()
+            .setSupportsContinuations(true)
+            .setFileId(owner.getStatus(path).fileId())
+            .build();
 
     assertDenied("needs read access", () -> other.listDirectory(directory));
     assertDenied("needs execute access", () -> other.open(path));
@@ -274,7 +281,11 @@ class AuthorizationIT extends SecureClusterTestBase {
     for (int sequence = 1; ; sequence++) {
       CreateRequest create =
           CreateRequest.newBuilder()
-              .setCall(CallId.newBuilder().setClientId("token-test").setSequence(sequence))
+              .setCall(
+                  CallId.newBuilder()
+                      .setStartElapsedMillis(0)
+                      .setClientId("token-test")
+                      .setSequence(sequence))
               .setPath(directory + "/" + sequence)
               .build();
       Pipeline pipeline = client.callLeader(NamespaceMethods.CREATE, create).getPipeline();
@@ -299,7 +310,8 @@ class AuthorizationIT extends SecureClusterTestBase {
 
   private static LocatedBlock locateFirstBlock(ChainFsClient client, String path)
       throws IOException {
-    LocateBlocksRequest request = LocateBlocksRequest.newBuilder().setPath(path).build();
+    LocateBlocksRequest request =
+        LocateBlocksRequest.newBuilder().setSupportsContinuations(true).setPath(path).build();
     return client.getAdmin().callLeader(NamespaceMethods.LOCATE_BLOCKS, request).getBlocks(0);
   }
 

@@ -103,6 +103,9 @@ final class FakeStorageNode {
     process = cluster.startProcess(address);
     channel = LeaderFixture.createChannel(process);
     RpcServer server = LeaderFixture.startServer(process, address);
+    server.register(
+        StorageMethods.PING_PEER,
+        (peer, location) -> CompletableFuture.completedFuture(Empty.getDefaultInstance()));
     server.register(StorageMethods.CHECK_READY, (peer, authority) -> checkReady(authority));
     server.register(
         StorageMethods.GET_WITNESSED_HISTORY,

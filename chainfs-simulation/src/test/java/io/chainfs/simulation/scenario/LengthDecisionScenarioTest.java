@@ -255,13 +255,13 @@ class LengthDecisionScenarioTest extends Scenario {
   }
 
   @Test
-  void readerOfAnEarlierReleaseGetsALengthOnlyOnceAllMembersAnswer() {
+  void restartedLengthIsConfirmedOnlyOnceAllMembersAnswer() {
     chain.forEach(StorageHost::losePower);
     tail.rollBack(oldImage);
     startHosts(tail);
     var refusal = simulation.awaitFailure(settleLength(tail));
     assertThat(refusal.getCode())
-        .as("the only code on which a reader of 0.3.0 retries")
+        .as("the only code on which a reader retries")
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(refusal).hasMessageContainingAll(head.getAddress(), middle.getAddress());
     startHosts(head, middle);
@@ -273,7 +273,7 @@ class LengthDecisionScenarioTest extends Scenario {
     assertThat(locateBlock().getRestartSettled()).isFalse();
   }
 
-  /** Sends a member's answer to the leader, as a reader of 0.3.0 does when its wait is over. */
+  /** Sends a member's answer to the leader, as a reader does when its wait is over. */
   private CompletableFuture<Empty> settleLength(StorageHost host) {
     LocatedBlock block = locateBlock();
     var client = cluster.getDefaultClient().getClient();
@@ -294,11 +294,10 @@ class LengthDecisionScenarioTest extends Scenario {
                     query,
                     Duration.ofSeconds(1)));
     return client.call(
-        NamespaceMethods.RECORD_VISIBLE_LENGTH,
+        NamespaceMethods.CONFIRM_LENGTH,
         RecordVisibleLengthRequest.newBuilder()
             .setBlockId(block.getBlockId())
             .setAnswer(answer)
-            .setRestartSettled(true)
             .build());
   }
 

@@ -39,8 +39,7 @@ public final class LengthService {
         .getContext()
         .register(
             NamespaceMethods.RECORD_VISIBLE_LENGTH,
-            // Readers up to 0.3.0 set the flag after a timeout, which proves nothing.
-            (peer, request) -> recordLength(request, request.getRestartSettled()));
+            (peer, request) -> recordLength(request, /* uncertain= */ false));
     runtime
         .getContext()
         .register(

@@ -27,11 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A continuation copies nothing, so it is allowed only if the members of the continued block
- * confirm that they run and hold its bytes. Otherwise the writer gets a rebuild. The decision
- * precedes the log entry, so it holds at every feature level.
+ * confirm that they run and hold its bytes. Otherwise the writer gets a rebuild.
  */
 final class ContinuationGuard {
-  private static final int DAMAGED_SOURCE_LEVEL = 4;
+
   private static final int MIN_DAMAGED_SOURCE_COUNT = 2;
   private static final Duration DAMAGE_QUERY_TIMEOUT = Duration.ofSeconds(2);
 
@@ -125,24 +124,6 @@ final class ContinuationGuard {
                     : rejectCommit(command, block, length));
   }
 
-  /**
-   * Returns the block that a client before 0.4.0 seals at its close without having checked its
-   * members, or null. A close that also commits its pipeline follows an ack of all three.
-   */
-  @Nullable BlockRecord findUncheckedLastBlock(Caller caller, CommitRequest request) {
-    BlockCommit commit = request.getBlock();
-    if (request.hasConfirmMembers() || !request.getCloseFile() || !commit.getSeal()) {
-      return null;
-    }
-    BlockRecord block = findBlock(caller, request);
-    return block != null
-            && block.getStamp() == commit.getStamp()
-            && commit.getLength() >= Math.max(1, block.getLength())
-            && commit.getLength() <= block.getCapacity()
-        ? block
-        : null;
-  }
-
   private @Nullable BlockRecord findBlock(Caller caller, CommitRequest request) {
     OpenBlocks open = findOpenBlocks(caller, request.getHandle());
     return open == null ? null : open.findBlock(request.getBlock().getBlockIndex());
@@ -213,8 +194,7 @@ final class ContinuationGuard {
 
   /** Returns whether no valid member confirms {@code length}, and damaged ones can be sources. */
   private CompletableFuture<Boolean> needsDamagedSources(BlockRecord block, long length) {
-    if (Blocks.countUnavailableMembers(block) < MIN_DAMAGED_SOURCE_COUNT
-        || context.getView().getSummary().getFormatVersion() < DAMAGED_SOURCE_LEVEL) {
+    if (Blocks.countUnavailableMembers(block) < MIN_DAMAGED_SOURCE_COUNT) {
       return completedFuture(false);
     }
     return awaitLengths(block, length, 1)

@@ -37,14 +37,12 @@ import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
-import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.LocatedBlockOrBuilder;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.PurgeTrashRequest;
 import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.RenameRequest;
-import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.protocol.message.StateVersion;
 import io.chainfs.transport.HostCache;
 import io.chainfs.transport.PeerIdentity;
@@ -54,9 +52,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns clients' calls into commands and queries, for one leadership. */
 public final class NamespaceHandlers {
-
-  /** Below this feature level, a storage node may not know length query tokens. */
-  private static final int LENGTH_ONLY_LEVEL = 3;
 
   private interface Query<Q, R> {
     R run(Caller caller, Q request) throws ChainFsException;
@@ -130,7 +125,12 @@ public final class NamespaceHandlers {
                 createCommand(peer, request.getCall())
                     .setCreateDirectories(request.toBuilder().clearCall())));
     context.register(NamespaceMethods.RENAME, this::renamePath);
-    context.register(NamespaceMethods.SET_ATTRIBUTES, this::setAttributes);
+    context.register(
+        NamespaceMethods.SET_ATTRIBUTES,
+        (peer, request) ->
+            proposeCommand(
+                createCommand(peer, request.getCall())
+                    .setSetAttributes(request.toBuilder().clearCall())));
 
     context.register(
         NamespaceMethods.SET_QUOTA,
@@ -239,34 +239,12 @@ public final class NamespaceHandlers {
 
   private CompletableFuture<LocateBlocksResponse> locateBlocks(
       PeerIdentity peer, LocateBlocksRequest request) {
-    if (request.getLengthOnly() && state.getSummary().getFormatVersion() < LENGTH_ONLY_LEVEL) {
-      return locateBlocks(peer, request.toBuilder().clearLengthOnly().build());
-    }
     return queryBatcher
         .submitQuery(() -> runQuery(state.getReader()::findBlocks, peer, request))
         .thenApply(
             page ->
                 page.createResponse(
-                    leader::isDegraded, block -> createToken(block, request.getLengthOnly())))
-        .thenCompose(
-            page ->
-                request.getSupportsContinuations()
-                    ? CompletableFuture.completedFuture(page)
-                    : forbidContinuations(peer, request, page));
-  }
-
-  /** A reader of 0.2.0 would take a continued block for one that lease recovery has cut. */
-  private CompletableFuture<LocateBlocksResponse> forbidContinuations(
-      PeerIdentity peer, LocateBlocksRequest request, LocateBlocksResponse page) {
-    CompletableFuture<?>[] commits =
-        page.getBlocksList().stream()
-            .filter(LocatedBlock::getContinuable)
-            .map(block -> Command.newBuilder().setForbidContinuation(block.getBlockId()).build())
-            .map(command -> context.propose(command, RequestClass.NAMESPACE))
-            .toArray(CompletableFuture<?>[]::new);
-    return commits.length == 0
-        ? CompletableFuture.completedFuture(page)
-        : CompletableFuture.allOf(commits).thenCompose(forbidden -> locateBlocks(peer, request));
+                    leader::isDegraded, block -> createToken(block, request.getLengthOnly())));
   }
 
   private static <Q, R> CompletableFuture<R> runQuery(
@@ -404,12 +382,6 @@ public final class NamespaceHandlers {
         createCommand(peer, request.getCall())
             .setCommit(
                 request.toBuilder().clearCall().clearSurvivorsSuffice().clearConfirmMembers());
-    BlockRecord lastBlock = continuationGuard.findUncheckedLastBlock(command.getCaller(), request);
-    if (lastBlock != null) {
-      return leader
-          .closeOnRunningMembers(lastBlock, command.build())
-          .thenApply(result -> Empty.getDefaultInstance());
-    }
     RequestClass requestClass =
         request.getCloseFile() ? RequestClass.NAMESPACE : RequestClass.RECOVERY;
     return continuationGuard
@@ -452,34 +424,11 @@ public final class NamespaceHandlers {
     if (request.getTrashReplaced() && isTrashDisabled()) {
       command.getRenameBuilder().clearTrashReplaced().setOverwrite(true);
     }
-    return needsCheckAtLevel2(command)
-            || state.getReader().needsSubtreeCheck(command.getCaller(), request)
-        ? proposeAfterCheck(command.setSubtreeChecked(true), request.getSource())
+    return state.getReader().needsSubtreeCheck(command.getCaller(), request)
+        ? subtreeGuard
+            .proposeAfterCheck(command.setSubtreeChecked(true).build(), request.getSource())
+            .thenApply(result -> Empty.getDefaultInstance())
         : proposeCommand(command);
-  }
-
-  private CompletableFuture<Empty> setAttributes(PeerIdentity peer, SetAttributesRequest request) {
-    Command.Builder command =
-        createCommand(peer, request.getCall()).setSetAttributes(request.toBuilder().clearCall());
-    return request.hasModificationTimeMillis() && needsCheckAtLevel2(command)
-        ? proposeAfterCheck(command, request.getPath())
-        : proposeCommand(command);
-  }
-
-  /**
-   * At feature level 2 the state machine cannot refuse a change that makes files expire, and the
-   * leader cannot tell which changes will: commands in flight may still move either path.
-   */
-  private boolean needsCheckAtLevel2(Command.Builder command) {
-    return command.getCaller().getRestricted()
-        && state.getSummary().getFormatVersion() <= 2
-        && state.getReader().hasRetentionRules();
-  }
-
-  private CompletableFuture<Empty> proposeAfterCheck(Command.Builder command, String path) {
-    return subtreeGuard
-        .proposeAfterCheck(command.build(), path)
-        .thenApply(result -> Empty.getDefaultInstance());
   }
 
   private CompletableFuture<Empty> proposeCommand(Command.Builder command) {

@@ -69,10 +69,6 @@ public final class RetentionTable {
     return rule;
   }
 
-  public boolean hasRules() {
-    return findNextDirectoryId(0) != 0;
-  }
-
   /** Returns the next directory that has a rule, or 0. */
   long findNextDirectoryId(long startAfterId) {
     Key prefix = Table.RETENTION_RULES.prefix();

@@ -297,10 +297,6 @@ public final class NamespaceReader {
     }
   }
 
-  public boolean hasRetentionRules() {
-    return tables.retention.hasRules();
-  }
-
   public SubtreeCheck createSubtreeCheck(Caller caller, String path) {
     return new SubtreeCheck(tables.namespace, caller, path);
   }
