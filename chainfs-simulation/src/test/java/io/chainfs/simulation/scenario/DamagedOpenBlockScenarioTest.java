@@ -283,6 +283,35 @@ class DamagedOpenBlockScenarioTest extends Scenario {
   }
 
   @Test
+  void operatorKeepsQuarantinedReplicasThatAreUnknownDuringACopy() {
+    InMemoryKeyValueStore backup = backUpAndRebuildBlock();
+    chain.forEach(this::damageReplica);
+    // Two sources answer as if their disks had dropped out since the search.
+    Runnable removeInterceptor =
+        network.addInterceptor(
+            frame -> {
+              if (frame.isRequest(StorageMethods.READ_REPLICA)
+                  && !frame.getDestination().equals(chain.get(0).getName())) {
+                frame.replaceMessage(
+                    frame.parseRequest(StorageMethods.READ_REPLICA).toBuilder()
+                        .setReplicaId(Long.MAX_VALUE)
+                        .build());
+              }
+            });
+    cluster.restoreMetadata(backup);
+    CompletableFuture<?> recovery = file.startLeaseRecovery();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    acceptLongestReplica();
+    simulation.runFor(Duration.ofSeconds(20));
+    removeInterceptor.run();
+
+    simulation.await(recovery);
+    assertThat(simulation.await(cluster.getDefaultClient().readFile(file.getPath())).length)
+        .isEqualTo(200_100);
+  }
+
+  @Test
   void operatorKeepsQuarantinedReplicasDuringReadErrors() {
     InMemoryKeyValueStore backup = backUpAndRebuildBlock();
     chain.forEach(this::damageReplica);

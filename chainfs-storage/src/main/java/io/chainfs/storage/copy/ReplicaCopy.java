@@ -48,9 +48,12 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
 
   private record Range(long offset, int length) {}
 
-  /** The errors with which a source states that it can never supply a range. */
+  /**
+   * The errors with which a source states that it can never supply a range. An unknown replica may
+   * only be withheld, or on a disk that has dropped out.
+   */
   private static final Set<ErrorCode> PERMANENT_ERRORS =
-      Set.of(ErrorCode.CHECKSUM_MISMATCH, ErrorCode.REPLICA_UNKNOWN, ErrorCode.STALE_REPLICA);
+      Set.of(ErrorCode.CHECKSUM_MISMATCH, ErrorCode.STALE_REPLICA);
 
   private static final int RANGE_BYTES = 512 << 10;
   private static final int URGENT_RANGE_BYTES = 1 << 20;
