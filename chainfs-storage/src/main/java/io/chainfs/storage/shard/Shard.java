@@ -23,6 +23,7 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcClient;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -50,6 +51,7 @@ public final class Shard {
       MeterRegistry meters) {}
 
   private final int shardIndex;
+  private final int maxIdleBlockCount;
   private final Network network;
   private final ReplicaStore store;
   private final RpcClient rpc;
@@ -60,6 +62,7 @@ public final class Shard {
   private final ReadService reads;
   private final CommandService commands;
   private final LoadMonitor monitor;
+  private long idleBlockCursor;
 
   /** Creates a shard for temporary data, which needs no witness. */
   public Shard(int shardIndex, Network network, ReplicaStore store, Environment environment) {
@@ -73,6 +76,7 @@ public final class Shard {
       WitnessMemory witnessMemory,
       Environment environment) {
     this.shardIndex = shardIndex;
+    maxIdleBlockCount = Limits.MAX_PAGE_ENTRIES / environment.shardCount();
     this.network = network;
     this.store = store;
     EventLoop loop = network.getEventLoop();
@@ -173,12 +177,23 @@ public final class Shard {
             .setLoad(collectLoad())
             .addAllDamagedReplicaIds(replicas.listUnreportedDamage());
     if (includeIdleBlocks) {
-      store.listOpenReplicas().stream()
-          .filter(replica -> replica.isAvailable() && !streams.hasStream(replica.getStamp()))
-          .limit(Limits.MAX_PAGE_ENTRIES)
-          .forEach(replica -> report.addIdleOpenBlockIds(replica.getBlockId()));
+      report.addAllIdleOpenBlockIds(listNextIdleBlocks());
     }
     return report.build();
+  }
+
+  /** Successive reports cycle through all blocks, within this shard's share of a heartbeat. */
+  private List<Long> listNextIdleBlocks() {
+    List<Long> blockIds =
+        store.listOpenReplicas().stream()
+            .filter(replica -> replica.isAvailable() && !streams.hasStream(replica.getStamp()))
+            .map(Replica::getBlockId)
+            .filter(blockId -> blockId > idleBlockCursor)
+            .sorted()
+            .limit(maxIdleBlockCount)
+            .toList();
+    idleBlockCursor = blockIds.size() < maxIdleBlockCount ? 0 : blockIds.get(blockIds.size() - 1);
+    return blockIds;
   }
 
   public void applyResponse(HeartbeatRequest request, HeartbeatResponse response) {
