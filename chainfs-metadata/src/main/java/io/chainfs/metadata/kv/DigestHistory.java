@@ -25,7 +25,7 @@ public final class DigestHistory {
       long previousDigest, long index, List<KeyValueStore.Mutation> mutations) {
     long sum = index;
     for (KeyValueStore.Mutation mutation : mutations) {
-      byte[] value = mutation.value();
+      byte[] value = mutation.hashedValue();
       long valueHash = value == null ? Long.MIN_VALUE : ChecksumTrailer.computeChecksum(value);
       sum += mixBits(mixBits(ChecksumTrailer.computeChecksum(mutation.key())) + valueHash);
     }

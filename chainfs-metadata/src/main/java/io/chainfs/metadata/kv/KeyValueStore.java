@@ -9,9 +9,17 @@ import org.jspecify.annotations.Nullable;
  * I/O error is unchecked, and makes the member stop or rejoin its group.
  */
 public interface KeyValueStore extends KeyValueReader {
-  /** A put, or a delete if {@code value} is null. */
+  /**
+   * A put, or a delete if {@code value} is null.
+   *
+   * @param hashedValue the part of the value in which all members must agree
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  record Mutation(byte[] key, byte @Nullable [] value) {}
+  record Mutation(byte[] key, byte @Nullable [] value, byte @Nullable [] hashedValue) {
+    public Mutation(byte[] key, byte @Nullable [] value) {
+      this(key, value, value);
+    }
+  }
 
   /** Returns the content after the last batch, without waiting for the disk. */
   StoreSnapshot createSnapshot();

@@ -55,13 +55,13 @@ final class Leadership {
         afterOutage ? leader.awaitStorageNodes() : CompletableFuture.completedFuture(null);
     new NamespaceHandlers(context, state, leader).registerHandlers(nodesReady);
     maintenance = new NamespaceMaintenance(context, state.getReader());
-    UpgradeHandler upgrades = new UpgradeHandler(context, dependencies.features());
+    UpgradeHandler upgrades = new UpgradeHandler(context, dependencies);
     context.register(GroupMethods.UPGRADE, (peer, request) -> upgrades.handleUpgrade(request));
     new ReachabilityMonitor(dependencies.log(), context).scheduleRound();
     reclaimDriver.continueReclaim();
     if (state.getSummary().getTokenKey().isEmpty()) {
       // Clients need the cluster's UUID, which derives from the first entry.
-      context.commitFeatureLevel(dependencies.features().getLevel(state.getSummary()));
+      context.commitFeatureLevel(dependencies.getFeatureLevel(state.getSummary()));
     }
   }
 

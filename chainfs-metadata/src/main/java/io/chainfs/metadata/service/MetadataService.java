@@ -17,7 +17,6 @@ import io.chainfs.metadata.service.group.CallRelay;
 import io.chainfs.metadata.service.group.LevelMigration;
 import io.chainfs.metadata.service.group.NodeProber;
 import io.chainfs.metadata.service.group.StorageCallRelay;
-import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.service.runtime.ServiceMetrics;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
@@ -26,6 +25,7 @@ import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.StateListener;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ServerLevel;
@@ -123,7 +123,7 @@ public final class MetadataService {
             registry,
             new ServiceMetrics(registry),
             keyRandom,
-            FeatureSet.CURRENT),
+            VersionRange.FEATURE_LEVELS),
         store,
         rpcServer,
         leaderFactory);
@@ -152,7 +152,7 @@ public final class MetadataService {
         ServiceMethods.RELAY_STORAGE_CALL,
         (peer, call) -> storageRelay.forwardCall(call, getStorageAddresses()));
     ServerLevel ownLevel =
-        ServerLevel.newBuilder().setFeatureLevel(dependencies.features().levels().max()).build();
+        ServerLevel.newBuilder().setFeatureLevel(dependencies.featureLevels().max()).build();
     rpcServer.register(
         ServiceMethods.GET_FEATURE_LEVEL,
         (peer, request) -> CompletableFuture.completedFuture(ownLevel));
@@ -194,7 +194,7 @@ public final class MetadataService {
 
   public int getFeatureLevel() {
     return leadership == null
-        ? dependencies.features().getLevel(getState().getSummary())
+        ? dependencies.getFeatureLevel(getState().getSummary())
         : leadership.getProposedFeatureLevel();
   }
 
@@ -267,7 +267,7 @@ public final class MetadataService {
           new MetadataState(
               store,
               dependencies.settings().get(ServiceSettings.CACHE_RECORDS),
-              dependencies.features().levels().max());
+              dependencies.featureLevels().max());
     }
     return state;
   }
@@ -279,7 +279,7 @@ public final class MetadataService {
     if (closed) {
       return;
     }
-    if (LevelMigration.isRequired(summary, dependencies.features().levels())) {
+    if (LevelMigration.isRequired(summary, dependencies.featureLevels())) {
       if (migration == null) {
         migration = new LevelMigration(dependencies, rpcClient, getState(), leading);
       }

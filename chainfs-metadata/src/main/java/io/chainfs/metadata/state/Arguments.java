@@ -5,6 +5,7 @@ import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.protocol.ChainFsException;
+import java.util.Locale;
 
 /** Validation of command arguments. */
 public final class Arguments {
@@ -18,7 +19,8 @@ public final class Arguments {
   public static void checkLimit(String name, long value, long limit) throws ChainFsException {
     if (value > limit) {
       throw new ChainFsException(
-          LIMIT_EXCEEDED, "%s is %d, above the limit of %d".formatted(name, value, limit));
+          LIMIT_EXCEEDED,
+          String.format(Locale.ROOT, "%s is %d, above the limit of %d", name, value, limit));
     }
   }
 
@@ -42,7 +44,8 @@ public final class Arguments {
     if (value < minimum || value > maximum) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
-          "%s=%d is outside the range %d to %d".formatted(name, value, minimum, maximum));
+          String.format(
+              Locale.ROOT, "%s=%d is outside the range %d to %d", name, value, minimum, maximum));
     }
   }
 }

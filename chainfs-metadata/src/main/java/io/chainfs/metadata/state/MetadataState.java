@@ -34,6 +34,7 @@ import io.chainfs.protocol.message.WriterHandle;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -87,8 +88,12 @@ public final class MetadataState implements StateView {
   private void checkFormatVersion(String subject, int formatVersion) {
     if (formatVersion < 1 || formatVersion > maxFormatVersion) {
       throw new IllegalStateException(
-          "%s has formatVersion=%d, but this release supports formatVersion=1 to %d"
-              .formatted(subject, formatVersion, maxFormatVersion));
+          String.format(
+              Locale.ROOT,
+              "%s has formatVersion=%d, but this release supports formatVersion=1 to %d",
+              subject,
+              formatVersion,
+              maxFormatVersion));
     }
   }
 

@@ -5,12 +5,9 @@ import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.ClientExpiryCheck;
 import io.chainfs.metadata.message.ClientRecord;
-import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
-import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.DurableQueue;
-import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.metadata.state.store.Key;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
@@ -20,6 +17,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ErrorResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
 
 /** The replicated results of clients' mutations, errors included. */
@@ -80,15 +78,18 @@ public final class RetryCache {
     } else if (sequence < client.getLowestPendingSequence()) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
-          "sequence=%d is a delayed duplicate below lowestPendingSequence=%d"
-              .formatted(sequence, client.getLowestPendingSequence()));
+          String.format(
+              Locale.ROOT,
+              "sequence=%d is a delayed duplicate below lowestPendingSequence=%d",
+              sequence,
+              client.getLowestPendingSequence()));
     }
     Key resultKey = createResultPrefix(clientId).append(sequence);
     CommandResult result =
         sequence > client.getHighestSequence() ? null : records.get(Table.CALL_RESULTS, resultKey);
     if (result == null) {
       result = isExpired(call) ? EXPIRED_RESULT : operation.get();
-      records.put(Table.CALL_RESULTS, resultKey, result);
+      storeResult(resultKey, result);
     }
 
     if (tracksAbandonedCalls) {
@@ -105,23 +106,22 @@ public final class RetryCache {
     return result;
   }
 
+  /** A retry gets the whole error, but no later command reads its text, so members may differ. */
+  private void storeResult(Key key, CommandResult result) {
+    if (result.hasError() && counters.getFeatureLevel().hashesOnlyErrorCodes()) {
+      ErrorResponse code = ErrorResponse.newBuilder().setCode(result.getError().getCode()).build();
+      records.putWithHashedValue(
+          Table.CALL_RESULTS, key, result, CommandResult.newBuilder().setError(code).build());
+    } else {
+      records.put(Table.CALL_RESULTS, key, result);
+    }
+  }
+
   /** Returns whether the call may be a duplicate whose result has been deleted. */
   private boolean isExpired(CallId call) {
-    return precedesRetention(call, counters.getElapsedMillis())
-        && counters.getFeatureLevel().expiresCalls();
-  }
-
-  /** The leader's check of a proposal, at the level whose state machine ignores a call's start. */
-  public static Command rejectIfExpired(Command command, StateSummary summary) {
-    return !FeatureLevel.of(summary).expiresCalls()
-            && precedesRetention(command.getCall(), summary.getElapsedMillis())
-        ? command.toBuilder().setRejection(EXPIRED_RESULT.getError()).build()
-        : command;
-  }
-
-  private static boolean precedesRetention(CallId call, long elapsedMillis) {
     return call.hasStartElapsedMillis()
-        && call.getStartElapsedMillis() <= elapsedMillis - RETENTION.toMillis();
+        && call.getStartElapsedMillis() <= counters.getElapsedMillis() - RETENTION.toMillis()
+        && counters.getFeatureLevel().expiresCalls();
   }
 
   private void refuseAbandonedCalls(String clientId, ClientRecord client, CallId call) {
@@ -129,7 +129,7 @@ public final class RetryCache {
       if (sequence >= client.getLowestStoredSequence() && sequence < call.getSequence()) {
         Key resultKey = createResultPrefix(clientId).append(sequence);
         if (records.get(Table.CALL_RESULTS, resultKey) == null) {
-          records.put(Table.CALL_RESULTS, resultKey, ABANDONED_RESULT);
+          storeResult(resultKey, ABANDONED_RESULT);
         }
       }
     }

@@ -8,7 +8,6 @@ import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.service.MetadataService;
 import io.chainfs.metadata.service.ServiceFactory;
-import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.service.runtime.ServiceMetrics;
 import io.chainfs.metadata.status.StatusMonitor;
@@ -17,6 +16,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.AcceptDirectoriesRequest;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.BlockCommit;
@@ -84,10 +84,10 @@ final class LeaderFixture {
   }
 
   LeaderFixture(int nodeCount, Map<String, String> overrides) {
-    this(nodeCount, overrides, FeatureSet.CURRENT);
+    this(nodeCount, overrides, VersionRange.FEATURE_LEVELS);
   }
 
-  LeaderFixture(int nodeCount, Map<String, String> overrides, FeatureSet features) {
+  LeaderFixture(int nodeCount, Map<String, String> overrides, VersionRange featureLevels) {
     settings =
         Settings.of(
                 Map.of(
@@ -120,7 +120,7 @@ final class LeaderFixture {
                   registry,
                   new ServiceMetrics(registry),
                   simulation.getRandom(),
-                  features),
+                  featureLevels),
               group.getStore(address),
               server,
               new LeaderFactory(settings, registry));

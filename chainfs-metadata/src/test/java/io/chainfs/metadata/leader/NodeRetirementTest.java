@@ -2,7 +2,6 @@ package io.chainfs.metadata.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.NamespaceMethods;
@@ -174,8 +173,7 @@ class NodeRetirementTest {
   }
 
   private static LeaderFixture createUnfinalizedClusterWithRetiredNode() {
-    LeaderFixture unfinalized =
-        new LeaderFixture(4, Map.of(), new FeatureSet(new VersionRange(2, 3), Map.of()));
+    LeaderFixture unfinalized = new LeaderFixture(4, Map.of(), new VersionRange(4, 4));
     FakeStorageNode retired = unfinalized.nodes.get(0);
     unfinalized.call(
         AdminMethods.DECOMMISSION_NODE,

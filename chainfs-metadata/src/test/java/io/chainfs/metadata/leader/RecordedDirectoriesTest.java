@@ -2,7 +2,6 @@ package io.chainfs.metadata.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.protocol.DirectorySets;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.VersionRange;
@@ -21,9 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader's comparison before finalization, with nodes and records of earlier releases. */
 class RecordedDirectoriesTest {
-  private final LeaderFixture cluster =
-      new LeaderFixture(
-          3, Map.of(), new FeatureSet(new VersionRange(4, 4), FeatureSet.CURRENT.commandLevels()));
+  private final LeaderFixture cluster = new LeaderFixture(3, Map.of(), new VersionRange(4, 4));
   private final RegisterNodeRequest.Builder newNode =
       createRequest(13, "new:1", "first").addDirectories("/data");
   private long bootId;

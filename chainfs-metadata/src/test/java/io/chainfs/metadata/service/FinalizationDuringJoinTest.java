@@ -15,7 +15,6 @@ import io.chainfs.metadata.log.peer.RaftMethods;
 import io.chainfs.metadata.message.PeerState;
 import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.metadata.server.MetadataServer;
-import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.service.runtime.ServiceMetrics;
 import io.chainfs.protocol.GroupMethods;
@@ -267,8 +266,7 @@ class FinalizationDuringJoinTest {
                   registry,
                   new ServiceMetrics(registry),
                   new Random(1),
-                  new FeatureSet(
-                      new VersionRange(2, OLD_LEVEL), FeatureSet.CURRENT.commandLevels())),
+                  new VersionRange(2, OLD_LEVEL)),
               member.getStore(),
               server,
               new LeaderFactory(settings, registry));

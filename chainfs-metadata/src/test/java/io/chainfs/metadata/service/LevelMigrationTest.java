@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.service.context.LeadershipContext;
-import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
@@ -20,7 +19,6 @@ import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +36,7 @@ class LevelMigrationTest {
   void firstCallAfterAFullStopHasTheBehaviorOfLevel4(int level) throws IOException {
     startOldCluster(level);
 
-    cluster.startMembers(FeatureSet.CURRENT);
+    cluster.startMembers(VersionRange.FEATURE_LEVELS);
 
     assertThat(ChainFsException.from(simulation.awaitFailure(createDirectory("/old"))).getCode())
         .isEqualTo(ErrorCode.FILE_ALREADY_EXISTS);
@@ -53,7 +51,8 @@ class LevelMigrationTest {
     startOldCluster(3);
     cluster.restartMembers(ADDRESSES, createRelease(maxLevel));
 
-    assertThatThrownBy(() -> cluster.restartMembers(ADDRESSES.subList(0, 1), FeatureSet.CURRENT))
+    assertThatThrownBy(
+            () -> cluster.restartMembers(ADDRESSES.subList(0, 1), VersionRange.FEATURE_LEVELS))
         .hasMessageContainingAll("metadata-1:1 runs an earlier release", "--finalize");
 
     cluster.restartMembers(ADDRESSES.subList(0, 1), createRelease(3));
@@ -72,7 +71,7 @@ class LevelMigrationTest {
             CompletableFuture.completedFuture(Authority.newBuilder().setFeatureLevel(3).build()));
     node.listen("storage-1:1", server::accept);
 
-    cluster.startMembers(FeatureSet.CURRENT);
+    cluster.startMembers(VersionRange.FEATURE_LEVELS);
 
     assertThatThrownBy(() -> simulation.runFor(TIMEOUT))
         .hasMessageContaining("storage-1:1 runs an earlier release");
@@ -87,7 +86,7 @@ class LevelMigrationTest {
     simulation.await(createDirectory("/missed"));
     simulation.await(((LeadershipContext) cluster.leaderContext).commitFeatureLevel(4));
 
-    cluster.restartMembers(ADDRESSES.subList(0, 1), FeatureSet.CURRENT);
+    cluster.restartMembers(ADDRESSES.subList(0, 1), VersionRange.FEATURE_LEVELS);
 
     assertLevel(4);
   }
@@ -105,8 +104,8 @@ class LevelMigrationTest {
         .allMatch(summary -> summary.getFormatVersion() == expectedLevel);
   }
 
-  private static FeatureSet createRelease(int maxLevel) {
-    return new FeatureSet(new VersionRange(2, maxLevel), Map.of());
+  private static VersionRange createRelease(int maxLevel) {
+    return new VersionRange(2, maxLevel);
   }
 
   private CompletableFuture<Empty> createDirectory(String path) {

@@ -5,10 +5,10 @@ import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.context.LeaderContext;
-import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.service.runtime.ServiceMetrics;
 import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
@@ -38,20 +38,20 @@ final class ReleaseCluster {
   LeaderContext leaderContext;
 
   /** Restarts all members at one instant. */
-  void startMembers(FeatureSet release) throws IOException {
+  void startMembers(VersionRange release) throws IOException {
     for (String address : ADDRESSES) {
       startMember(address, release);
     }
   }
 
-  void restartMembers(List<String> addresses, FeatureSet release) throws IOException {
+  void restartMembers(List<String> addresses, VersionRange release) throws IOException {
     for (String address : addresses) {
       startMember(address, release);
       simulation.runFor(Duration.ofSeconds(3));
     }
   }
 
-  void startMember(String address, FeatureSet release) throws IOException {
+  void startMember(String address, VersionRange release) throws IOException {
     Optional.ofNullable(processes.get(address)).ifPresent(SimulatedProcess::crash);
     SimulatedProcess process = simulation.startProcess(address.substring(0, address.indexOf(':')));
     processes.put(address, process);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.MetadataState;
@@ -37,7 +36,6 @@ import io.chainfs.transport.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,13 +43,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs two releases side by side under load. In the newer one, rename needs feature level 5. */
+/** Runs the feature levels of 0.4.0 and of this release side by side, under load. */
 class RollingUpgradeTest {
   private static final String NODE_ADDRESS = "storage-1:1";
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
-  private static final FeatureSet OLD_RELEASE = new FeatureSet(new VersionRange(2, 4), Map.of());
-  private static final FeatureSet NEW_RELEASE =
-      new FeatureSet(new VersionRange(4, 5), Map.of(Command.OperationCase.RENAME, 5));
+  private static final VersionRange OLD_RELEASE = new VersionRange(2, 4);
+  private static final VersionRange NEW_RELEASE = VersionRange.FEATURE_LEVELS;
 
   private final ReleaseCluster cluster = new ReleaseCluster();
   private final Simulation simulation = cluster.simulation;
@@ -72,14 +69,14 @@ class RollingUpgradeTest {
     assertThat(simulation.awaitFailure(finalizeUpgrade(false)))
         .hasMessageContaining("metadata-2:1 supports only featureLevel=4");
     cluster.restartMembers(ADDRESSES, NEW_RELEASE);
-    assertThat(simulation.awaitFailure(renameDirectory()))
+    assertThat(simulation.awaitFailure(proposeLevel5Command()))
         .hasMessageContaining("needs featureLevel=5");
     cluster.restartMembers(ADDRESSES, OLD_RELEASE);
     cluster.restartMembers(ADDRESSES, NEW_RELEASE);
 
     assertThat(simulation.await(finalizeUpgrade(true)).getCommittedLevel()).isEqualTo(5);
     cluster.restartMembers(ADDRESSES, NEW_RELEASE);
-    simulation.await(renameDirectory());
+    simulation.await(proposeLevel5Command());
     assertThatThrownBy(() -> cluster.restartMembers(ADDRESSES, OLD_RELEASE))
         .hasMessageContaining("has formatVersion=5");
 
@@ -161,12 +158,12 @@ class RollingUpgradeTest {
   void fileClosedWhileTheClockWasBehindKeepsItsFullAgeBeforeFinalization(boolean newLeader)
       throws IOException {
     Duration maxAge = Duration.ofMinutes(5);
-    cluster.restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    cluster.restartMembers(ADDRESSES, NEW_RELEASE);
     setRetention("/", maxAge);
     simulation.runFor(maxAge.multipliedBy(2));
     WriterHandle handle = closeFileWithClockLag("/log", maxAge);
     if (newLeader) {
-      cluster.restartMembers(ADDRESSES, FeatureSet.CURRENT);
+      cluster.restartMembers(ADDRESSES, NEW_RELEASE);
     }
 
     simulation.runFor(maxAge.minusMinutes(1));
@@ -184,7 +181,7 @@ class RollingUpgradeTest {
     Duration maxAge = Duration.ofMinutes(5);
     Duration clockOffset = Duration.ofHours(2);
     Duration scanInterval = Settings.empty().get(ServiceSettings.EXPIRY_INTERVAL);
-    cluster.restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    cluster.restartMembers(ADDRESSES, NEW_RELEASE);
     setRetention("/", maxAge);
     long fileId = closeFileWithClockLag("/log", clockOffset).getFileId();
     MetadataState state = (MetadataState) cluster.leaderContext.getView();
@@ -223,7 +220,7 @@ class RollingUpgradeTest {
   @Test
   void correctedClockDelaysNoLaterExpiryBeforeFinalization() throws IOException {
     Duration maxAge = Duration.ofMinutes(5);
-    cluster.restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    cluster.restartMembers(ADDRESSES, NEW_RELEASE);
     setRetention("/", maxAge);
     closeFileWithClockLag("/early", Duration.ofDays(1));
     long fileId = closeFileWithClockLag("/log", Duration.ZERO).getFileId();
@@ -256,7 +253,7 @@ class RollingUpgradeTest {
   }
 
   private MetadataChannel startUserWithRetentionRule() throws IOException {
-    cluster.restartMembers(ADDRESSES, FeatureSet.CURRENT);
+    cluster.restartMembers(ADDRESSES, NEW_RELEASE);
     for (String path : List.of("/shared/own", "/expiring", "/shared/protected/child")) {
       int mode = path.contains("protected") ? 0700 : 0777;
       simulation.await(
@@ -355,8 +352,10 @@ class RollingUpgradeTest {
         timeout);
   }
 
-  private CompletableFuture<Empty> renameDirectory() {
-    return renamePath(channel, "/0", "/renamed");
+  private CompletableFuture<?> proposeLevel5Command() {
+    Command.Builder command = Command.newBuilder();
+    command.getUpdateReplicationBuilder();
+    return cluster.leaderContext.propose(command.build(), RequestClass.BACKGROUND);
   }
 
   private CompletableFuture<UpgradeStatus> finalizeUpgrade(boolean skipUnreachable) {

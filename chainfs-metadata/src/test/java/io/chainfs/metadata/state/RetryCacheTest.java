@@ -11,6 +11,8 @@ import io.chainfs.protocol.message.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetryCacheTest {
   private StateFixture fixture = new StateFixture();
@@ -76,13 +78,33 @@ class RetryCacheTest {
   }
 
   @Test
-  void leaderRejectsAnExpiredDuplicateAtLevel2() {
-    StateFixture level2 = new StateFixture(2);
-    Command delete = deleteFileAndExpireTheResult(level2).build();
+  void expiredDuplicateIsRefusedAfterAnUpgradeFromLevel2() {
+    fixture = UnfinalizedCommandsTest.createMigratedState(2);
+    duplicateIsRefusedAfterItsResultHasExpired();
+  }
 
-    level2.assertRefused(
-        RetryCache.rejectIfExpired(delete, level2.state.getSummary()).toBuilder(),
-        ErrorCode.CALL_EXPIRED);
+  @ParameterizedTest
+  @CsvSource({"4, false", "5, true"})
+  void digestOmitsTheTextOfAnErrorFromLevel5(int level, boolean expectedEqual) {
+    long digest = cacheError(level, INVALID_ARGUMENT, "one wording");
+
+    assertThat(cacheError(level, INVALID_ARGUMENT, "another") == digest).isEqualTo(expectedEqual);
+    assertThat(cacheError(level, ErrorCode.LEASE_HELD, "one wording")).isNotEqualTo(digest);
+  }
+
+  /** Returns the digest after the error was cached, read by a retry at level 5, and has expired. */
+  private static long cacheError(int level, ErrorCode code, String message) {
+    StateFixture member = new StateFixture(level);
+    Command.Builder command = Commands.createDirectories("/directory").setCall(createCall(1, 1));
+    command.getRejectionBuilder().setCode(code).setMessage(message);
+    member.assertRefused(command, code);
+    member.formatVersion = 5;
+    member.reloadState();
+    assertThat(member.tryCommand(command.clearRejection()).getError().getMessage())
+        .isEqualTo(message);
+    member.advanceClock(RetryCache.RETENTION);
+    assertThat(member.loadTable(Table.CALL_RESULTS)).isEmpty();
+    return member.store.getDigest();
   }
 
   @Test

@@ -15,7 +15,6 @@ import io.chainfs.metadata.service.queue.ReadBarriers;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.state.MetadataState;
-import io.chainfs.metadata.state.RetryCache;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
@@ -27,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** The handlers, queues and connections of one leadership. */
 public final class LeadershipContext implements LeaderContext {
@@ -64,13 +62,6 @@ public final class LeadershipContext implements LeaderContext {
     return closed ? dependencies.createNotLeaderFuture() : batcher.commitFeatureLevel(level);
   }
 
-  /** See {@link ProposalBatcher#proposeAfterDrain}. */
-  public CompletableFuture<CommandResult> proposeAfterDrain(Supplier<Command> commandFactory) {
-    return closed
-        ? dependencies.createNotLeaderFuture()
-        : batcher.proposeAfterDrain(commandFactory);
-  }
-
   public int getProposedFeatureLevel() {
     return batcher.getFeatureLevel();
   }
@@ -103,9 +94,7 @@ public final class LeadershipContext implements LeaderContext {
 
   @Override
   public CompletableFuture<CommandResult> propose(Command command, RequestClass requestClass) {
-    return closed
-        ? dependencies.createNotLeaderFuture()
-        : batcher.propose(RetryCache.rejectIfExpired(command, view.getSummary()), requestClass);
+    return closed ? dependencies.createNotLeaderFuture() : batcher.propose(command, requestClass);
   }
 
   @Override

@@ -47,7 +47,7 @@ public final class LevelMigration {
     this.view = view;
     this.leading = leading;
     eventLoop = dependencies.network().getEventLoop();
-    levels = dependencies.features().levels();
+    levels = dependencies.featureLevels();
     eventLoop.execute(this::runRound);
   }
 

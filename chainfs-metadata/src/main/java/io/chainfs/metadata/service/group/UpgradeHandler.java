@@ -1,8 +1,8 @@
 package io.chainfs.metadata.service.group;
 
 import io.chainfs.metadata.service.context.LeadershipContext;
-import io.chainfs.metadata.service.runtime.FeatureSet;
 import io.chainfs.metadata.service.runtime.RequestClass;
+import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ServerLevel;
@@ -17,11 +17,11 @@ import java.util.concurrent.CompletableFuture;
 public final class UpgradeHandler {
 
   private final LeadershipContext context;
-  private final FeatureSet features;
+  private final ServiceDependencies dependencies;
 
-  public UpgradeHandler(LeadershipContext context, FeatureSet features) {
+  public UpgradeHandler(LeadershipContext context, ServiceDependencies dependencies) {
     this.context = context;
-    this.features = features;
+    this.dependencies = dependencies;
   }
 
   public CompletableFuture<UpgradeStatus> handleUpgrade(UpgradeRequest request) {
@@ -36,7 +36,7 @@ public final class UpgradeHandler {
                         unused ->
                             UpgradeStatus.newBuilder()
                                 .setCommittedLevel(
-                                    features.getLevel(context.getView().getSummary()))
+                                    dependencies.getFeatureLevel(context.getView().getSummary()))
                                 .addAllServers(servers)
                                 .build()));
   }
@@ -46,7 +46,7 @@ public final class UpgradeHandler {
     int level =
         servers.stream()
             .mapToInt(ServerLevel::getFeatureLevel)
-            .reduce(features.levels().max(), Math::max);
+            .reduce(dependencies.featureLevels().max(), Math::max);
     for (ServerLevel server : servers) {
       boolean unreachable = server.getFeatureLevel() == 0;
       boolean skipped =

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * Groups the commands of one leadership into log entries. Few entries are in flight, so batches
@@ -43,9 +42,6 @@ public final class ProposalBatcher {
   private record Proposal(
       Command command, ClassQueue queue, CompletableFuture<CommandResult> future) {}
 
-  private record DeferredProposal(
-      Supplier<Command> commandFactory, CompletableFuture<CommandResult> future) {}
-
   private record Batch(
       long proposalId,
       long startNanos,
@@ -62,7 +58,6 @@ public final class ProposalBatcher {
   private final EventLoop eventLoop;
   private final Map<RequestClass, ClassQueue> queues = new EnumMap<>(RequestClass.class);
   private final Queue<Batch> batchesInFlight = new ArrayDeque<>();
-  private final Queue<DeferredProposal> deferredProposals = new ArrayDeque<>();
   private boolean tokenKeyRequired;
   private int featureLevel;
   private int historyId;
@@ -73,7 +68,7 @@ public final class ProposalBatcher {
     this.dependencies = dependencies;
     this.eventLoop = dependencies.network().getEventLoop();
     this.tokenKeyRequired = summary.getTokenKey().isEmpty();
-    this.featureLevel = dependencies.features().getLevel(summary);
+    this.featureLevel = dependencies.getFeatureLevel(summary);
     this.clockNanos = eventLoop.nanoTime();
   }
 
@@ -84,7 +79,7 @@ public final class ProposalBatcher {
     if (OldClients.isFromOldClient(command)) {
       return CompletableFuture.failedFuture(OldClients.createRefusal());
     }
-    int requiredLevel = dependencies.features().getRequiredLevel(command);
+    int requiredLevel = FeatureLevel.getRequiredLevel(command).getNumber();
     if (requiredLevel > featureLevel) {
       return CompletableFuture.failedFuture(
           new ChainFsException(
@@ -108,17 +103,6 @@ public final class ProposalBatcher {
     Proposal proposal = new Proposal(command, queue, new CompletableFuture<>());
     queue.proposals.add(proposal);
     queue.byteCount += commandBytes;
-    scheduleFlush();
-    return proposal.future();
-  }
-
-  /**
-   * Calls {@code commandFactory} once no entry is in flight, so its command is applied to the state
-   * that it has read. All queued commands wait until then.
-   */
-  public CompletableFuture<CommandResult> proposeAfterDrain(Supplier<Command> commandFactory) {
-    DeferredProposal proposal = new DeferredProposal(commandFactory, new CompletableFuture<>());
-    deferredProposals.add(proposal);
     scheduleFlush();
     return proposal.future();
   }
@@ -159,12 +143,9 @@ public final class ProposalBatcher {
     List<Proposal> proposals = new ArrayList<>();
     batchesInFlight.forEach(batch -> proposals.addAll(batch.proposals()));
     queues.values().forEach(queue -> proposals.addAll(queue.proposals));
-    List<DeferredProposal> deferred = List.copyOf(deferredProposals);
     batchesInFlight.clear();
     queues.clear();
-    deferredProposals.clear();
     proposals.forEach(proposal -> proposal.future().completeExceptionally(error));
-    deferred.forEach(proposal -> proposal.future().completeExceptionally(error));
   }
 
   private void scheduleFlush() {
@@ -176,27 +157,13 @@ public final class ProposalBatcher {
 
   private void flushQueues() {
     flushScheduled = false;
-    while (batchesInFlight.isEmpty() && !deferredProposals.isEmpty()) {
-      appendDeferredProposal(deferredProposals.remove());
-    }
-    while (deferredProposals.isEmpty() && canAppendEntry()) {
+    while (canAppendEntry()) {
       List<Proposal> proposals = dequeueProposals();
       if (proposals.isEmpty()) {
         return;
       }
       appendEntry(proposals);
     }
-  }
-
-  private void appendDeferredProposal(DeferredProposal proposal) {
-    Command command;
-    try {
-      command = proposal.commandFactory().get();
-    } catch (RuntimeException e) {
-      proposal.future().completeExceptionally(e);
-      return;
-    }
-    appendEntry(List.of(new Proposal(command, new ClassQueue(), proposal.future())));
   }
 
   private boolean canAppendEntry() {

@@ -5,8 +5,10 @@ import static io.chainfs.protocol.message.ErrorCode.NOT_LEADER;
 import com.google.protobuf.ByteString;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.log.ReplicatedLog;
+import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.ErrorResponse;
 import io.chainfs.transport.Network;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -23,7 +25,15 @@ public record ServiceDependencies(
     MeterRegistry registry,
     ServiceMetrics metrics,
     RandomGenerator keyRandom,
-    FeatureSet features) {
+    VersionRange featureLevels) {
+
+  /** A new cluster starts at the highest level, and an existing one keeps its own. */
+  public int getFeatureLevel(StateSummary summary) {
+    return summary.getTokenKey().isEmpty()
+        ? featureLevels.max()
+        : Math.max(featureLevels.min(), summary.getFormatVersion());
+  }
+
   public ByteString generateTokenKey() {
     byte[] key = new byte[BlockTokens.KEY_BYTES];
     keyRandom.nextBytes(key);

@@ -16,6 +16,7 @@ import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Pure functions on block records. */
@@ -154,7 +155,11 @@ public final class Blocks {
       if (replica == null || replica.getState() == REPLICA_INVALID) {
         throw new ChainFsException(
             STALE_REPLICA,
-            "replicaId=%d of blockId=%d was invalidated".formatted(replicaId, block.getBlockId()));
+            String.format(
+                Locale.ROOT,
+                "replicaId=%d of blockId=%d was invalidated",
+                replicaId,
+                block.getBlockId()));
       }
       if (findUsableReplica(members, replica.getStorageId()) == null) {
         members.add(
@@ -168,8 +173,12 @@ public final class Blocks {
     if (members.size() != Limits.REPLICA_COUNT) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
-          "blockId=%d needs replicas on %d nodes, but replicaIds=%s"
-              .formatted(block.getBlockId(), Limits.REPLICA_COUNT, replicaIds));
+          String.format(
+              Locale.ROOT,
+              "blockId=%d needs replicas on %d nodes, but replicaIds=%s",
+              block.getBlockId(),
+              Limits.REPLICA_COUNT,
+              replicaIds));
     }
     return replaceReplicas(block, members).setStamp(stamp).build();
   }

@@ -25,6 +25,7 @@ import io.chainfs.protocol.message.WriterHandle;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -95,7 +96,9 @@ public final class LeaseTable {
     OpenFile file = files.get(fileId);
     if (file == null || tree.isDeleted(fileId)) {
       throw new ChainFsException(
-          LEASE_LOST, "lease lost: fileId=%d was closed, recovered or deleted".formatted(fileId));
+          LEASE_LOST,
+          String.format(
+              Locale.ROOT, "lease lost: fileId=%d was closed, recovered or deleted", fileId));
     }
     return file;
   }
@@ -106,8 +109,11 @@ public final class LeaseTable {
     if (file.getLeaseEpoch() != handle.getLeaseEpoch()) {
       throw new ChainFsException(
           LEASE_LOST,
-          "lease lost: leaseEpoch=%d of fileId=%d was revoked"
-              .formatted(handle.getLeaseEpoch(), handle.getFileId()));
+          String.format(
+              Locale.ROOT,
+              "lease lost: leaseEpoch=%d of fileId=%d was revoked",
+              handle.getLeaseEpoch(),
+              handle.getFileId()));
     }
     return file;
   }
@@ -117,7 +123,9 @@ public final class LeaseTable {
     OpenFile file = requireEpoch(handle);
     if (file.getRecoveryStamp() != 0) {
       throw new ChainFsException(
-          LEASE_LOST, "lease lost: fileId=%d is under lease recovery".formatted(file.getFileId()));
+          LEASE_LOST,
+          String.format(
+              Locale.ROOT, "lease lost: fileId=%d is under lease recovery", file.getFileId()));
     }
     if (!Permissions.mayUseLease(caller, file)) {
       throw Permissions.createDenial(
@@ -130,7 +138,8 @@ public final class LeaseTable {
     OpenFile file = requireLease(caller, handle);
     if (!file.hasStaging()) {
       throw new ChainFsException(
-          INVALID_ARGUMENT, "fileId=%d is not staged".formatted(file.getFileId()));
+          INVALID_ARGUMENT,
+          String.format(Locale.ROOT, "fileId=%d is not staged", file.getFileId()));
     }
     return file;
   }
@@ -220,8 +229,11 @@ public final class LeaseTable {
     if (!staged.isEmpty()) {
       throw new ChainFsException(
           LEASE_HELD,
-          "another writer (user=%s) holds the lease and is creating %s"
-              .formatted(staged.get(0).getUser(), resolved.path()));
+          String.format(
+              Locale.ROOT,
+              "another writer (user=%s) holds the lease and is creating %s",
+              staged.get(0).getUser(),
+              resolved.path()));
     }
   }
 
@@ -231,8 +243,11 @@ public final class LeaseTable {
       throw new ChainFsException(
           LEASE_HELD,
           file.getRecoveryStamp() == 0
-              ? "another writer (user=%s) holds the lease: %s"
-                  .formatted(file.getUser(), resolved.path())
+              ? String.format(
+                  Locale.ROOT,
+                  "another writer (user=%s) holds the lease: %s",
+                  file.getUser(),
+                  resolved.path())
               : "lease recovery has not finished: " + resolved.path());
     }
   }

@@ -8,6 +8,7 @@ import io.chainfs.metadata.state.Tables;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +51,13 @@ public record OpenBlocks(
     if (block == null) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
-          "blockIndex=%d of fileId=%d is not open: sealedBlockCount=%d openBlockCount=%d"
-              .formatted(blockIndex, fileId, firstIndex, blocks.size()));
+          String.format(
+              Locale.ROOT,
+              "blockIndex=%d of fileId=%d is not open: sealedBlockCount=%d openBlockCount=%d",
+              blockIndex,
+              fileId,
+              firstIndex,
+              blocks.size()));
     }
     return block;
   }

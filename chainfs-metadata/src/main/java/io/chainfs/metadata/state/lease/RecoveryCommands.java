@@ -30,6 +30,7 @@ import io.chainfs.protocol.message.DeclareLostResponse;
 import io.chainfs.protocol.message.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The durable steps of lease recovery. Each validates completely before its first write. */
@@ -72,8 +73,11 @@ public final class RecoveryCommands {
     if (!file.getBlockIdsList().contains(command.getBlockId())) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
-          "blockId=%d is not an open block of fileId=%d"
-              .formatted(command.getBlockId(), file.getFileId()));
+          String.format(
+              Locale.ROOT,
+              "blockId=%d is not an open block of fileId=%d",
+              command.getBlockId(),
+              file.getFileId()));
     }
     for (long storageId : command.getStorageIdsList()) {
       tables.nodes.requireNode(storageId);
@@ -95,8 +99,11 @@ public final class RecoveryCommands {
           || command.getBlocks(index).getBlockId() != block.getBlockId()) {
         throw new ChainFsException(
             INVALID_ARGUMENT,
-            "recovery of fileId=%d has no length for blockId=%d"
-                .formatted(file.getFileId(), block.getBlockId()));
+            String.format(
+                Locale.ROOT,
+                "recovery of fileId=%d has no length for blockId=%d",
+                file.getFileId(),
+                block.getBlockId()));
       }
       RecoveredBlock recovered = command.getBlocks(index);
       if (recovered.getLength() == 0
@@ -318,8 +325,11 @@ public final class RecoveryCommands {
     if (recoveryStamp == 0 || recoveryStamp != file.getRecoveryStamp()) {
       throw new ChainFsException(
           STALE_STAMP,
-          "recoveryStamp=%d is not the current attempt of fileId=%d"
-              .formatted(recoveryStamp, fileId));
+          String.format(
+              Locale.ROOT,
+              "recoveryStamp=%d is not the current attempt of fileId=%d",
+              recoveryStamp,
+              fileId));
     }
     return file;
   }

@@ -35,6 +35,7 @@ import io.chainfs.protocol.message.WriterHandle;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +110,8 @@ public final class WriterCommands {
     OpenFile file = tables.leases.requireLease(caller, request.getHandle());
     if (file.getStaging().getClosed()) {
       throw new ChainFsException(
-          INVALID_ARGUMENT, "the staged file with fileId=%d is closed".formatted(file.getFileId()));
+          INVALID_ARGUMENT,
+          String.format(Locale.ROOT, "the staged file with fileId=%d is closed", file.getFileId()));
     }
     OpenBlocks open = OpenBlocks.load(tables, file);
     if (request.getBlockIndex() == open.getNextIndex()) {
@@ -136,8 +138,11 @@ public final class WriterCommands {
         && Blocks.listRebuildSources(block, request.getUseDamagedSources()).isEmpty()) {
       throw new ChainFsException(
           BLOCK_UNAVAILABLE,
-          "no valid replica holds ackedLength=%d of blockId=%d"
-              .formatted(ackedLength, block.getBlockId()));
+          String.format(
+              Locale.ROOT,
+              "no valid replica holds ackedLength=%d of blockId=%d",
+              ackedLength,
+              block.getBlockId()));
     }
     List<Long> storageIds = requireChain(command);
     if (request.getBlockIndex() == open.firstIndex()) {
@@ -176,8 +181,10 @@ public final class WriterCommands {
       if (commit.getSeal() || request.getCloseFile()) {
         throw new ChainFsException(
             INVALID_ARGUMENT,
-            "the continuation with stamp=%d must be committed before it is sealed"
-                .formatted(commit.getStamp()));
+            String.format(
+                Locale.ROOT,
+                "the continuation with stamp=%d must be committed before it is sealed",
+                commit.getStamp()));
       }
       continuations.commitPending(file, open, pending, commit);
       return;
@@ -193,7 +200,8 @@ public final class WriterCommands {
     } else if (commit.getSeal() && !seal) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
-          "cannot seal blockIndex=%d at length=0".formatted(commit.getBlockIndex()));
+          String.format(
+              Locale.ROOT, "cannot seal blockIndex=%d at length=0", commit.getBlockIndex()));
     }
 
     if (block != null && seal) {
@@ -264,8 +272,11 @@ public final class WriterCommands {
     if (commit.getSeal() && commit.getBlockIndex() != open.firstIndex()) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
-          "cannot seal blockIndex=%d before blockIndex=%d"
-              .formatted(commit.getBlockIndex(), open.firstIndex()));
+          String.format(
+              Locale.ROOT,
+              "cannot seal blockIndex=%d before blockIndex=%d",
+              commit.getBlockIndex(),
+              open.firstIndex()));
     }
     Arguments.checkRange("stamp", commit.getStamp(), 1, Long.MAX_VALUE);
     if (commit.getStamp() == block.getPendingStamp()) {
@@ -279,9 +290,13 @@ public final class WriterCommands {
     }
     throw new ChainFsException(
         STALE_STAMP,
-        "stamp=%d of blockId=%d is superseded: committedStamp=%d pendingStamp=%d"
-            .formatted(
-                commit.getStamp(), block.getBlockId(), block.getStamp(), block.getPendingStamp()));
+        String.format(
+            Locale.ROOT,
+            "stamp=%d of blockId=%d is superseded: committedStamp=%d pendingStamp=%d",
+            commit.getStamp(),
+            block.getBlockId(),
+            block.getStamp(),
+            block.getPendingStamp()));
   }
 
   private void checkClose(CommitRequest request, long sealedLength, List<Long> droppedBlockIds)
@@ -290,14 +305,19 @@ public final class WriterCommands {
     if (request.getFileLength() != sealedLength) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
-          "fileLength=%d differs from sealedLength=%d of fileId=%d"
-              .formatted(request.getFileLength(), sealedLength, fileId));
+          String.format(
+              Locale.ROOT,
+              "fileLength=%d differs from sealedLength=%d of fileId=%d",
+              request.getFileLength(),
+              sealedLength,
+              fileId));
     }
     if ((!request.getBlock().getSeal() && request.getBlock().getLength() > 0)
         || droppedBlockIds.stream().anyMatch(blockId -> blocks.getBlock(blockId).getLength() > 0)) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
-          "cannot close fileId=%d: an open block holds committed bytes".formatted(fileId));
+          String.format(
+              Locale.ROOT, "cannot close fileId=%d: an open block holds committed bytes", fileId));
     }
   }
 
@@ -308,8 +328,11 @@ public final class WriterCommands {
     if (!tables.nodes.isValidChain(command.getStorageIdsList())) {
       throw new ChainFsException(
           INSUFFICIENT_NODES,
-          "storageIds=%s are not %d registered nodes on distinct hosts"
-              .formatted(command.getStorageIdsList(), Limits.REPLICA_COUNT));
+          String.format(
+              Locale.ROOT,
+              "storageIds=%s are not %d registered nodes on distinct hosts",
+              command.getStorageIdsList(),
+              Limits.REPLICA_COUNT));
     }
     return command.getStorageIdsList();
   }

@@ -11,6 +11,7 @@ import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
+import java.util.Locale;
 
 /**
  * Records in each inode which writer may resume it under a new lease. Any other writer, any
@@ -30,9 +31,12 @@ public final class WriterRecords {
     if (writerId.isEmpty() || !resolved.requireFile().inode().getWriterId().equals(writerId)) {
       throw new ChainFsException(
           LEASE_LOST,
-          ("cannot resume %s: a lease recovery, another writer or an edit has intervened, or the"
-                  + " file was opened below featureLevel=%d")
-              .formatted(resolved.path(), FeatureLevel.LEVEL_3.getNumber()));
+          String.format(
+              Locale.ROOT,
+              "cannot resume %s: a lease recovery, another writer or an edit has intervened, or the"
+                  + " file was opened below featureLevel=%d",
+              resolved.path(),
+              FeatureLevel.LEVEL_3.getNumber()));
     }
   }
 

@@ -8,6 +8,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** A validated absolute path. Repeated and trailing slashes are ignored. */
 public record FilePath(List<String> names) {
@@ -23,7 +24,8 @@ public record FilePath(List<String> names) {
     for (String name : text.split("/", -1)) {
       if (name.equals(".") || name.equals("..")) {
         throw new ChainFsException(
-            INVALID_ARGUMENT, "path contains the component '%s': %s".formatted(name, text));
+            INVALID_ARGUMENT,
+            String.format(Locale.ROOT, "path contains the component '%s': %s", name, text));
       }
       if (!name.isEmpty()) {
         Arguments.checkTextLength("path component", name, Limits.MAX_NAME_BYTES);

@@ -31,6 +31,7 @@ import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.RestoreTrashRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import java.util.List;
+import java.util.Locale;
 
 /** Commands that change the directory tree. Each validates completely before its first write. */
 public final class NamespaceCommands {
@@ -162,8 +163,12 @@ public final class NamespaceCommands {
         && append.getMinLength() > file.getSealedLength()) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
-          "offset=%d exceeds length=%d of %s"
-              .formatted(append.getMinLength(), file.getSealedLength(), resolved.path()));
+          String.format(
+              Locale.ROOT,
+              "offset=%d exceeds length=%d of %s",
+              append.getMinLength(),
+              file.getSealedLength(),
+              resolved.path()));
     }
     if (append.hasMaxStamp()) {
       tables.leases.checkNoLaterWriter(resolved, append.getMaxStamp());
@@ -214,7 +219,11 @@ public final class NamespaceCommands {
     if (entry.isDirectory() && destination.path().startsWith(source.path())) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
-          "cannot move %s into its own subtree: %s".formatted(source.path(), destination.path()));
+          String.format(
+              Locale.ROOT,
+              "cannot move %s into its own subtree: %s",
+              source.path(),
+              destination.path()));
     }
     boolean trashReplaced = usesTrash(request.getTrashReplaced());
     if (!request.getOverwrite() && !trashReplaced) {

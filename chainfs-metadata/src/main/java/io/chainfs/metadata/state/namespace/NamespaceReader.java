@@ -40,6 +40,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -325,7 +326,8 @@ public final class NamespaceReader {
       throws ChainFsException {
     if (tables.namespace.resolvePath(caller, path).requireEntry().getFileId() != directoryId) {
       throw new ChainFsException(
-          FILE_NOT_FOUND, "directoryId=%d is no longer at %s".formatted(directoryId, path));
+          FILE_NOT_FOUND,
+          String.format(Locale.ROOT, "directoryId=%d is no longer at %s", directoryId, path));
     }
     return block -> isReadableDescendant(caller, block.getFileId(), directoryId);
   }

@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.UsageRecord;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import java.util.Locale;
 
 /**
  * Checks that a directory can move without taking an entry beyond the path limits. The bounds in
@@ -63,7 +64,12 @@ final class PathLimitCheck {
   private ChainFsException createError(String predicate) {
     return new ChainFsException(
         LIMIT_EXCEEDED,
-        "a moved path %s the limit of %d bytes or %d components below %s"
-            .formatted(predicate, Limits.MAX_PATH_BYTES, Limits.MAX_PATH_DEPTH, destination));
+        String.format(
+            Locale.ROOT,
+            "a moved path %s the limit of %d bytes or %d components below %s",
+            predicate,
+            Limits.MAX_PATH_BYTES,
+            Limits.MAX_PATH_DEPTH,
+            destination));
   }
 }

@@ -9,6 +9,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.transport.PeerIdentity;
+import java.util.Locale;
 
 /** POSIX owner, group and mode checks. They apply only to authenticated peers of role USER. */
 public final class Permissions {
@@ -54,13 +55,14 @@ public final class Permissions {
       throw createDenial(
           caller,
           path,
-          "needs %s access to a %s with owner=%s group=%s mode=%04o"
-              .formatted(
-                  name,
-                  inode.getDirectory() ? "directory" : "file",
-                  inode.getOwner(),
-                  inode.getGroup(),
-                  inode.getMode()));
+          String.format(
+              Locale.ROOT,
+              "needs %s access to a %s with owner=%s group=%s mode=%04o",
+              name,
+              inode.getDirectory() ? "directory" : "file",
+              inode.getOwner(),
+              inode.getGroup(),
+              inode.getMode()));
     }
   }
 
@@ -110,7 +112,8 @@ public final class Permissions {
   public static ChainFsException createDenial(Caller caller, Object path, String reason) {
     return new ChainFsException(
         PERMISSION_DENIED,
-        "permission denied for %s: user=%s %s".formatted(path, caller.getUser(), reason));
+        String.format(
+            Locale.ROOT, "permission denied for %s: user=%s %s", path, caller.getUser(), reason));
   }
 
   private static boolean actsAsOwner(Caller caller, Inode inode) {

@@ -14,6 +14,7 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.QuotaLimits;
 import io.chainfs.protocol.message.SetQuotaRequest;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Sets and enforces the byte and entry limits of directories. Only growth is ever refused. From
@@ -187,12 +188,15 @@ public final class Quotas {
     UsageRecord usage = usageTable.getUsageBelow(directoryId);
     StringBuilder unit = new StringBuilder("bytes");
     if (othersBytes > 0) {
-      unit.append("; other writers have reserved %d of them".formatted(othersBytes));
+      unit.append(
+          String.format(Locale.ROOT, "; other writers have reserved %d of them", othersBytes));
     }
     if (usage.getTrashBytes() > 0) {
       unit.append(
-          "; %d of them are in the trash, which 'chainfs trash empty' frees"
-              .formatted(usage.getTrashBytes()));
+          String.format(
+              Locale.ROOT,
+              "; %d of them are in the trash, which 'chainfs trash empty' frees",
+              usage.getTrashBytes()));
     }
     return createError(
         directoryId,
@@ -206,12 +210,13 @@ public final class Quotas {
       long directoryId, long usedCount, long limit, String unit, FilePath target) {
     return new ChainFsException(
         QUOTA_EXCEEDED,
-        "quota exceeded for %s: %s uses %d of %d %s"
-            .formatted(
-                target,
-                requireNonNull(namespace.findPath(directoryId)).path(),
-                usedCount,
-                limit,
-                unit));
+        String.format(
+            Locale.ROOT,
+            "quota exceeded for %s: %s uses %d of %d %s",
+            target,
+            requireNonNull(namespace.findPath(directoryId)).path(),
+            usedCount,
+            limit,
+            unit));
   }
 }

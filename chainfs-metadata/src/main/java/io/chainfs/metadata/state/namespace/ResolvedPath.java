@@ -10,6 +10,7 @@ import static io.chainfs.protocol.message.ErrorCode.NOT_A_DIRECTORY;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.protocol.ChainFsException;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * The result of a path lookup.
@@ -64,7 +65,8 @@ public record ResolvedPath(FilePath path, List<DirectoryEntry> entries) {
     if (!ancestor.isDirectory()) {
       throw new ChainFsException(
           NOT_A_DIRECTORY,
-          "component '%s' is not a directory: %s".formatted(ancestor.name(), path));
+          String.format(
+              Locale.ROOT, "component '%s' is not a directory: %s", ancestor.name(), path));
     }
     return ancestor;
   }

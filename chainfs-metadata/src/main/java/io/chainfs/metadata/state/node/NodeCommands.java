@@ -26,6 +26,7 @@ import io.chainfs.protocol.message.RegisterNodeResponse;
 import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.ReplicaSeal;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -101,8 +102,12 @@ public final class NodeCommands {
     if (replicaCount > 0 || deletionBacklog > 0) {
       throw new ChainFsException(
           INVALID_ARGUMENT,
-          "cannot remove storageId=%d: replicaCount=%d deletionBacklog=%d"
-              .formatted(storageId, replicaCount, deletionBacklog));
+          String.format(
+              Locale.ROOT,
+              "cannot remove storageId=%d: replicaCount=%d deletionBacklog=%d",
+              storageId,
+              replicaCount,
+              deletionBacklog));
     }
     if (nodes.requireNode(storageId).getDecommissioning()
         && tables.counters.getFeatureLevel().keepsNodeTombstones()) {
@@ -121,16 +126,23 @@ public final class NodeCommands {
     } else if (node.getPreviousBootIdsList().contains(request.getBootId())) {
       throw new ChainFsException(
           NOT_REGISTERED,
-          "bootId=%d of storageId=%d is superseded by a later start"
-              .formatted(request.getBootId(), request.getStorageId()));
+          String.format(
+              Locale.ROOT,
+              "bootId=%d of storageId=%d is superseded by a later start",
+              request.getBootId(),
+              request.getStorageId()));
     }
     long lastReplicaId = tables.counters.getSummary().getLastReplicaId();
     for (ReplicaReport report : request.getOpenReplicasList()) {
       if (report.getReplicaId() > lastReplicaId) {
         throw new ChainFsException(
             STALE_HISTORY,
-            "storageId=%d holds replicaId=%d, but this metadata history ends at replicaId=%d"
-                .formatted(request.getStorageId(), report.getReplicaId(), lastReplicaId));
+            String.format(
+                Locale.ROOT,
+                "storageId=%d holds replicaId=%d, but this metadata history ends at replicaId=%d",
+                request.getStorageId(),
+                report.getReplicaId(),
+                lastReplicaId));
       }
     }
   }

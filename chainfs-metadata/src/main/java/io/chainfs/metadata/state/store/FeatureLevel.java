@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state.store;
 
+import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.StateSummaryOrBuilder;
 
 /**
@@ -34,6 +35,16 @@ public enum FeatureLevel {
 
   public static FeatureLevel of(StateSummaryOrBuilder summary) {
     return forNumber(summary.getFormatVersion());
+  }
+
+  /** Omits what levels 2 to 4 have added, because no leader serves below level 4. */
+  public static FeatureLevel getRequiredLevel(Command command) {
+    return switch (command.getOperationCase()) {
+      case APPEND_STAGED, UPDATE_REPLICATION -> LEVEL_5;
+      case APPEND -> command.getAppend().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
+      case START_RECOVERY -> command.getStartRecovery().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
+      default -> LEVEL_1;
+    };
   }
 
   public int getNumber() {
@@ -182,6 +193,11 @@ public enum FeatureLevel {
 
   /** Every node accepts a read token that ends with its extent. */
   public boolean boundsReadTokens() {
+    return isAtLeast(LEVEL_5);
+  }
+
+  /** The digest omits the text of a cached error, so that releases may word it differently. */
+  public boolean hashesOnlyErrorCodes() {
     return isAtLeast(LEVEL_5);
   }
 }

@@ -7,6 +7,7 @@ import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.message.Int64Record;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ public final class RecordStore {
   /** An empty value is a delete. */
   private final NavigableMap<Key, Optional<MessageLite>> writeBuffer = new TreeMap<>();
 
+  private final Map<Key, MessageLite> hashedValues = new HashMap<>();
   private long writeCount;
 
   /** Receives the decoded records in place of the cache while several threads read. */
@@ -106,6 +108,13 @@ public final class RecordStore {
     }
   }
 
+  /** The digest covers {@code hashedValue} instead. The entry must not put the key again. */
+  public <M extends MessageLite> void putWithHashedValue(
+      Table<M> table, Key key, M value, M hashedValue) {
+    put(table, key, value);
+    hashedValues.put(key, hashedValue);
+  }
+
   public void delete(Key key) {
     writeCount++;
     writeBuffer.put(key, Optional.empty());
@@ -178,12 +187,16 @@ public final class RecordStore {
   public void flush(KeyValueStore target, long appliedIndex) {
     List<KeyValueStore.Mutation> mutations = new ArrayList<>(writeBuffer.size());
     writeBuffer.forEach(
-        (key, value) ->
-            mutations.add(
-                new KeyValueStore.Mutation(
-                    key.getBytes(), value.map(MessageLite::toByteArray).orElse(null))));
+        (key, value) -> {
+          byte[] bytes = value.map(MessageLite::toByteArray).orElse(null);
+          MessageLite hashed = bytes == null ? null : hashedValues.get(key);
+          mutations.add(
+              new KeyValueStore.Mutation(
+                  key.getBytes(), bytes, hashed == null ? bytes : hashed.toByteArray()));
+        });
     target.write(mutations, appliedIndex);
     writeBuffer.clear();
+    hashedValues.clear();
   }
 
   private void runLookups(List<Runnable> lookups, BiConsumer<Key, MessageLite> sink) {

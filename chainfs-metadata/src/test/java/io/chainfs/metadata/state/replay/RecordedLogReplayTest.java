@@ -3,12 +3,20 @@ package io.chainfs.metadata.state.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
+import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.StateListener;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -20,8 +28,42 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RecordedLogReplayTest {
   private static final int RESTART_INTERVAL = 100;
 
+  private static final Locale INITIAL_LOCALE = Locale.getDefault();
+
+  /** This locale has its own digits, which must not reach the text of a cached error. */
+  @BeforeAll
+  static void setArabicLocale() {
+    Locale.setDefault(Locale.forLanguageTag("ar-EG"));
+  }
+
+  @AfterAll
+  static void restoreLocale() {
+    Locale.setDefault(INITIAL_LOCALE);
+  }
+
   static List<RecordedLog> readLogs() throws IOException {
     return RecordedLog.readLogs(Path.of("src/test/fixtures/logs-0.4.0.gz"));
+  }
+
+  /** A member of 0.4.0 stops at an operation that it does not know. */
+  @Test
+  void everyOperationThatWasNotRecordedNeedsLevel5() throws IOException {
+    Set<Command.OperationCase> recorded =
+        readLogs().stream()
+            .flatMap(log -> log.steps().stream())
+            .flatMap(step -> step.entry().getCommandsList().stream())
+            .map(Command::getOperationCase)
+            .collect(Collectors.toSet());
+
+    assertThat(Command.getDescriptor().getRealOneofs().get(0).getFields())
+        .filteredOn(field -> !recorded.contains(Command.OperationCase.forNumber(field.getNumber())))
+        .map(
+            field ->
+                Command.newBuilder()
+                    .setField(field, Command.getDefaultInstance().getField(field))
+                    .build())
+        .map(FeatureLevel::getRequiredLevel)
+        .containsOnly(FeatureLevel.LEVEL_5);
   }
 
   @ParameterizedTest
