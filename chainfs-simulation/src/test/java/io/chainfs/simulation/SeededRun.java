@@ -22,6 +22,7 @@ import io.chainfs.simulation.invariant.NoUnprovenDamage;
 import io.chainfs.simulation.invariant.NoUnrequestedDeletions;
 import io.chainfs.simulation.invariant.PipelineTracker;
 import io.chainfs.simulation.invariant.Prefix;
+import io.chainfs.simulation.invariant.RackSpread;
 import io.chainfs.simulation.invariant.SingleWriter;
 import io.chainfs.simulation.invariant.ThreeCopies;
 import io.chainfs.simulation.invariant.Visibility;
@@ -44,6 +45,9 @@ public final class SeededRun {
 
   /** One seed of this many adds clients that edit, delete and restore closed files. */
   private static final int CONTENT_SEED_INTERVAL = 5;
+
+  /** One seed of this many has two or three racks. */
+  private static final int RACK_SEED_INTERVAL = 7;
 
   private final Simulation simulation;
   private final PlantedBug bug;
@@ -102,6 +106,9 @@ public final class SeededRun {
     faults.runLongOutageOfDamagedHosts();
     LOG.info("{} Faults have stopped", Duration.ofNanos(simulation.nanoTime()));
 
+    if (getRackCount() > 0) {
+      new RackSpread(cluster).verifyOpenChains(workload, coverage);
+    }
     workload.requestStop();
     Liveness liveness = new Liveness(cluster, history);
     liveness.awaitIdleClients(workload);
@@ -131,10 +138,17 @@ public final class SeededRun {
     return simulation.getNetwork().getTrafficHash();
   }
 
+  private int getRackCount() {
+    return simulation.getSeed() % RACK_SEED_INTERVAL == 0
+        ? 2 + Math.floorMod(simulation.getSeed(), 2)
+        : 0;
+  }
+
   private ClusterOptions chooseOptions(Duration leaseTimeout) {
     ClusterOptions options =
         new ClusterOptions()
             .setMaxShardCount(simulation.getSeed() % 3 == 0 ? 3 : 1)
+            .setRackCount(getRackCount())
             .setStorageNodeCount(sampler.chooseInt(3, 7))
             .setSeparateDataDiskCount(sampler.choose(List.of(0, 0, 1, 2)))
             .setMetadataMemberCount(sampler.chooseBoolean(0.9) ? 3 : 5)
