@@ -129,7 +129,9 @@ class QuarantineTest {
     emptiedNode.replicas.clear();
 
     cluster.runForSeconds(10);
-    assertThat(cluster.getHolders("/file")).containsExactly(cluster.nodes.get(4));
+    assertThat(cluster.getHolders("/file"))
+        .startsWith(cluster.nodes.get(4))
+        .doesNotContain(emptiedNode);
     assertThat(cluster.getEventCount(LeaderEvent.REPLICA_ADOPTED)).isEqualTo(1);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.node.NodeSet;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.replica.BlockAssessment;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
@@ -60,13 +61,13 @@ final class BlockCensus {
     }
   }
 
-  BlockCensus(LeaderRuntime runtime, NodeRegistry registry, NodeRegistry copies) {
+  BlockCensus(LeaderRuntime runtime, NodeRegistry registry, NodeStatusTable statuses) {
     this.runtime = runtime;
     this.registry = registry;
     view = runtime.getView();
     sealedBlocks =
         new UnderReplicationScan(
-            runtime.getManagementRuntime(), copies, block -> isUnderReplicated(copies, block));
+            runtime.getManagementRuntime(), statuses, block -> isUnderReplicated(statuses, block));
     startWhenLivenessIsKnown();
   }
 

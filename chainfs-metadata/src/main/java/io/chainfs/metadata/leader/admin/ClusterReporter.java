@@ -56,7 +56,7 @@ public final class ClusterReporter {
     this.waitingNodes = waitingNodes;
     this.leases = leases;
     this.recoveries = recoveries;
-    census = new BlockCensus(runtime, registry, mirror.getCopies());
+    census = new BlockCensus(runtime, registry, mirror.getStatuses());
     defaultBlockSize = settings.get(ServiceSettings.BLOCK_SIZE);
   }
 

@@ -1,7 +1,7 @@
 package io.chainfs.metadata.leader.admin;
 
-import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
@@ -42,14 +42,14 @@ final class UnderReplicationScan {
 
   private final JobRuntime runtime;
   private final ReplicaView view;
-  private final NodeRegistry registry;
+  private final NodeStatusTable nodes;
   private final Predicate<BlockRecord> underReplicated;
   private volatile @Nullable Result result;
 
   UnderReplicationScan(
-      JobRuntime runtime, NodeRegistry registry, Predicate<BlockRecord> underReplicated) {
+      JobRuntime runtime, NodeStatusTable nodes, Predicate<BlockRecord> underReplicated) {
     this.runtime = runtime;
-    this.registry = registry;
+    this.nodes = nodes;
     this.underReplicated = underReplicated;
     view = runtime.getView();
   }
@@ -97,9 +97,9 @@ final class UnderReplicationScan {
 
     Pass() {
       List<Long> storageIds =
-          registry.getNodes().stream()
+          nodes.getNodes().stream()
               .filter(node -> !node.isReachable())
-              .map(Node::getStorageId)
+              .map(NodeStatus::getStorageId)
               .toList();
       unreachableIds = Set.copyOf(storageIds);
       storageIds.forEach(storageId -> indexes.add(openReplicaIndex(storageId)));

@@ -132,10 +132,6 @@ public final class Node implements NodeView {
     return probing;
   }
 
-  public long getComparisonId() {
-    return comparisonId;
-  }
-
   @Override
   public boolean isComparisonPending() {
     return comparisonPending;
@@ -204,31 +200,6 @@ public final class Node implements NodeView {
 
   public boolean hasRecoveryCopy() {
     return clockMillis.getAsLong() < recoveryCopyEndMillis;
-  }
-
-  Node createCopy() {
-    Node copy = new Node(record, clockMillis);
-    copy.copyState(this);
-    return copy;
-  }
-
-  /** Copies what the jobs of the management loop read. */
-  void copyState(Node source) {
-    record = source.record;
-    load = source.load;
-    liveness = source.liveness;
-    livenessKnown = source.livenessKnown;
-    unreachableSinceMillis = source.unreachableSinceMillis;
-    heartbeatReceived = source.heartbeatReceived;
-    draining = source.draining;
-    inMaintenance = source.inMaintenance;
-    comparisonId = source.comparisonId;
-    comparisonPending = source.comparisonPending;
-    probing = source.probing;
-    probeStartMillis = source.probeStartMillis;
-    slowReason = source.slowReason;
-    readmissionMillis = source.readmissionMillis;
-    recentPlacementCount = source.recentPlacementCount;
   }
 
   boolean hasTraffic() {

@@ -1,40 +1,39 @@
 package io.chainfs.metadata.leader.health;
 
-import static java.util.Objects.requireNonNull;
-
 import io.chainfs.metadata.leader.node.NodeListener;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.service.context.ManagementContext;
-import io.chainfs.metadata.state.node.NodeCommands;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Keeps a copy of the node registry on the management loop. Records, liveness and probes are in
- * step with that loop's view; load and health follow within a tick.
+ * Sends the status of each node to the management loop. Records, liveness and probes are in step
+ * with that loop's view; load and health follow within a tick.
  */
 public final class NodeMirror implements NodeRegistry.Listener {
   private final LeaderRuntime runtime;
   private final ManagementContext management;
   private final NodeRegistry source;
   private final LivenessMonitor liveness;
-  private final NodeRegistry copies;
+  private final NodeStatusTable statuses;
 
   public NodeMirror(LeaderRuntime runtime, NodeRegistry source, LivenessMonitor liveness) {
     this.runtime = runtime;
     this.source = source;
     this.liveness = liveness;
     management = runtime.getContext().getManagement();
-    copies = new NodeRegistry(runtime.getManagementRuntime(), List.of());
+    statuses = new NodeStatusTable(summarizeNodes());
     source.addListener(this);
-    runtime.schedulePeriodic(JobRuntime.TICK_INTERVAL, this::copyNodes);
+    runtime.schedulePeriodic(JobRuntime.TICK_INTERVAL, this::sendStatuses);
   }
 
   /** The result is confined to the management loop. */
-  public NodeRegistry getCopies() {
-    return copies;
+  public NodeStatusTable getStatuses() {
+    return statuses;
   }
 
   /** Called on the management loop. */
@@ -43,12 +42,11 @@ public final class NodeMirror implements NodeRegistry.Listener {
   }
 
   /** Called on the management loop when an inventory comparison has ended. */
-  public void finishComparison(Node copy) {
-    long comparisonId = copy.comparisonId;
+  public void finishComparison(NodeStatus status) {
     updateOriginal(
-        copy.getStorageId(),
+        status.getStorageId(),
         node -> {
-          if (node.comparisonId == comparisonId) {
+          if (node.comparisonId == status.comparisonId()) {
             node.comparisonPending = false;
             node.inventoryRecorded = true;
             node.finishedComparisonCount++;
@@ -58,8 +56,7 @@ public final class NodeMirror implements NodeRegistry.Listener {
 
   @Override
   public void onNodeAdded(Node node) {
-    if (node.needsVerification()
-        || !NodeCommands.recordsPendingComparisons(runtime.getView().getSummary())) {
+    if (node.needsVerification()) {
       requireComparison(node);
     }
     forwardEvent(node, NodeListener::onNodeAdded);
@@ -68,7 +65,7 @@ public final class NodeMirror implements NodeRegistry.Listener {
   @Override
   public void onNodeRemoved(Node node) {
     long storageId = node.getStorageId();
-    runtime.submitToManagement(() -> copies.removeNode(requireNonNull(copies.findNode(storageId))));
+    runtime.submitToManagement(() -> statuses.removeNode(storageId));
   }
 
   @Override
@@ -95,7 +92,7 @@ public final class NodeMirror implements NodeRegistry.Listener {
 
   @Override
   public void onIdleOpenBlocks(Node node, List<Long> blockIds) {
-    forwardEvent(node, (listener, copy) -> listener.onIdleOpenBlocks(copy, blockIds));
+    forwardEvent(node, (listener, status) -> listener.onIdleOpenBlocks(status, blockIds));
   }
 
   private void requireComparison(Node node) {
@@ -104,21 +101,38 @@ public final class NodeMirror implements NodeRegistry.Listener {
     node.comparisonPending = runtime.getView().getReplicaCount(node.getStorageId()) > 0;
   }
 
-  private void forwardEvent(Node node, BiConsumer<NodeListener<? super Node>, Node> event) {
+  private void forwardEvent(
+      Node node, BiConsumer<NodeListener<? super NodeStatus>, NodeStatus> event) {
     // The probe of a removed node may still end.
     if (node.equals(source.findNode(node.getStorageId()))) {
-      Node state = node.createCopy();
+      NodeStatus status = createStatus(node);
+      NodeStatusTable.Summary summary = summarizeNodes();
       runtime.submitToManagement(
           () -> {
-            Node copy = copies.storeCopy(state);
-            copies.notifyListeners(listener -> event.accept(listener, copy));
+            statuses.setSummary(summary);
+            statuses.storeStatus(status);
+            statuses.notifyListeners(listener -> event.accept(listener, status));
           });
     }
   }
 
-  private void copyNodes() {
-    List<Node> states = source.getNodes().stream().map(Node::createCopy).toList();
-    runtime.submitToManagement(() -> states.forEach(copies::storeCopy));
+  private void sendStatuses() {
+    List<NodeStatus> current = source.getNodes().stream().map(NodeMirror::createStatus).toList();
+    NodeStatusTable.Summary summary = summarizeNodes();
+    runtime.submitToManagement(
+        () -> {
+          statuses.setSummary(summary);
+          current.forEach(statuses::storeStatus);
+        });
+  }
+
+  private static NodeStatus createStatus(Node node) {
+    return new NodeStatus(node, node.comparisonId);
+  }
+
+  private NodeStatusTable.Summary summarizeNodes() {
+    return new NodeStatusTable.Summary(
+        source.hasSeveralRacks(), source.canSpanThreeRacks(), source.getIdleHeartbeatMillis());
   }
 
   private void updateOriginal(long storageId, Consumer<Node> update) {

@@ -204,24 +204,6 @@ public final class NodeRegistry implements NodeSet<Node> {
     listeners.forEach(notification);
   }
 
-  /** Adds or updates a node of a {@link NodeMirror}, and notifies no listener. */
-  Node storeCopy(Node state) {
-    Node node = findNode(state.getStorageId());
-    if (node == null) {
-      return indexNode(state);
-    }
-    updateRack(node, state.record);
-    node.copyState(state);
-    return node;
-  }
-
-  private Node indexNode(Node node) {
-    nodesByStorageId.put(node.getStorageId(), node);
-    nodes.add(node);
-    addRackCount(node.record, 1);
-    return node;
-  }
-
   private void updateRack(Node node, NodeRecord record) {
     if (!record.getRack().equals(node.getRack())) {
       addRackCount(node.record, -1);
@@ -230,7 +212,10 @@ public final class NodeRegistry implements NodeSet<Node> {
   }
 
   private Node addNode(NodeRecord record) {
-    Node node = indexNode(new Node(record, runtime::getTimeMillis));
+    Node node = new Node(record, runtime::getTimeMillis);
+    nodesByStorageId.put(node.getStorageId(), node);
+    nodes.add(node);
+    addRackCount(record, 1);
     notifyListeners(listener -> listener.onNodeAdded(node));
     return node;
   }
@@ -247,7 +232,7 @@ public final class NodeRegistry implements NodeSet<Node> {
     notifyListeners(listener -> listener.onNodeUpdated(node));
   }
 
-  void removeNode(Node node) {
+  private void removeNode(Node node) {
     nodesByStorageId.remove(node.getStorageId());
     nodes.remove(node);
     addRackCount(node.record, -1);

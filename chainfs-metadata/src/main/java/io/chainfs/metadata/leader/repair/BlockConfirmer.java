@@ -1,14 +1,15 @@
 package io.chainfs.metadata.leader.repair;
 
-import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.health.ReplicaCheck;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
+import io.chainfs.metadata.leader.replica.BlockAssessment;
+import io.chainfs.metadata.leader.replica.BlockAssessment.Holder;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.replica.ReplicaCommands;
 import io.chainfs.protocol.Limits;
@@ -19,12 +20,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks a block's holders before an evaluation removes replicas or makes its repair less urgent. */
+/** Asks a block's holders before an update removes replicas or makes its repair less urgent. */
 final class BlockConfirmer {
   private static final int MAX_VERIFICATIONS_PER_NODE = 4;
 
   private final JobRuntime runtime;
-  private final NodeRegistry registry;
+  private final NodeStatusTable nodes;
   private final NodeClient nodeClient;
   private final BlockUpdateBatcher batcher;
   private final Map<Long, Integer> verificationCountsByStorageId = new HashMap<>();
@@ -32,11 +33,11 @@ final class BlockConfirmer {
 
   BlockConfirmer(
       JobRuntime runtime,
-      NodeRegistry registry,
+      NodeStatusTable nodes,
       NodeClient nodeClient,
       BlockUpdateBatcher batcher) {
     this.runtime = runtime;
-    this.registry = registry;
+    this.nodes = nodes;
     this.nodeClient = nodeClient;
     this.batcher = batcher;
   }
@@ -55,9 +56,9 @@ final class BlockConfirmer {
         .thenApply(evaluated -> check.isAnswered());
   }
 
-  boolean canStartVerification(BlockRecord block, BlockHealth health) {
-    return !verifyingBlockIds.contains(block.getBlockId())
-        && health.countedNodes().stream()
+  boolean canStartVerification(BlockAssessment assessment) {
+    return !verifyingBlockIds.contains(assessment.getBlock().getBlockId())
+        && listDurableNodes(assessment).stream()
             .map(node -> verificationCountsByStorageId.getOrDefault(node.getStorageId(), 0))
             .allMatch(count -> count < MAX_VERIFICATIONS_PER_NODE);
   }
@@ -66,15 +67,15 @@ final class BlockConfirmer {
    * Like {@link #confirmBlock}, but the three holders that stay read their replicas. If those are
    * intact, and no holder has restarted or changed a disk meanwhile, the others are removed.
    */
-  CompletableFuture<Boolean> removeExcessReplicas(BlockRecord block, BlockHealth health) {
+  CompletableFuture<Boolean> removeExcessReplicas(BlockAssessment assessment) {
+    BlockRecord block = assessment.getBlock();
     ReplicaCheck check = createCheck(block, List.of(), block.getLength());
     BlockUpdate.Builder update = BlockUpdate.newBuilder().setBlockId(block.getBlockId());
-    List<Node> holders = health.countedNodes();
-    List<Long> comparisonIds = listComparisonIds(holders);
+    List<NodeStatus> holders = listDurableNodes(assessment);
     verifyingBlockIds.add(block.getBlockId());
     addVerificationCounts(holders, 1);
     return runCheck(check)
-        .thenApply(ids -> listComparisonIds(holders).equals(comparisonIds) ? ids : Set.<Long>of())
+        .thenApply(ids -> holders.stream().allMatch(nodes::hasSameInventory) ? ids : Set.<Long>of())
         .thenCompose(confirmedIds -> batcher.submitUpdate(update, List.of(), confirmedIds))
         .whenComplete(
             (evaluated, error) -> {
@@ -96,20 +97,23 @@ final class BlockConfirmer {
         block == null ? null : ReplicaCommands.finishCopies(block, update).build();
     return block != null
             && updated != null
-            && BlockHealth.assessBlock(registry, updated, vacatedStorageIds)
-                .hasExcessReplicas(updated)
-            && BlockHealth.assessBlock(registry, block, vacatedStorageIds).countedNodes().size()
+            && !BlockAssessment.assessBlock(nodes, updated, vacatedStorageIds)
+                .listExcess()
+                .isEmpty()
+            && BlockAssessment.assessBlock(nodes, block, vacatedStorageIds).countDurable()
                 < Limits.REPLICA_COUNT
         ? runCheck(createCheck(updated, vacatedStorageIds, 0))
         : CompletableFuture.completedFuture(Set.of());
   }
 
-  private static List<Long> listComparisonIds(List<Node> nodes) {
-    return nodes.stream().map(Node::getComparisonId).toList();
+  private List<NodeStatus> listDurableNodes(BlockAssessment assessment) {
+    return assessment.listDurable().stream()
+        .map(holder -> nodes.getNode(holder.replica()))
+        .toList();
   }
 
-  private void addVerificationCounts(List<Node> nodes, int delta) {
-    for (Node node : nodes) {
+  private void addVerificationCounts(List<NodeStatus> holders, int delta) {
+    for (NodeStatus node : holders) {
       verificationCountsByStorageId.merge(node.getStorageId(), delta, Integer::sum);
       verificationCountsByStorageId.remove(node.getStorageId(), 0);
     }
@@ -117,11 +121,12 @@ final class BlockConfirmer {
 
   private ReplicaCheck createCheck(
       BlockRecord block, List<Long> vacatedStorageIds, long verifiedSuffixBytes) {
-    BlockHealth health = BlockHealth.assessBlock(registry, block, vacatedStorageIds);
-    ReplicaCheck check = new ReplicaCheck(registry, nodeClient, verifiedSuffixBytes);
-    for (ReplicaRecord replica : health.listCountedReplicas(block)) {
-      if (health.hasExcessReplicas(block) || !registry.getNode(replica).isCompared()) {
-        check.addReplica(block, replica);
+    BlockAssessment assessment = BlockAssessment.assessBlock(nodes, block, vacatedStorageIds);
+    ReplicaCheck check = new ReplicaCheck(nodes, nodeClient, verifiedSuffixBytes);
+    boolean removesReplicas = !assessment.listExcess().isEmpty();
+    for (Holder holder : assessment.listDurable()) {
+      if (removesReplicas || !holder.node().isCompared()) {
+        check.addReplica(block, holder.replica());
       }
     }
     return check;

@@ -2,9 +2,12 @@ package io.chainfs.metadata.leader.repair;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
-import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
+import io.chainfs.metadata.leader.node.NodeView;
+import io.chainfs.metadata.leader.replica.BlockAssessment;
+import io.chainfs.metadata.leader.replica.BlockAssessment.Holder;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.message.BlockRecord;
@@ -50,7 +53,7 @@ final class BlockCopier {
   private record TargetTimeout(int factor, long expiryMillis) {}
 
   private final JobRuntime runtime;
-  private final NodeRegistry registry;
+  private final NodeStatusTable nodes;
   private final NodeClient nodeClient;
   private final BlockUpdateBatcher batcher;
   private final BlockConfirmer confirmer;
@@ -69,13 +72,13 @@ final class BlockCopier {
 
   BlockCopier(
       JobRuntime runtime,
-      NodeRegistry registry,
+      NodeStatusTable nodes,
       NodeClient nodeClient,
       BlockUpdateBatcher batcher,
       BlockConfirmer confirmer,
       Settings settings) {
     this.runtime = runtime;
-    this.registry = registry;
+    this.nodes = nodes;
     this.nodeClient = nodeClient;
     this.batcher = batcher;
     this.confirmer = confirmer;
@@ -87,7 +90,7 @@ final class BlockCopier {
   }
 
   /** Urgent copies have twice the budget, so they start at once and then displace the others. */
-  boolean hasFreeSlot(Node node, Role role, boolean urgent) {
+  boolean hasFreeSlot(NodeView node, Role role, boolean urgent) {
     return getUsedSlots(node, role)
         < (urgent ? 2 : 1) * getSlotLimit(new SlotOwner(node.getStorageId(), role));
   }
@@ -112,18 +115,13 @@ final class BlockCopier {
     return (int) Math.min(MAX_SLOTS_PER_COPY, 1 + blockLength / BYTES_PER_SLOT);
   }
 
-  /** Returns the reachable replicas, best first. Invalid ones may still have intact chunks. */
-  List<ReplicaRecord> listSources(BlockRecord block) {
-    return block.getReplicasList().stream()
-        .filter(
-            replica ->
-                replica.getState() != ReplicaState.REPLICA_COPY_TARGET
-                    && registry.getNode(replica).isServing())
+  /** Returns the sources of a copy, best first. Invalid ones may still have intact chunks. */
+  List<Holder> listSources(BlockAssessment assessment) {
+    return assessment.listSources().stream()
         .sorted(
-            Comparator.comparing(
-                    (ReplicaRecord replica) -> replica.getState() != ReplicaState.REPLICA_VALID)
-                .thenComparing(replica -> registry.getNode(replica).isDegraded())
-                .thenComparingInt(replica -> getUsedSlots(registry.getNode(replica), Role.SOURCE)))
+            Comparator.comparing((Holder source) -> !source.status().isValid())
+                .thenComparing(source -> source.node().isDegraded())
+                .thenComparingInt(source -> getUsedSlots(source.node(), Role.SOURCE)))
         .toList();
   }
 
@@ -134,12 +132,12 @@ final class BlockCopier {
    * @param vacatedStorageIds nodes whose replicas the new one replaces although they are healthy
    */
   CompletableFuture<Void> copyBlock(
-      BlockRecord block, List<ReplicaRecord> sources, Node target, List<Long> vacatedStorageIds) {
+      BlockRecord block, List<Holder> sources, NodeStatus target, List<Long> vacatedStorageIds) {
     long blockId = block.getBlockId();
     int slotCount = countSlots(block.getLength());
     List<SlotOwner> owners =
         List.of(
-            new SlotOwner(sources.get(0).getStorageId(), Role.SOURCE),
+            new SlotOwner(sources.get(0).node().getStorageId(), Role.SOURCE),
             new SlotOwner(target.getStorageId(), Role.TARGET));
     CopyReplicaRequest.Builder request =
         CopyReplicaRequest.newBuilder()
@@ -147,7 +145,7 @@ final class BlockCopier {
             .setStamp(block.getStamp())
             .setLength(block.getLength())
             .setRepair(true);
-    sources.forEach(source -> request.addSources(runtime.getView().getLocation(source)));
+    sources.forEach(source -> request.addSources(runtime.getView().getLocation(source.replica())));
     activeBlockIds.add(blockId);
     addUsedSlots(owners, slotCount);
     return batcher
@@ -170,7 +168,7 @@ final class BlockCopier {
   }
 
   private CompletableFuture<Void> fillTarget(
-      CopyReplicaRequest.Builder request, Node target, List<Long> vacatedStorageIds) {
+      CopyReplicaRequest.Builder request, NodeStatus target, List<Long> vacatedStorageIds) {
     long blockId = request.getBlockId();
     BlockRecord block = runtime.getView().getBlock(blockId);
     // A copy starts only on a block without targets, so there is at most one.
@@ -200,7 +198,7 @@ final class BlockCopier {
                 completeCopy(outcome.addCompletedReplicaIds(replicaId), target, vacatedStorageIds));
   }
 
-  private CompletableFuture<?> runCopy(Node target, CopyReplicaRequest.Builder request) {
+  private CompletableFuture<?> runCopy(NodeStatus target, CopyReplicaRequest.Builder request) {
     long blockId = request.getBlockId();
     SlotOwner owner = new SlotOwner(target.getStorageId(), Role.TARGET);
     int timeoutFactor =
@@ -244,13 +242,13 @@ final class BlockCopier {
 
   /** An inventory comparison that starts meanwhile skips the target, so the copy is abandoned. */
   private CompletableFuture<Void> completeCopy(
-      BlockUpdate.Builder outcome, Node target, List<Long> vacatedStorageIds) {
-    long comparisonId = target.getComparisonId();
+      BlockUpdate.Builder outcome, NodeStatus target, List<Long> vacatedStorageIds) {
+    NodeStatus statusAfterCopy = nodes.findNode(target.getStorageId());
     return confirmer
         .confirmRetainedReplicas(outcome.build(), vacatedStorageIds)
         .thenCompose(
             confirmedIds -> {
-              if (target.getComparisonId() != comparisonId) {
+              if (statusAfterCopy == null || !nodes.hasSameInventory(statusAfterCopy)) {
                 outcome
                     .addAllAbandonedReplicaIds(outcome.getCompletedReplicaIdsList())
                     .clearCompletedReplicaIds();
@@ -259,7 +257,7 @@ final class BlockCopier {
             });
   }
 
-  int getUsedSlots(Node node, Role role) {
+  int getUsedSlots(NodeView node, Role role) {
     return usedSlots.getOrDefault(new SlotOwner(node.getStorageId(), role), 0);
   }
 

@@ -1,53 +1,41 @@
 package io.chainfs.metadata.leader.repair;
 
-import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
+import io.chainfs.metadata.leader.replica.BlockAssessment;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.message.CommandResult;
-import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.message.UpdateBlocksCommand;
+import io.chainfs.metadata.message.UpdateReplicationCommand;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.replica.ReplicaCommands;
-import io.chainfs.protocol.Limits;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Commits updates of sealed blocks in bounded batches, one batch at a time. */
 final class BlockUpdateBatcher {
   private static final int MAX_BATCH_SIZE = 256;
 
-  /** The updates of one command. */
-  private static final class Group {
-    final UpdateBlocksCommand.Builder command = UpdateBlocksCommand.newBuilder();
-    final List<CompletableFuture<Void>> results = new ArrayList<>();
-  }
-
   private record QueuedUpdate(
       BlockUpdate update,
-      List<Long> uncountedStorageIds,
+      List<Long> vacatedStorageIds,
       Set<Long> confirmedReplicaIds,
       CompletableFuture<Void> result) {}
 
   private final JobRuntime runtime;
-  private final NodeRegistry registry;
+  private final NodeStatusTable nodes;
   private final Queue<QueuedUpdate> queue = new ArrayDeque<>();
   private CompletableFuture<Void> lastResult = CompletableFuture.completedFuture(null);
   private boolean committing;
 
-  BlockUpdateBatcher(JobRuntime runtime, NodeRegistry registry) {
+  BlockUpdateBatcher(JobRuntime runtime, NodeStatusTable nodes) {
     this.runtime = runtime;
-    this.registry = registry;
+    this.nodes = nodes;
   }
 
   /** Returns whether producers must pause, which bounds the queue. */
@@ -55,19 +43,16 @@ final class BlockUpdateBatcher {
     return queue.size() >= 4 * MAX_BATCH_SIZE;
   }
 
-  /**
-   * Replicas on unreachable nodes and on {@code uncountedStorageIds} do not count in the update. It
-   * removes no excess replica.
-   */
-  CompletableFuture<Void> submitUpdate(BlockUpdate.Builder update, List<Long> uncountedStorageIds) {
-    return submitUpdate(update, uncountedStorageIds, Set.of());
+  /** Replicas on {@code vacatedStorageIds} do not count in the update. It removes no replica. */
+  CompletableFuture<Void> submitUpdate(BlockUpdate.Builder update, List<Long> vacatedStorageIds) {
+    return submitUpdate(update, vacatedStorageIds, Set.of());
   }
 
   /** Also removes the excess replicas, if {@code confirmedReplicaIds} has the three that stay. */
   CompletableFuture<Void> submitUpdate(
-      BlockUpdate.Builder update, List<Long> uncountedStorageIds, Set<Long> confirmedReplicaIds) {
+      BlockUpdate.Builder update, List<Long> vacatedStorageIds, Set<Long> confirmedReplicaIds) {
     CompletableFuture<Void> result = new CompletableFuture<>();
-    queue.add(new QueuedUpdate(update.build(), uncountedStorageIds, confirmedReplicaIds, result));
+    queue.add(new QueuedUpdate(update.build(), vacatedStorageIds, confirmedReplicaIds, result));
     lastResult = result;
     if (!committing) {
       committing = true;
@@ -86,69 +71,46 @@ final class BlockUpdateBatcher {
     if (!committing) {
       return;
     }
-    Map<List<Long>, Group> groups = new LinkedHashMap<>();
-    for (int count = 0; count < MAX_BATCH_SIZE && !queue.isEmpty(); count++) {
-      QueuedUpdate queued = queue.remove();
-      BlockRecord block =
-          Objects.requireNonNullElse(
-              runtime.getView().getBlock(queued.update().getBlockId()),
-              BlockRecord.getDefaultInstance());
-      Group group =
-          groups.computeIfAbsent(listUncountedHolders(block, queued), unused -> new Group());
-      group.command.addUpdates(
-          queued.update().toBuilder()
-              .addAllKnownReplicaIds(
-                  block.getReplicasList().stream().map(ReplicaRecord::getReplicaId).toList()));
-      group.results.add(queued.result());
+    List<QueuedUpdate> batch = new ArrayList<>();
+    while (batch.size() < MAX_BATCH_SIZE && !queue.isEmpty()) {
+      batch.add(queue.remove());
     }
-    List<Long> unreachableStorageIds =
-        registry.getNodes().stream()
-            .filter(node -> !node.isReachable())
-            .map(Node::getStorageId)
-            .toList();
-    List<CompletableFuture<?>> commits = new ArrayList<>();
-    groups.forEach(
-        (uncountedStorageIds, group) -> {
-          group
-              .command
-              .addAllUnavailableStorageIds(unreachableStorageIds)
-              .addAllUnavailableStorageIds(uncountedStorageIds);
-          commits.add(commitGroup(group));
-        });
-    runtime.runAfter(
-        CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new)), this::commitBatch);
-  }
-
-  /**
-   * The evaluation keeps any three replicas that count and removes the others. So every reachable
-   * holder is excluded from the count, except those that {@link BlockHealth} has selected.
-   */
-  private List<Long> listUncountedHolders(BlockRecord block, QueuedUpdate queued) {
-    BlockRecord updated = ReplicaCommands.finishCopies(block, queued.update()).build();
-    BlockHealth health = BlockHealth.assessBlock(registry, updated, queued.uncountedStorageIds());
-    List<ReplicaRecord> counted = health.listCountedReplicas(updated);
-    if (health.hasExcessReplicas(updated)
-        && !counted.stream()
-            .map(ReplicaRecord::getReplicaId)
-            .allMatch(queued.confirmedReplicaIds()::contains)) {
-      counted = counted.subList(0, Limits.REPLICA_COUNT - 1);
-    }
-    Set<Long> storageIds = new TreeSet<>();
-    updated.getReplicasList().stream()
-        .filter(replica -> registry.getNode(replica).isReachable())
-        .forEach(replica -> storageIds.add(replica.getStorageId()));
-    counted.forEach(replica -> storageIds.remove(replica.getStorageId()));
-    return List.copyOf(storageIds);
-  }
-
-  private CompletableFuture<CommandResult> commitGroup(Group group) {
-    CompletableFuture<CommandResult> commit =
-        runtime.propose(
-            Command.newBuilder().setUpdateBlocks(group.command), RequestClass.BACKGROUND);
+    List<BlockUpdate> updates = batch.stream().map(this::decideUpdate).toList();
+    List<Command.Builder> commands =
+        FeatureLevel.of(runtime.getView().getSummary()).appliesReplicationDecisions()
+            ? List.of(
+                Command.newBuilder()
+                    .setUpdateReplication(
+                        UpdateReplicationCommand.newBuilder().addAllUpdates(updates)))
+            : Level4BlockUpdates.createCommands(runtime.getView(), nodes, updates);
+    CompletableFuture<Void> commit =
+        CompletableFuture.allOf(
+            commands.stream()
+                .map(command -> runtime.propose(command, RequestClass.BACKGROUND))
+                .toArray(CompletableFuture<?>[]::new));
     runtime.handleResult(
         commit,
-        committed -> group.results.forEach(result -> result.complete(null)),
-        error -> group.results.forEach(result -> result.completeExceptionally(error)));
-    return commit;
+        committed -> batch.forEach(queued -> queued.result().complete(null)),
+        error -> batch.forEach(queued -> queued.result().completeExceptionally(error)));
+    runtime.runAfter(commit, this::commitBatch);
+  }
+
+  /** Names the replicas that stay and those that go, by the latest status of their nodes. */
+  private BlockUpdate decideUpdate(QueuedUpdate queued) {
+    BlockRecord block = runtime.getView().getBlock(queued.update().getBlockId());
+    if (block == null) {
+      return queued.update();
+    }
+    BlockAssessment assessment =
+        BlockAssessment.assessBlock(
+            nodes,
+            ReplicaCommands.finishCopies(block, queued.update()).build(),
+            queued.vacatedStorageIds());
+    BlockUpdate.Builder update = queued.update().toBuilder();
+    assessment.listDurable().forEach(holder -> update.addRetainedReplicaIds(holder.getReplicaId()));
+    if (queued.confirmedReplicaIds().containsAll(update.getRetainedReplicaIdsList())) {
+      assessment.listExcess().forEach(holder -> update.addRemovedReplicaIds(holder.getReplicaId()));
+    }
+    return update.build();
   }
 }

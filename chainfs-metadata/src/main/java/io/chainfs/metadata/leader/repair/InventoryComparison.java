@@ -2,8 +2,9 @@ package io.chainfs.metadata.leader.repair;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.message.BlockRecord;
@@ -43,9 +44,13 @@ final class InventoryComparison {
 
   private final JobRuntime runtime;
   private final ReplicaView view;
+  private final NodeStatusTable nodes;
   private final NodeClient nodeClient;
   private final ReplicaUpdateSender updateSender;
-  private final Node node;
+
+  /** The status at the start. A registration cancels the comparison. */
+  private final NodeStatus node;
+
   private final long bootId;
 
   /** The last issued ID at the start. Later replicas do not prolong the comparison. */
@@ -55,8 +60,13 @@ final class InventoryComparison {
   private long cursor;
 
   InventoryComparison(
-      JobRuntime runtime, NodeClient nodeClient, ReplicaUpdateSender updateSender, Node node) {
+      JobRuntime runtime,
+      NodeStatusTable nodes,
+      NodeClient nodeClient,
+      ReplicaUpdateSender updateSender,
+      NodeStatus node) {
     this.runtime = runtime;
+    this.nodes = nodes;
     this.nodeClient = nodeClient;
     this.updateSender = updateSender;
     this.node = node;
@@ -188,7 +198,7 @@ final class InventoryComparison {
       return CompletableFuture.completedFuture(page);
     }
     return updateSender
-        .awaitQueuedDeletions(node)
+        .awaitQueuedDeletions(node.getStorageId())
         .thenCompose(deleted -> listReplicas())
         .thenApply(
             listing -> {
@@ -231,7 +241,8 @@ final class InventoryComparison {
       cursor = endId;
       return CompletableFuture.completedFuture(false);
     }
-    if (!node.needsVerification()) {
+    NodeStatus current = nodes.findNode(node.getStorageId());
+    if (current == null || !current.needsVerification()) {
       return CompletableFuture.completedFuture(true);
     }
     return runtime

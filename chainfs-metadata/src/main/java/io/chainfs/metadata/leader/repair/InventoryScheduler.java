@@ -4,9 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
-import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeListener;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.state.ReplicaView;
@@ -21,7 +22,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when each node's inventory is compared, within one rate limit for the cluster. */
-final class InventoryScheduler implements NodeRegistry.Listener {
+final class InventoryScheduler implements NodeListener<NodeStatus> {
   private static final Duration STEP_INTERVAL = Duration.ofMillis(50);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -36,7 +37,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
   private static final int URGENT_COST_FACTOR = 4;
 
   private static final class Schedule {
-    final Node node;
+    final long storageId;
     @Nullable InventoryComparison comparison;
     boolean urgent;
     long dueMillis;
@@ -47,18 +48,19 @@ final class InventoryScheduler implements NodeRegistry.Listener {
      */
     long quarantinedCount;
 
-    Schedule(Node node, long dueMillis) {
-      this.node = node;
+    Schedule(long storageId, long dueMillis) {
+      this.storageId = storageId;
       this.dueMillis = dueMillis;
       countCheckMillis = dueMillis;
     }
   }
 
   private final JobRuntime runtime;
+  private final NodeStatusTable nodes;
   private final NodeClient nodeClient;
   private final ReplicaUpdateSender updateSender;
   private final BlockUpdateBatcher batcher;
-  private final Consumer<Node> completionListener;
+  private final Consumer<NodeStatus> completionListener;
   private final long intervalMillis;
   private final LongSupplier replicasPerStep;
   private final Map<Long, Schedule> schedules = new LinkedHashMap<>();
@@ -72,12 +74,14 @@ final class InventoryScheduler implements NodeRegistry.Listener {
 
   InventoryScheduler(
       JobRuntime runtime,
+      NodeStatusTable nodes,
       NodeClient nodeClient,
       ReplicaUpdateSender updateSender,
       BlockUpdateBatcher batcher,
-      Consumer<Node> completionListener,
+      Consumer<NodeStatus> completionListener,
       Settings settings) {
     this.runtime = runtime;
+    this.nodes = nodes;
     this.nodeClient = nodeClient;
     this.updateSender = updateSender;
     this.batcher = batcher;
@@ -90,37 +94,42 @@ final class InventoryScheduler implements NodeRegistry.Listener {
   }
 
   @Override
-  public void onNodeAdded(Node node) {
+  public void onNodeAdded(NodeStatus node) {
     schedules.put(
-        node.getStorageId(), new Schedule(node, runtime.getTimeMillis() + INITIAL_DELAY_MILLIS));
+        node.getStorageId(),
+        new Schedule(node.getStorageId(), runtime.getTimeMillis() + INITIAL_DELAY_MILLIS));
     if (node.needsVerification()) {
       startUrgentComparison(node);
     }
   }
 
   @Override
-  public void onNodeRemoved(Node node) {
+  public void onNodeRemoved(NodeStatus node) {
     cancelComparison(requireNonNull(schedules.remove(node.getStorageId())));
   }
 
   @Override
-  public void onNodeRegistered(Node node) {
+  public void onNodeRegistered(NodeStatus node) {
     startUrgentComparison(node);
   }
 
   @Override
-  public void onDisksChanged(Node node) {
+  public void onDisksChanged(NodeStatus node) {
     startUrgentComparison(node);
   }
 
-  private void startUrgentComparison(Node node) {
+  private NodeStatus getNode(Schedule schedule) {
+    return requireNonNull(nodes.findNode(schedule.storageId));
+  }
+
+  private void startUrgentComparison(NodeStatus node) {
     startComparison(requireNonNull(schedules.get(node.getStorageId())), true);
   }
 
   private void startDueComparisons() {
     long nowMillis = runtime.getTimeMillis();
     for (Schedule schedule : schedules.values()) {
-      if (schedule.comparison != null || !schedule.node.isServing()) {
+      if (schedule.comparison != null || !getNode(schedule).isServing()) {
         continue;
       }
       boolean countCheckDue = nowMillis >= schedule.countCheckMillis;
@@ -129,15 +138,15 @@ final class InventoryScheduler implements NodeRegistry.Listener {
       }
       if (nowMillis >= schedule.dueMillis
           || (countCheckDue
-              && (hasCountMismatch(schedule.node)
-                  || getQuarantinedCount(schedule.node) > schedule.quarantinedCount))) {
+              && (hasCountMismatch(getNode(schedule))
+                  || getQuarantinedCount(getNode(schedule)) > schedule.quarantinedCount))) {
         startComparison(schedule, false);
       }
     }
   }
 
   /** The counts of a node with streams or queued deletions differ in normal operation. */
-  private boolean hasCountMismatch(Node node) {
+  private boolean hasCountMismatch(NodeStatus node) {
     ReplicaView view = runtime.getView();
     return node.getLoad().getStreamCount() == 0
         && view.getDeletionBacklog(node.getStorageId()) == 0
@@ -145,7 +154,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
             != node.getLoad().getReplicaCount();
   }
 
-  private long getQuarantinedCount(Node node) {
+  private long getQuarantinedCount(NodeStatus node) {
     return requireNonNull(runtime.getView().getNode(node.getStorageId()))
         .getQuarantinedReplicaCount();
   }
@@ -153,10 +162,10 @@ final class InventoryScheduler implements NodeRegistry.Listener {
   private void startComparison(Schedule schedule, boolean urgent) {
     cancelComparison(schedule);
     InventoryComparison comparison =
-        new InventoryComparison(runtime, nodeClient, updateSender, schedule.node);
+        new InventoryComparison(runtime, nodes, nodeClient, updateSender, getNode(schedule));
     schedule.comparison = comparison;
     schedule.urgent = urgent;
-    schedule.quarantinedCount = getQuarantinedCount(schedule.node);
+    schedule.quarantinedCount = getQuarantinedCount(getNode(schedule));
     // A copy that the node confirmed before a restart must be valid by now, or it escapes the
     // check.
     runtime.runAfter(batcher.awaitSubmittedUpdates(), () -> queueNextPage(schedule, comparison));
@@ -183,7 +192,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
   private void startPages(Set<Schedule> queue, int costFactor) {
     for (Iterator<Schedule> iterator = queue.iterator(); budget > 0 && iterator.hasNext(); ) {
       Schedule schedule = iterator.next();
-      Node node = schedule.node;
+      NodeStatus node = getNode(schedule);
       if (node.isServing()) {
         iterator.remove();
         long replicaCount =
@@ -206,7 +215,7 @@ final class InventoryScheduler implements NodeRegistry.Listener {
             queueNextPage(schedule, comparison);
           } else if (comparison.equals(schedule.comparison)) {
             runtime.countEvent(LeaderEvent.INVENTORY_COMPLETED);
-            completionListener.accept(schedule.node);
+            completionListener.accept(getNode(schedule));
             schedule.comparison = null;
             schedule.dueMillis = runtime.getTimeMillis() + intervalMillis;
             schedule.countCheckMillis = runtime.getTimeMillis() + COUNT_CHECK_INTERVAL_MILLIS;

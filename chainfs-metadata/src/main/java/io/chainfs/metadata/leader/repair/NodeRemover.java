@@ -2,34 +2,32 @@ package io.chainfs.metadata.leader.repair;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.RemoveNodeCommand;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
-import io.chainfs.metadata.state.store.FeatureLevel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Removes the records of dead nodes that are replaced or decommissioned. If such a node returns, it
- * registers as a new one, and inventory comparison quarantines its replicas. A decommissioned node
- * keeps its record until the feature level has tombstones.
+ * registers as a new one, and inventory comparison quarantines its replicas.
  */
 final class NodeRemover {
   private static final int MAX_DELETIONS_PER_COMMAND = 1024;
 
   private final JobRuntime runtime;
-  private final NodeRegistry registry;
+  private final NodeStatusTable nodes;
   private final ReplicaUpdateSender updateSender;
   private boolean proposing;
 
-  NodeRemover(JobRuntime runtime, NodeRegistry registry, ReplicaUpdateSender updateSender) {
+  NodeRemover(JobRuntime runtime, NodeStatusTable nodes, ReplicaUpdateSender updateSender) {
     this.runtime = runtime;
-    this.registry = registry;
+    this.nodes = nodes;
     this.updateSender = updateSender;
   }
 
@@ -38,7 +36,7 @@ final class NodeRemover {
         Duration.ofMillis(500),
         () -> {
           if (!proposing) {
-            registry.getNodes().stream()
+            nodes.getNodes().stream()
                 .filter(this::isRemovable)
                 .findFirst()
                 .ifPresent(this::advanceRemoval);
@@ -46,20 +44,18 @@ final class NodeRemover {
         });
   }
 
-  private boolean isRemovable(Node node) {
+  private boolean isRemovable(NodeStatus node) {
     // The recoveries after a restore count the lost nodes.
     return node.isDead()
         && !runtime.getView().getSummary().hasReversibleRestoreMillis()
-        && (node.getRecord().getDecommissioning()
-            ? FeatureLevel.of(runtime.getView().getSummary()).keepsNodeTombstones()
-            : node.getRecord().getReplaced())
+        && (node.isDecommissioning() || node.getRecord().getReplaced())
         && runtime.getView().getReplicaCount(node.getStorageId()) == 0
         && requireNonNull(runtime.getView().getNode(node.getStorageId()))
                 .getQuarantinedReplicaCount()
             == 0;
   }
 
-  private void advanceRemoval(Node node) {
+  private void advanceRemoval(NodeStatus node) {
     long storageId = node.getStorageId();
     ReplicaView.DeletionBatch deletions =
         runtime.getView().listDeletions(storageId, MAX_DELETIONS_PER_COMMAND);

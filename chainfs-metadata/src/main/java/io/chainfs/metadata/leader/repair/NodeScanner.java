@@ -2,14 +2,16 @@ package io.chainfs.metadata.leader.repair;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeListener;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
+import io.chainfs.metadata.leader.replica.BlockAssessment;
+import io.chainfs.metadata.leader.replica.BlockAssessment.Holder;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.DropPendingPipelineCommand;
-import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
@@ -20,11 +22,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads the replica index of failed and decommissioning nodes, and queues blocks for repair. */
-final class NodeScanner implements NodeRegistry.Listener {
+final class NodeScanner implements NodeListener<NodeStatus> {
   private static final int REPLICAS_PER_STEP = 128;
   private static final Duration STEP_DELAY = Duration.ofMillis(5);
 
@@ -32,7 +33,7 @@ final class NodeScanner implements NodeRegistry.Listener {
   private static final Duration PENDING_PIPELINE_TIMEOUT = Duration.ofSeconds(3);
 
   private final JobRuntime runtime;
-  private final NodeRegistry registry;
+  private final NodeStatusTable nodes;
   private final BlockUpdateBatcher batcher;
 
   /** The last scanned replica ID by storage ID, in round-robin order. */
@@ -40,9 +41,9 @@ final class NodeScanner implements NodeRegistry.Listener {
 
   private boolean stepScheduled;
 
-  NodeScanner(JobRuntime runtime, NodeRegistry registry, BlockUpdateBatcher batcher) {
+  NodeScanner(JobRuntime runtime, NodeStatusTable nodes, BlockUpdateBatcher batcher) {
     this.runtime = runtime;
-    this.registry = registry;
+    this.nodes = nodes;
     this.batcher = batcher;
   }
 
@@ -50,33 +51,38 @@ final class NodeScanner implements NodeRegistry.Listener {
     runtime.schedulePeriodic(
         PENDING_PIPELINE_TIMEOUT,
         () ->
-            registry.getNodes().stream()
-                .filter(node -> node.getRecord().getDecommissioning() && !registry.isVacated(node))
+            nodes.getNodes().stream()
+                .filter(
+                    node ->
+                        node.isDecommissioning()
+                            && runtime.getView().getReplicaCount(node.getStorageId()) > 0)
                 .forEach(
                     node ->
                         runtime.runAfter(
                             runtime.loadBlocksOfNode(node.getStorageId(), 0, REPLICAS_PER_STEP),
-                            () -> rescanIfDrained(node))));
+                            () -> rescanIfDrained(node.getStorageId()))));
   }
 
   /**
    * A decommissioning node gets pipelines as a last resort, also after its scan. They are dropped
    * only once it has no other replica, because a rebuild that needs it would restart forever.
    */
-  private void rescanIfDrained(Node node) {
-    if (runtime.getView().listReplicas(node.getStorageId(), 0, REPLICAS_PER_STEP).stream()
-        .allMatch(this::isUncommitted)) {
+  private void rescanIfDrained(long storageId) {
+    NodeStatus node = nodes.findNode(storageId);
+    if (node != null
+        && runtime.getView().listReplicas(storageId, 0, REPLICAS_PER_STEP).stream()
+            .allMatch(this::isUncommitted)) {
       onNodeUpdated(node);
     }
   }
 
   @Override
-  public void onNodeAdded(Node node) {
+  public void onNodeAdded(NodeStatus node) {
     onNodeUpdated(node);
   }
 
   @Override
-  public void onNodeUpdated(Node node) {
+  public void onNodeUpdated(NodeStatus node) {
     if (needsScan(node)) {
       cursors.put(node.getStorageId(), 0L);
       scheduleStep();
@@ -89,20 +95,23 @@ final class NodeScanner implements NodeRegistry.Listener {
    * A brief outage matters only beside another one, which may leave a block with one replica.
    * Maintenance matters only if it can include all holders of a block.
    */
-  private boolean needsScan(Node node) {
+  private boolean needsScan(NodeStatus node) {
     return node.isDead()
         || node.hasHungDisk()
-        || node.getRecord().getDecommissioning()
+        || node.isDecommissioning()
         || (node.isInMaintenance()
-            && registry.getNodes().stream().filter(Node::isInMaintenance).count()
+            && nodes.getNodes().stream().filter(NodeStatus::isInMaintenance).count()
                 >= Limits.REPLICA_COUNT)
         || (hasUnreadableReplicas(node)
-            && registry.getNodes().stream()
-                .anyMatch(other -> !other.equals(node) && hasUnreadableReplicas(other)));
+            && nodes.getNodes().stream()
+                .anyMatch(
+                    other ->
+                        other.getStorageId() != node.getStorageId()
+                            && hasUnreadableReplicas(other)));
   }
 
-  private boolean hasUnreadableReplicas(Node node) {
-    return (!node.isReachable() || node.getRecord().getUnverified())
+  private boolean hasUnreadableReplicas(NodeStatus node) {
+    return (!node.isReachable() || node.hasOldDisk())
         && runtime.getView().getReplicaCount(node.getStorageId()) > 0;
   }
 
@@ -164,8 +173,10 @@ final class NodeScanner implements NodeRegistry.Listener {
    * knowing which members are unreachable, or which racks can take a copy.
    */
   void checkBlock(BlockRecord block) {
-    if (isMisplaced(block)
-        || listNodes(block.getReplicasList()).stream()
+    BlockAssessment assessment = BlockAssessment.assessBlock(nodes, block);
+    if (assessment.isMisplaced()
+        || assessment.getHolders().stream()
+            .map(Holder::node)
             .anyMatch(
                 node -> !node.isReachable() || node.hasHungDisk() || node.isInMaintenance())) {
       runtime.schedule(
@@ -176,19 +187,6 @@ final class NodeScanner implements NodeRegistry.Listener {
                   queued -> {},
                   error -> checkBlock(block)));
     }
-  }
-
-  boolean isMisplaced(BlockRecord block) {
-    List<Node> holders = listNodes(Blocks.getValidReplicas(block));
-    return PlacementRules.countPlacedReplicas(registry, block, holders) < holders.size();
-  }
-
-  /** Skips the nodes that have been removed since the block record was read. */
-  private List<Node> listNodes(List<ReplicaRecord> replicas) {
-    return replicas.stream()
-        .map(replica -> registry.findNode(replica.getStorageId()))
-        .filter(Objects::nonNull)
-        .toList();
   }
 
   /**
@@ -223,7 +221,7 @@ final class NodeScanner implements NodeRegistry.Listener {
     // Even an indexed block is submitted, because an update in flight may be about to remove it.
     return block != null
             && block.getSealed()
-            && (block.hasRepairPriority() || BlockHealth.assessBlock(registry, block).needsCopy())
+            && (block.hasRepairPriority() || BlockAssessment.assessBlock(nodes, block).needsCopy())
         ? batcher.submitUpdate(BlockUpdate.newBuilder().setBlockId(blockId), List.of())
         : CompletableFuture.completedFuture(null);
   }

@@ -1,7 +1,9 @@
 package io.chainfs.metadata.leader.repair;
 
-import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
+import io.chainfs.metadata.leader.replica.BlockAssessment;
+import io.chainfs.metadata.leader.replica.PlacementRules;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
@@ -30,7 +32,7 @@ final class PlacementScanner {
 
   private final JobRuntime runtime;
   private final ReplicaView view;
-  private final NodeRegistry registry;
+  private final NodeStatusTable nodes;
   private final NodeScanner scanner;
   private final RepairScheduler repairs;
   private final long defaultBlockSize;
@@ -40,9 +42,9 @@ final class PlacementScanner {
   private boolean scanning;
 
   PlacementScanner(
-      JobRuntime runtime, NodeRegistry registry, NodeScanner scanner, RepairScheduler repairs) {
+      JobRuntime runtime, NodeStatusTable nodes, NodeScanner scanner, RepairScheduler repairs) {
     this.runtime = runtime;
-    this.registry = registry;
+    this.nodes = nodes;
     this.scanner = scanner;
     this.repairs = repairs;
     view = runtime.getView();
@@ -54,19 +56,19 @@ final class PlacementScanner {
   }
 
   private void checkTopology() {
-    List<Node> nodes = registry.getNodes();
     Set<String> racks =
-        nodes.stream()
+        nodes.getNodes().stream()
             .filter(node -> node.acceptsCopy(defaultBlockSize))
-            .map(Node::getRack)
+            .map(NodeStatus::getRack)
             .collect(Collectors.toSet());
-    boolean rackAdded = registry.hasSeveralRacks() && !targetRacks.containsAll(racks);
+    boolean rackAdded = nodes.hasSeveralRacks() && !targetRacks.containsAll(racks);
     boolean rulesApply =
-        registry.hasSeveralRacks() || PlacementRules.countHosts(nodes) < nodes.size();
+        nodes.hasSeveralRacks()
+            || PlacementRules.countHosts(nodes.getNodes()) < nodes.getNodes().size();
     Map<Long, Location> previousLocations = locations;
     locations = new HashMap<>();
     targetRacks = racks;
-    for (Node node : nodes) {
+    for (NodeStatus node : nodes.getNodes()) {
       Location location = new Location(node.getHost(), node.getRack());
       locations.put(node.getStorageId(), location);
       if (rackAdded
@@ -105,7 +107,10 @@ final class PlacementScanner {
     List<ReplicaView.IndexedReplica> page = view.listReplicas(storageId, cursor, REPLICAS_PER_STEP);
     for (ReplicaView.IndexedReplica replica : page) {
       BlockRecord block = view.getBlock(replica.blockId());
-      if (block != null && !block.hasRepairPriority() && scanner.isMisplaced(block)) {
+      if (block != null
+          && block.getSealed()
+          && !block.hasRepairPriority()
+          && BlockAssessment.assessBlock(nodes, block).isMisplaced()) {
         scanner.checkBlock(block);
       }
     }

@@ -2,9 +2,9 @@ package io.chainfs.metadata.leader.repair;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
-import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.message.Command;
@@ -31,7 +31,7 @@ final class QuarantineScanner {
 
   private final JobRuntime runtime;
   private final ReplicaView view;
-  private final NodeRegistry registry;
+  private final NodeStatusTable nodes;
   private final ReplicaAdopter adopter;
   private final PurgeCheck purgeCheck;
   private final long retentionMillis;
@@ -42,15 +42,15 @@ final class QuarantineScanner {
 
   QuarantineScanner(
       JobRuntime runtime,
-      NodeRegistry registry,
+      NodeStatusTable nodes,
       NodeClient nodeClient,
       ReplicaUpdateSender updateSender,
       Settings settings) {
     this.runtime = runtime;
-    this.registry = registry;
+    this.nodes = nodes;
     view = runtime.getView();
-    adopter = new ReplicaAdopter(runtime, registry, nodeClient, updateSender);
-    purgeCheck = new PurgeCheck(view, registry, nodeClient);
+    adopter = new ReplicaAdopter(runtime, nodes, nodeClient, updateSender);
+    purgeCheck = new PurgeCheck(view, nodes, nodeClient);
     retentionMillis = settings.get(LeaderSettings.QUARANTINE_RETENTION).toMillis();
   }
 
@@ -83,7 +83,7 @@ final class QuarantineScanner {
   }
 
   private CompletableFuture<Void> adoptReplicas(long storageId, List<QuarantineRecord> page) {
-    Node node = registry.findNode(storageId);
+    NodeStatus node = nodes.findNode(storageId);
     return node == null
         ? CompletableFuture.completedFuture(null)
         : adopter.adoptReplicas(node, page.stream().map(QuarantineRecord::getReplica).toList());

@@ -4,40 +4,44 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.LeaderSettings;
-import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
+import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.metadata.leader.placement.NodeSelector;
+import io.chainfs.metadata.leader.replica.BlockAssessment;
+import io.chainfs.metadata.leader.replica.BlockAssessment.Holder;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.protocol.Limits;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.function.Predicate;
 
-/** Moves sealed replicas from the fullest to the emptiest nodes while no repair is running. */
+/**
+ * Moves sealed replicas from the fullest nodes, each to the emptiest node that the placement rules
+ * allow, while no repair is running.
+ */
 final class Rebalancer {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
-  private static final int MAX_PAIRS_PER_ROUND = 8;
-  private static final int REPLICAS_PER_PAIR = 32;
+  private static final int MAX_SOURCES_PER_ROUND = 8;
+  private static final int REPLICAS_PER_SOURCE = 32;
 
   private final JobRuntime runtime;
-  private final NodeRegistry registry;
-  private final NodeSelector<Node> selector;
+  private final NodeStatusTable nodes;
+  private final NodeSelector<NodeStatus> selector;
   private final BlockCopier copier;
   private final RepairScheduler repairs;
   private final double threshold;
   private final int reservePercent;
   private final Settings settings;
 
-  /** By the target's storage ID, the bytes of moves that its load may not include yet. */
+  /** By storage ID, the bytes that moves add or free, and that its load may not include yet. */
   private final Map<Long, Long> unreportedBytes = new HashMap<>();
 
   /** The last examined replica ID by storage ID. */
@@ -46,18 +50,21 @@ final class Rebalancer {
   /** By storage ID, the time until which earlier moves have used up the node's rate. */
   private final Map<Long, Long> throttleEndMillis = new HashMap<>();
 
-  /** The rate from which those times were computed. */
+  /** By storage ID, the time until which a node without a movable replica is no source. */
+  private final Map<Long, Long> skipEndMillis = new HashMap<>();
+
+  /** The rate from which the throttles were computed. */
   private long bytesPerSecond;
 
   Rebalancer(
       JobRuntime runtime,
-      NodeRegistry registry,
-      NodeSelector<Node> selector,
+      NodeStatusTable nodes,
+      NodeSelector<NodeStatus> selector,
       BlockCopier copier,
       RepairScheduler repairs,
       Settings settings) {
     this.runtime = runtime;
-    this.registry = registry;
+    this.nodes = nodes;
     this.selector = selector;
     this.copier = copier;
     this.repairs = repairs;
@@ -71,7 +78,7 @@ final class Rebalancer {
   }
 
   private void runRound() {
-    if (repairs.isRepairing() || !registry.isLivenessKnown()) {
+    if (repairs.isRepairing() || !nodes.isLivenessKnown()) {
       return;
     }
     long configuredRate = settings.get(LeaderSettings.REBALANCE_RATE);
@@ -80,110 +87,161 @@ final class Rebalancer {
       throttleEndMillis.clear();
     }
     throttleEndMillis.values().removeIf(endMillis -> endMillis <= runtime.getTimeMillis());
-    Deque<Node> nodes =
-        registry.getNodes().stream()
-            .filter(this::isEligible)
-            .sorted(Comparator.comparingDouble(Rebalancer::getUtilization))
-            .collect(Collectors.toCollection(ArrayDeque::new));
-    List<Node> sources = new ArrayList<>();
-    List<Node> targets = new ArrayList<>();
-    while (nodes.size() >= 2
-        && sources.size() < MAX_PAIRS_PER_ROUND
-        && getUtilization(nodes.getLast()) - getUtilization(nodes.getFirst()) > threshold) {
-      sources.add(nodes.removeLast());
-      targets.add(nodes.removeFirst());
-    }
-    // The host and rack rules may forbid all moves within one fixed pair.
-    runtime.shuffle(targets);
-    for (int index = 0; index < sources.size(); index++) {
-      Node source = sources.get(index);
-      Node target = targets.get(index);
-      long cursor = cursors.getOrDefault(source.getStorageId(), 0L);
-      runtime.runAfter(
-          runtime.loadBlocksOfNode(source.getStorageId(), cursor, REPLICAS_PER_PAIR),
-          () -> moveReplicas(source, target));
-    }
+    List<NodeStatus> candidates = listCandidates();
+    skipEndMillis.values().removeIf(endMillis -> endMillis <= runtime.getTimeMillis());
+    List<NodeStatus> sources =
+        candidates.stream().filter(source -> isImbalanced(source, candidates.get(0))).toList();
+    // Every other source gets its turn first, however many have no movable replica.
+    long skipMillis = INTERVAL.toMillis() * (2 + sources.size() / MAX_SOURCES_PER_ROUND);
+    sources.stream()
+        .sorted(Comparator.<NodeStatus>comparingDouble(this::getFullness).reversed())
+        .map(NodeStatus::getStorageId)
+        .filter(storageId -> !skipEndMillis.containsKey(storageId))
+        .limit(MAX_SOURCES_PER_ROUND)
+        .forEach(
+            storageId ->
+                runtime.runAfter(
+                    runtime.loadBlocksOfNode(storageId, getCursor(storageId), REPLICAS_PER_SOURCE),
+                    () -> moveReplicas(storageId, skipMillis)));
   }
 
-  private boolean isEligible(Node node) {
-    return node.isHealthy()
-        && !node.getRecord().getUnverified()
-        && node.isCompared()
-        && node.getLoad().getCapacityBytes() > 0
-        && !throttleEndMillis.containsKey(node.getStorageId());
+  /** Returns the nodes that can give or take a replica now, emptiest first. */
+  private List<NodeStatus> listCandidates() {
+    return nodes.getNodes().stream()
+        .filter(
+            node ->
+                node.isHealthy()
+                    && !node.hasOldDisk()
+                    && node.isCompared()
+                    && node.getLoad().getCapacityBytes() > 0
+                    && isWithinRate(node))
+        .sorted(Comparator.comparingDouble(this::getFullness))
+        .toList();
   }
 
-  private void moveReplicas(Node source, Node target) {
-    ReplicaView view = runtime.getView();
-    long storageId = source.getStorageId();
-    // Moving more would make the target the fuller node, and the blocks would move back.
-    double maxBytes =
-        (getUtilization(source) - getUtilization(target))
-            / 2
-            * Math.min(source.getLoad().getCapacityBytes(), target.getLoad().getCapacityBytes());
+  private void moveReplicas(long storageId, long skipMillis) {
+    List<NodeStatus> candidates = listCandidates();
+    NodeStatus source = nodes.findNode(storageId);
+    if (source == null || !candidates.contains(source)) {
+      return;
+    }
     List<ReplicaView.IndexedReplica> page =
-        view.listReplicas(storageId, cursors.getOrDefault(storageId, 0L), REPLICAS_PER_PAIR);
+        runtime.getView().listReplicas(storageId, getCursor(storageId), REPLICAS_PER_SOURCE);
     if (page.isEmpty()) {
       cursors.remove(storageId);
     }
-
-    long movedBytes = 0;
+    boolean moved = false;
     for (ReplicaView.IndexedReplica replica : page) {
-      if (movedBytes >= bytesPerSecond
-          || !copier.hasFreeSlot(target, BlockCopier.Role.TARGET, false)) {
-        break;
+      List<NodeStatus> targets =
+          candidates.stream()
+              .takeWhile(target -> isImbalanced(source, target))
+              .filter(this::isWithinRate)
+              .filter(target -> copier.hasFreeSlot(target, BlockCopier.Role.TARGET, false))
+              .toList();
+      if (targets.isEmpty() || !isWithinRate(source)) {
+        return;
       }
       cursors.put(storageId, replica.replicaId());
-      BlockRecord block = requireNonNull(view.getBlock(replica.blockId()));
-      if (movedBytes + block.getLength() <= maxBytes && isMovable(block, source, target)) {
-        movedBytes += block.getLength();
-        moveReplica(block, source, target);
-      }
+      BlockAssessment assessment =
+          BlockAssessment.assessBlock(
+              nodes, requireNonNull(runtime.getView().getBlock(replica.blockId())));
+      Optional<NodeStatus> target = chooseTarget(assessment, source, targets);
+      target.ifPresent(chosen -> moveReplica(assessment, source, chosen));
+      moved |= target.isPresent();
     }
-    // A source without a movable replica skips a round, so that the next fullest node is tried.
-    long nowMillis = runtime.getTimeMillis();
-    long endMillis = nowMillis + 1000 * movedBytes / bytesPerSecond;
-    throttleEndMillis.put(
-        storageId, movedBytes == 0 ? nowMillis + 2 * INTERVAL.toMillis() : endMillis);
-    throttleEndMillis.put(target.getStorageId(), endMillis);
+    if (!moved) {
+      skipEndMillis.put(storageId, runtime.getTimeMillis() + skipMillis);
+    }
   }
 
-  private void moveReplica(BlockRecord block, Node source, Node target) {
-    addUnreportedBytes(target, block.getLength());
-    Duration reportDelay = Duration.ofMillis(2L * registry.getIdleHeartbeatMillis());
+  private Optional<NodeStatus> chooseTarget(
+      BlockAssessment assessment, NodeStatus source, List<NodeStatus> targets) {
+    BlockRecord block = assessment.getBlock();
+    List<NodeView> remainingNodes =
+        assessment.listDurable().stream()
+            .map(Holder::node)
+            .filter(node -> node.getStorageId() != source.getStorageId())
+            .toList();
+    if (!block.getSealed()
+        || block.hasRepairPriority()
+        || copier.isCopying(block.getBlockId())
+        || assessment.countDurable() < Limits.REPLICA_COUNT
+        || remainingNodes.size() == Limits.REPLICA_COUNT) {
+      return Optional.empty();
+    }
+    // With the source among the eligible nodes, a move cannot give up the source's rack.
+    Predicate<NodeStatus> allowed =
+        selector.applyTopology(
+            remainingNodes, node -> node.equals(source) || acceptsMove(node, block));
+    return targets.stream()
+        .filter(allowed)
+        // A target that became the fuller node would return the block.
+        .filter(
+            target ->
+                getFullness(target, block.getLength()) <= getFullness(source, -block.getLength()))
+        .findFirst();
+  }
+
+  private void moveReplica(BlockAssessment assessment, NodeStatus source, NodeStatus target) {
+    BlockRecord block = assessment.getBlock();
+    for (NodeStatus node : List.of(source, target)) {
+      long startMillis =
+          Math.max(
+              runtime.getTimeMillis(),
+              throttleEndMillis.getOrDefault(node.getStorageId(), Long.MIN_VALUE));
+      throttleEndMillis.put(
+          node.getStorageId(), startMillis + 1000 * block.getLength() / bytesPerSecond);
+    }
+    transferUnreportedBytes(source, target, block.getLength());
+    Duration reportDelay = Duration.ofMillis(2L * nodes.getIdleHeartbeatMillis());
     runtime.runAfter(
         copier
-            .copyBlock(block, copier.listSources(block), target, List.of(source.getStorageId()))
+            .copyBlock(
+                block, copier.listSources(assessment), target, List.of(source.getStorageId()))
             .thenRun(() -> runtime.countEvent(LeaderEvent.REPLICA_MOVED)),
-        () -> runtime.schedule(reportDelay, () -> addUnreportedBytes(target, -block.getLength())));
+        () ->
+            runtime.schedule(
+                reportDelay, () -> transferUnreportedBytes(source, target, -block.getLength())));
   }
 
-  private void addUnreportedBytes(Node target, long byteCount) {
+  private void transferUnreportedBytes(NodeStatus source, NodeStatus target, long byteCount) {
+    unreportedBytes.merge(source.getStorageId(), -byteCount, Long::sum);
     unreportedBytes.merge(target.getStorageId(), byteCount, Long::sum);
-    unreportedBytes.remove(target.getStorageId(), 0L);
+    unreportedBytes.values().removeIf(total -> total == 0);
   }
 
-  private boolean acceptsMove(Node node, BlockRecord block) {
+  private boolean acceptsMove(NodeStatus node, BlockRecord block) {
     return node.isWritable(
         block.getLength()
             + node.getReserveBytes(reservePercent)
-            + unreportedBytes.getOrDefault(node.getStorageId(), 0L));
+            + Math.max(0, getUnreportedBytes(node)));
   }
 
-  private boolean isMovable(BlockRecord block, Node source, Node target) {
-    if (!block.getSealed() || block.hasRepairPriority() || copier.isCopying(block.getBlockId())) {
-      return false;
-    }
-    List<Node> remainingNodes =
-        new ArrayList<>(BlockHealth.assessBlock(registry, block).countedNodes());
-    return remainingNodes.size() == Limits.REPLICA_COUNT
-        && remainingNodes.remove(source)
-        && selector
-            .applyTopology(remainingNodes, node -> node.equals(source) || acceptsMove(node, block))
-            .test(target);
+  private boolean isWithinRate(NodeStatus node) {
+    return throttleEndMillis.getOrDefault(node.getStorageId(), Long.MIN_VALUE)
+        < runtime.getTimeMillis() + INTERVAL.toMillis();
   }
 
-  private static double getUtilization(Node node) {
-    return (double) node.getLoad().getUsedBytes() / node.getLoad().getCapacityBytes();
+  private boolean isImbalanced(NodeStatus source, NodeStatus target) {
+    return getFullness(source) - getFullness(target) > threshold;
+  }
+
+  private double getFullness(NodeStatus node) {
+    return getFullness(node, 0);
+  }
+
+  /** Returns the fraction of the disks that is not available, whichever files use it. */
+  private double getFullness(NodeStatus node, long addedBytes) {
+    long availableBytes =
+        node.getLoad().getAvailableBytes() - getUnreportedBytes(node) - addedBytes;
+    return 1 - (double) availableBytes / node.getLoad().getCapacityBytes();
+  }
+
+  private long getUnreportedBytes(NodeStatus node) {
+    return unreportedBytes.getOrDefault(node.getStorageId(), 0L);
+  }
+
+  private long getCursor(long storageId) {
+    return cursors.getOrDefault(storageId, 0L);
   }
 }

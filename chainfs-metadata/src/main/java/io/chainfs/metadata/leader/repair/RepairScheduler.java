@@ -2,15 +2,17 @@ package io.chainfs.metadata.leader.repair;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
+import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.metadata.leader.placement.NodeSelector;
+import io.chainfs.metadata.leader.replica.BlockAssessment;
+import io.chainfs.metadata.leader.replica.BlockAssessment.Holder;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,17 +51,22 @@ final class RepairScheduler {
     WAITING
   }
 
-  /** The delay applies while the block has {@code countedCount} counted replicas. */
+  /** The delay applies while the block has {@code durableCount} durable replicas. */
   private record Backoff(
-      long delayMillis, long endMillis, int countedCount, List<Node> failedTargets) {
-    void addFailedTarget(Node target) {
+      long delayMillis, long endMillis, int durableCount, List<NodeStatus> failedTargets) {
+    void addFailedTarget(NodeStatus target) {
       failedTargets.add(target);
       if (failedTargets.size() > MAX_FAILED_TARGETS) {
         failedTargets.remove(0);
       }
     }
 
-    boolean isInFailedRack(Node node) {
+    boolean isFailedTarget(NodeStatus node) {
+      return failedTargets.stream()
+          .anyMatch(target -> target.getStorageId() == node.getStorageId());
+    }
+
+    boolean isInFailedRack(NodeStatus node) {
       return failedTargets.stream()
               .filter(target -> target.getRack().equals(node.getRack()))
               .count()
@@ -68,8 +75,8 @@ final class RepairScheduler {
   }
 
   private final JobRuntime runtime;
-  private final NodeRegistry registry;
-  private final NodeSelector<Node> selector;
+  private final NodeStatusTable nodes;
+  private final NodeSelector<NodeStatus> selector;
   private final BlockUpdateBatcher batcher;
   private final BlockCopier copier;
   private final BlockConfirmer confirmer;
@@ -94,13 +101,13 @@ final class RepairScheduler {
 
   RepairScheduler(
       JobRuntime runtime,
-      NodeRegistry registry,
-      NodeSelector<Node> selector,
+      NodeStatusTable nodes,
+      NodeSelector<NodeStatus> selector,
       BlockUpdateBatcher batcher,
       BlockCopier copier,
       BlockConfirmer confirmer) {
     this.runtime = runtime;
-    this.registry = registry;
+    this.nodes = nodes;
     this.selector = selector;
     this.batcher = batcher;
     this.copier = copier;
@@ -142,7 +149,7 @@ final class RepairScheduler {
   private void runStep() {
     stepScheduled = false;
     // A new leader presumes dead nodes alive, and would discard other replicas in their favor.
-    if (!registry.isLivenessKnown()) {
+    if (!nodes.isLivenessKnown()) {
       return;
     }
     if (batcher.isSaturated()) {
@@ -194,7 +201,7 @@ final class RepairScheduler {
             .setBlockId(block.getBlockId())
             .addAllAbandonedReplicaIds(BlockCopier.listCopyTargetIds(block));
     for (ReplicaRecord replica : block.getReplicasList()) {
-      Node node = registry.getNode(replica);
+      NodeStatus node = nodes.getNode(replica);
       if (replica.getSuspected() && node.isResponsive()) {
         if (node.isProbing()) {
           return Outcome.PROGRESS; // The probe is answered or late within a few steps.
@@ -202,39 +209,41 @@ final class RepairScheduler {
         update.addConfirmedReplicaIds(replica.getReplicaId());
       }
     }
-    BlockHealth health = BlockHealth.assessBlock(registry, block);
+    BlockAssessment assessment = BlockAssessment.assessBlock(nodes, block);
     if (update.getAbandonedReplicaIdsCount() + update.getConfirmedReplicaIdsCount() > 0
         || !block.hasRepairPriority()
-        || health.countedNodes().size() < block.getRepairPriority()) {
-      evaluateBlock(update);
+        || assessment.countDurable() < block.getRepairPriority()) {
+      updatePriority(update);
       return Outcome.PROGRESS;
     }
     Backoff backoff = backoffs.get(block.getBlockId());
-    int countedCount = health.countedNodes().size();
+    int durableCount = assessment.countDurable();
     if (backoff != null
-        && backoff.countedCount() == countedCount
+        && backoff.durableCount() == durableCount
         && runtime.getTimeMillis() < backoff.endMillis()) {
       return Outcome.WAITING;
     }
     // An urgent block is confirmed first, because a verification can take minutes.
-    if (health.hasExcessReplicas(block) && block.getRepairPriority() == Limits.REPLICA_COUNT - 1) {
-      return removeExcessReplicas(block, health);
+    if (!assessment.listExcess().isEmpty()
+        && block.getRepairPriority() == Limits.REPLICA_COUNT - 1) {
+      return removeExcessReplicas(assessment);
     }
-    if (countedCount > block.getRepairPriority()) {
-      return confirmBlock(block, countedCount);
+    if (durableCount > block.getRepairPriority()) {
+      return confirmBlock(block, durableCount);
     }
-    if (!health.needsCopy()) {
+    if (!assessment.needsCopy()) {
       return Outcome.WAITING;
     }
-    List<ReplicaRecord> sources = copier.listSources(block);
-    Predicate<Node> targetFilter = sources.isEmpty() ? null : findTargetFilter(block, health);
+    List<Holder> sources = copier.listSources(assessment);
+    Predicate<NodeStatus> targetFilter = sources.isEmpty() ? null : findTargetFilter(assessment);
     if (targetFilter == null) {
       return Outcome.WAITING;
     }
-    boolean urgent = health.isUrgent() || hasSuspectedReplica(block);
-    Predicate<Node> hasFreeSlot = node -> copier.hasFreeSlot(node, BlockCopier.Role.TARGET, urgent);
-    Node target =
-        copier.hasFreeSlot(registry.getNode(sources.get(0)), BlockCopier.Role.SOURCE, urgent)
+    boolean urgent = assessment.isUrgent() || hasSuspectedReplica(block);
+    Predicate<NodeStatus> hasFreeSlot =
+        node -> copier.hasFreeSlot(node, BlockCopier.Role.TARGET, urgent);
+    NodeStatus target =
+        copier.hasFreeSlot(sources.get(0).node(), BlockCopier.Role.SOURCE, urgent)
             ? chooseTarget(targetFilter.and(hasFreeSlot))
             : null;
     if (target == null) {
@@ -245,53 +254,52 @@ final class RepairScheduler {
   }
 
   /** A target limits its own copy rate, so a repair is fastest if none is idle. */
-  private @Nullable Node chooseTarget(Predicate<Node> filter) {
-    Node idleNode =
+  private @Nullable NodeStatus chooseTarget(Predicate<NodeStatus> filter) {
+    NodeStatus idleNode =
         selector.findLightlyLoadedNode(
             node -> copier.getUsedSlots(node, BlockCopier.Role.TARGET) == 0 && filter.test(node));
     return idleNode == null ? selector.findLightlyLoadedNode(filter) : idleNode;
   }
 
   /** The block is examined meanwhile, so a slow verification delays no repair. */
-  private Outcome removeExcessReplicas(BlockRecord block, BlockHealth health) {
-    if (!confirmer.canStartVerification(block, health)) {
+  private Outcome removeExcessReplicas(BlockAssessment assessment) {
+    if (!confirmer.canStartVerification(assessment)) {
       return Outcome.WAITING; // BUSY would end the step before the blocks that need a copy.
     }
-    CompletableFuture<Boolean> removal = confirmer.removeExcessReplicas(block, health);
-    updateBackoff(removal, block.getBlockId(), health.countedNodes().size());
+    CompletableFuture<Boolean> removal = confirmer.removeExcessReplicas(assessment);
+    updateBackoff(removal, assessment.getBlock().getBlockId(), assessment.countDurable());
     runtime.runAfter(removal, this::scheduleStep);
     return Outcome.PROGRESS;
   }
 
   /** Lowers the block's urgency. */
-  private Outcome confirmBlock(BlockRecord block, int countedCount) {
+  private Outcome confirmBlock(BlockRecord block, int durableCount) {
     if (updatingBlockIds.size() >= MAX_UPDATING_BLOCKS) {
       return Outcome.BUSY;
     }
     long blockId = block.getBlockId();
     updatingBlockIds.add(blockId);
     CompletableFuture<Boolean> confirmation = confirmer.confirmBlock(block, List.of());
-    updateBackoff(confirmation, blockId, countedCount);
+    updateBackoff(confirmation, blockId, durableCount);
     runtime.runAfter(confirmation, () -> updatingBlockIds.remove(blockId));
     return Outcome.PROGRESS;
   }
 
   private void updateBackoff(
-      CompletableFuture<Boolean> confirmation, long blockId, int countedCount) {
+      CompletableFuture<Boolean> confirmation, long blockId, int durableCount) {
     runtime.handleResult(
         confirmation,
         answered -> {
           if (answered) {
             backoffs.remove(blockId);
           } else {
-            extendBackoff(blockId, countedCount);
+            extendBackoff(blockId, durableCount);
           }
         },
-        error -> extendBackoff(blockId, countedCount));
+        error -> extendBackoff(blockId, durableCount));
   }
 
-  /** Updates the block's priority. */
-  private void evaluateBlock(BlockUpdate.Builder update) {
+  private void updatePriority(BlockUpdate.Builder update) {
     long blockId = update.getBlockId();
     runtime.countEvents(LeaderEvent.COPY_TARGET_ABANDONED, update.getAbandonedReplicaIdsCount());
     backoffs.remove(blockId);
@@ -301,26 +309,15 @@ final class RepairScheduler {
   }
 
   /** Excludes the targets of the block's failed copies until no other target remains. */
-  private @Nullable Predicate<Node> findTargetFilter(BlockRecord block, BlockHealth health) {
-    List<Node> holders =
-        block.getReplicasList().stream()
-            .filter(replica -> replica.getState() == ReplicaState.REPLICA_VALID)
-            .map(registry::getNode)
-            .toList();
-    List<Node> members = health.isUrgent() ? health.countedNodes() : health.expectedNodes();
-    Predicate<Node> usable =
-        node ->
-            node.acceptsCopy(block.getLength())
-                && !holders.contains(node)
-                && (health.isUrgent()
-                    || !health.needsOtherRack()
-                    || PlacementRules.addsRack(members, node));
-    Backoff backoff = backoffs.get(block.getBlockId());
+  private @Nullable Predicate<NodeStatus> findTargetFilter(BlockAssessment assessment) {
+    List<NodeView> members = assessment.listTargetPeers();
+    Predicate<NodeStatus> usable = assessment::acceptsTarget;
+    Backoff backoff = backoffs.get(assessment.getBlock().getBlockId());
     if (backoff != null) {
-      Predicate<Node> untried = usable.and(node -> !backoff.failedTargets().contains(node));
-      for (Predicate<Node> candidates :
+      Predicate<NodeStatus> untried = usable.and(node -> !backoff.isFailedTarget(node));
+      for (Predicate<NodeStatus> candidates :
           List.of(untried.and(node -> !backoff.isInFailedRack(node)), untried)) {
-        Predicate<Node> filter = findPreferredTargets(members, candidates);
+        Predicate<NodeStatus> filter = findPreferredTargets(members, candidates);
         if (filter != null) {
           return filter;
         }
@@ -331,12 +328,12 @@ final class RepairScheduler {
   }
 
   /** Returns a filter for the best nonempty class of targets: healthy, stalled or slow nodes. */
-  private @Nullable Predicate<Node> findPreferredTargets(
-      List<Node> members, Predicate<Node> usable) {
-    Predicate<Node> healthy = usable.and(Node::isHealthy);
-    for (Predicate<Node> eligible :
+  private @Nullable Predicate<NodeStatus> findPreferredTargets(
+      List<NodeView> members, Predicate<NodeStatus> usable) {
+    Predicate<NodeStatus> healthy = usable.and(NodeStatus::isHealthy);
+    for (Predicate<NodeStatus> eligible :
         List.of(healthy.and(node -> !isStalled(node)), healthy, usable)) {
-      Predicate<Node> filter = selector.applyTopology(members, eligible);
+      Predicate<NodeStatus> filter = selector.applyTopology(members, eligible);
       if (selector.findRandomNode(filter) != null) {
         return filter;
       }
@@ -345,14 +342,14 @@ final class RepairScheduler {
   }
 
   /** A stall ends with a successful repair, or expires while no copy to {@code target} runs. */
-  private boolean isStalled(Node target) {
+  private boolean isStalled(NodeStatus target) {
     Long stallMillis = stallTimesMillis.get(target.getStorageId());
     return stallMillis != null
         && (runtime.getTimeMillis() < stallMillis + MAX_BACKOFF_MILLIS
             || copier.getUsedSlots(target, BlockCopier.Role.TARGET) > 0);
   }
 
-  private void repairBlock(BlockRecord block, List<ReplicaRecord> sources, Node target) {
+  private void repairBlock(BlockRecord block, List<Holder> sources, NodeStatus target) {
     runningCopyCount.incrementAndGet();
     long startMillis = runtime.getTimeMillis();
     CompletableFuture<Void> copy = copier.copyBlock(block, sources, target, List.of());
@@ -362,7 +359,7 @@ final class RepairScheduler {
           backoffs.remove(block.getBlockId());
           stallTimesMillis.remove(target.getStorageId());
           runtime.countEvent(LeaderEvent.REPLICA_REPAIRED);
-          if (sources.get(0).getState() == ReplicaState.REPLICA_INVALID) {
+          if (!sources.get(0).status().isValid()) {
             runtime.countEvent(LeaderEvent.REPAIR_FROM_INVALID);
           }
         },
@@ -380,7 +377,7 @@ final class RepairScheduler {
         });
   }
 
-  private Backoff extendBackoff(long blockId, int countedCount) {
+  private Backoff extendBackoff(long blockId, int durableCount) {
     Backoff previous = backoffs.remove(blockId);
     long delayMillis =
         previous == null
@@ -390,7 +387,7 @@ final class RepairScheduler {
         new Backoff(
             delayMillis,
             runtime.getTimeMillis() + delayMillis,
-            countedCount,
+            durableCount,
             previous == null ? new ArrayList<>() : previous.failedTargets());
     backoffs.put(blockId, backoff);
     if (backoffs.size() > MAX_BACKOFF_ENTRIES) {

@@ -2,20 +2,23 @@ package io.chainfs.metadata.leader.repair;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.health.ReplicaCheck;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
+import io.chainfs.metadata.leader.replica.BlockAssessment;
+import io.chainfs.metadata.leader.replica.BlockAssessment.Holder;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.message.RecordInventoryCommand;
+import io.chainfs.metadata.message.InvalidateReplicasCommand;
 import io.chainfs.metadata.message.ReleaseQuarantineCommand;
-import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.replica.Quarantine;
+import io.chainfs.metadata.state.store.FeatureLevel;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
 import java.util.List;
@@ -27,19 +30,19 @@ import org.slf4j.LoggerFactory;
 /** Returns quarantined replicas to the sealed blocks that need them. */
 record ReplicaAdopter(
     JobRuntime runtime,
-    NodeRegistry registry,
+    NodeStatusTable nodes,
     NodeClient nodeClient,
     ReplicaUpdateSender updateSender) {
   private static final Logger logger = LoggerFactory.getLogger(ReplicaAdopter.class);
 
-  CompletableFuture<Void> adoptReplicas(Node node, List<ReplicaReport> replicas) {
+  CompletableFuture<Void> adoptReplicas(NodeStatus node, List<ReplicaReport> replicas) {
     List<ReplicaReport> candidates =
         replicas.stream().filter(replica -> isNeeded(node, replica)).toList();
     if (candidates.isEmpty() || !node.isServing()) {
       return CompletableFuture.completedFuture(null);
     }
     return updateSender
-        .awaitQueuedDeletions(node)
+        .awaitQueuedDeletions(node.getStorageId())
         // A replica keeps its ID, so the node must refuse every deletion that was sent earlier.
         .thenCompose(deleted -> nodeClient.updateReplicas(node, UpdateReplicasRequest.newBuilder()))
         .thenCompose(witnessed -> confirmReplicas(node, candidates))
@@ -53,31 +56,22 @@ record ReplicaAdopter(
                         .toList()));
   }
 
-  private boolean isNeeded(Node node, ReplicaReport replica) {
+  /** A block takes back its last copy, or one that a restore has left behind if it lacks three. */
+  private boolean isNeeded(NodeStatus node, ReplicaReport replica) {
     BlockRecord block = runtime.getView().getBlock(replica.getBlockId());
-    return block != null
-        && Quarantine.isAdoptable(
-            block.toBuilder()
-                .clearReplicas()
-                .addAllReplicas(
-                    block.getReplicasList().stream()
-                        .filter(other -> !isUnavailable(other))
-                        .toList())
-                .build(),
-            node.getStorageId(),
-            replica,
-            runtime.getView().getSummary(),
-            storageId -> requireNonNull(runtime.getView().getNode(storageId)).getReplaced());
+    if (block == null || !Quarantine.isCompleteCopy(block, node.getStorageId(), replica)) {
+      return false;
+    }
+    int remainingCount =
+        Blocks.getValidReplicas(block).size()
+            - BlockAssessment.assessBlock(nodes, block).listPresumedLost().size();
+    boolean restored = replica.getReplicaId() <= runtime.getView().getSummary().getRestoreFloor();
+    return remainingCount < (restored ? Limits.REPLICA_COUNT : 1);
   }
 
-  /** Restored metadata may name nodes that were retired, so it does not wait for repair.delay. */
-  private boolean isUnavailable(ReplicaRecord replica) {
-    Node holder = registry.getNode(replica);
-    return holder.isDead() || (!holder.isReachable() && !holder.isVerified(replica));
-  }
-
-  private CompletableFuture<Set<Long>> confirmReplicas(Node node, List<ReplicaReport> replicas) {
-    ReplicaCheck check = new ReplicaCheck(registry, nodeClient);
+  private CompletableFuture<Set<Long>> confirmReplicas(
+      NodeStatus node, List<ReplicaReport> replicas) {
+    ReplicaCheck check = new ReplicaCheck(nodes, nodeClient);
     for (ReplicaReport replica : replicas) {
       BlockRecord block = runtime.getView().getBlock(replica.getBlockId());
       if (block != null) {
@@ -87,15 +81,12 @@ record ReplicaAdopter(
     return check.queryNodes();
   }
 
-  private CompletableFuture<Void> commitAdoptions(Node node, List<ReplicaReport> replicas) {
+  private CompletableFuture<Void> commitAdoptions(NodeStatus node, List<ReplicaReport> replicas) {
     if (replicas.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    for (ReplicaReport replica : replicas) {
-      Blocks.getValidReplicas(requireNonNull(runtime.getView().getBlock(replica.getBlockId())))
-          .stream()
-          .filter(this::isUnavailable)
-          .forEach(this::recordAbsence);
+    if (!FeatureLevel.of(runtime.getView().getSummary()).appliesReplicationDecisions()) {
+      replicas.forEach(this::invalidateLostReplicas);
     }
     List<Long> replicaIds = replicas.stream().map(ReplicaReport::getReplicaId).toList();
     logger.info("Adopting {} quarantined replicas of node {}", replicaIds.size(), node);
@@ -112,15 +103,20 @@ record ReplicaAdopter(
             });
   }
 
-  /** The state machine knows no liveness. The replica counts again once its node lists it. */
-  private void recordAbsence(ReplicaRecord replica) {
-    runtime.propose(
-        Command.newBuilder()
-            .setRecordInventory(
-                RecordInventoryCommand.newBuilder()
-                    .setStorageId(replica.getStorageId())
-                    .setBootId(registry.getNode(replica).getRecord().getBootId())
-                    .addAbsentReplicaIds(replica.getReplicaId())),
-        RequestClass.BACKGROUND);
+  /**
+   * At level 4 the state machine decides again, without knowing liveness. The replicas count again
+   * once their nodes list them.
+   */
+  private void invalidateLostReplicas(ReplicaReport adopted) {
+    BlockRecord block = requireNonNull(runtime.getView().getBlock(adopted.getBlockId()));
+    for (Holder holder : BlockAssessment.assessBlock(nodes, block).listPresumedLost()) {
+      runtime.propose(
+          Command.newBuilder()
+              .setInvalidateReplicas(
+                  InvalidateReplicasCommand.newBuilder()
+                      .setStorageId(holder.node().getStorageId())
+                      .addReplicaIds(holder.getReplicaId())),
+          RequestClass.BACKGROUND);
+    }
   }
 }

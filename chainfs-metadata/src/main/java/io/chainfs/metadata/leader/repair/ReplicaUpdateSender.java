@@ -3,9 +3,10 @@ package io.chainfs.metadata.leader.repair;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeListener;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.message.AcknowledgeDeletionsCommand;
@@ -36,7 +37,7 @@ import java.util.function.Consumer;
  * deletion queues are durable: inventory comparison finds a lost seal again, and a reader repeats
  * its corruption report.
  */
-final class ReplicaUpdateSender implements NodeRegistry.Listener {
+final class ReplicaUpdateSender implements NodeListener<NodeStatus> {
   private static final int MAX_DELETIONS_PER_BATCH = 512;
 
   /** Each batch costs a command, which queues ahead of the next step of a recursive delete. */
@@ -47,7 +48,7 @@ final class ReplicaUpdateSender implements NodeRegistry.Listener {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final JobRuntime runtime;
-  private final NodeRegistry registry;
+  private final NodeStatusTable nodes;
   private final NodeClient nodeClient;
 
   /** The nodes that may have work, each with its volatile updates. */
@@ -60,11 +61,11 @@ final class ReplicaUpdateSender implements NodeRegistry.Listener {
 
   private boolean sendScheduled;
 
-  ReplicaUpdateSender(JobRuntime runtime, NodeRegistry registry, NodeClient nodeClient) {
+  ReplicaUpdateSender(JobRuntime runtime, NodeStatusTable nodes, NodeClient nodeClient) {
     this.runtime = runtime;
-    this.registry = registry;
+    this.nodes = nodes;
     this.nodeClient = nodeClient;
-    registry.addListener(this);
+    nodes.addListener(this);
     runtime.schedulePeriodic(JobRuntime.TICK_INTERVAL, this::sendBatches);
   }
 
@@ -87,17 +88,17 @@ final class ReplicaUpdateSender implements NodeRegistry.Listener {
   }
 
   @Override
-  public void onNodeAdded(Node node) {
+  public void onNodeAdded(NodeStatus node) {
     scheduleDeletions(node.getStorageId());
   }
 
   @Override
-  public void onNodeUpdated(Node node) {
+  public void onNodeUpdated(NodeStatus node) {
     scheduleDeletions(node.getStorageId());
   }
 
   @Override
-  public void onIdleOpenBlocks(Node node, List<Long> blockIds) {
+  public void onIdleOpenBlocks(NodeStatus node, List<Long> blockIds) {
     for (long blockId : blockIds) {
       BlockRecord block = runtime.getView().getBlock(blockId);
       if (block != null && block.getSealed()) {
@@ -118,28 +119,31 @@ final class ReplicaUpdateSender implements NodeRegistry.Listener {
   }
 
   /** Completes once the node has applied the deletions that are queued now. */
-  CompletableFuture<Void> awaitQueuedDeletions(Node node) {
+  CompletableFuture<Void> awaitQueuedDeletions(long storageId) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     pollDeletions(
-        node,
-        getQueueHead(node) + runtime.getView().getDeletionBacklog(node.getStorageId()),
+        storageId,
+        getQueueHead(storageId) + runtime.getView().getDeletionBacklog(storageId),
         result);
     return result;
   }
 
-  private void pollDeletions(Node node, long endPosition, CompletableFuture<Void> result) {
-    if (getQueueHead(node) >= endPosition) {
+  private void pollDeletions(long storageId, long endPosition, CompletableFuture<Void> result) {
+    NodeStatus node = nodes.findNode(storageId);
+    if (getQueueHead(storageId) >= endPosition) {
       result.complete(null);
-    } else if (node.isServing()) {
-      runtime.schedule(JobRuntime.TICK_INTERVAL, () -> pollDeletions(node, endPosition, result));
+    } else if (node != null && node.isServing()) {
+      runtime.schedule(
+          JobRuntime.TICK_INTERVAL, () -> pollDeletions(storageId, endPosition, result));
     } else {
       result.completeExceptionally(
-          new ChainFsException(ErrorCode.UNAVAILABLE, node + " is not serving"));
+          new ChainFsException(
+              ErrorCode.UNAVAILABLE, "storageId=%d is not serving".formatted(storageId)));
     }
   }
 
-  private long getQueueHead(Node node) {
-    return runtime.getView().listDeletions(node.getStorageId(), 0).endPosition();
+  private long getQueueHead(long storageId) {
+    return runtime.getView().listDeletions(storageId, 0).endPosition();
   }
 
   /** A reader's report invalidates nothing: the node verifies the replica and reports damage. */
@@ -169,7 +173,7 @@ final class ReplicaUpdateSender implements NodeRegistry.Listener {
     sendScheduled = false;
     int partialBatchCount = 0;
     for (long storageId : List.copyOf(queuedUpdates.keySet())) {
-      Node node = registry.findNode(storageId);
+      NodeStatus node = nodes.findNode(storageId);
       if (node == null || node.isDead()) {
         queuedUpdates.remove(storageId);
       } else if (node.isServing() && !busyStorageIds.contains(storageId)) {
@@ -188,7 +192,7 @@ final class ReplicaUpdateSender implements NodeRegistry.Listener {
         && countUpdates(requireNonNull(queuedUpdates.get(storageId))) == 0;
   }
 
-  private void sendBatch(Node node, UpdateReplicasRequest volatileUpdates) {
+  private void sendBatch(NodeStatus node, UpdateReplicasRequest volatileUpdates) {
     long storageId = node.getStorageId();
     // The deletions that free space may be behind those that a full node cannot confirm.
     int unconfirmedCount = requireNonNullElse(unconfirmedCounts.remove(storageId), 0);

@@ -1,10 +1,10 @@
 package io.chainfs.metadata.leader.repair;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeMirror;
-import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.node.NodeStatus;
+import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.placement.NodeSelector;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 
@@ -15,24 +15,23 @@ final class ReplicationJobs {
   final RepairScheduler scheduler;
 
   ReplicationJobs(JobRuntime runtime, NodeMirror mirror, Settings settings) {
-    NodeRegistry registry = mirror.getCopies();
-    NodeClient nodeClient = new NodeClient(runtime, registry, mirror::suspectNode);
-    NodeSelector<Node> selector = new NodeSelector<>(runtime.getRandom(), registry);
-    updateSender = new ReplicaUpdateSender(runtime, registry, nodeClient);
-    BlockUpdateBatcher batcher = new BlockUpdateBatcher(runtime, registry);
-    BlockConfirmer confirmer = new BlockConfirmer(runtime, registry, nodeClient, batcher);
-    BlockCopier copier =
-        new BlockCopier(runtime, registry, nodeClient, batcher, confirmer, settings);
-    scanner = new NodeScanner(runtime, registry, batcher);
-    scheduler = new RepairScheduler(runtime, registry, selector, batcher, copier, confirmer);
-    registry.addListener(scanner);
-    registry.addListener(
+    NodeStatusTable nodes = mirror.getStatuses();
+    NodeClient nodeClient = new NodeClient(runtime, nodes, mirror::suspectNode);
+    NodeSelector<NodeStatus> selector = new NodeSelector<>(runtime.getRandom(), nodes);
+    updateSender = new ReplicaUpdateSender(runtime, nodes, nodeClient);
+    BlockUpdateBatcher batcher = new BlockUpdateBatcher(runtime, nodes);
+    BlockConfirmer confirmer = new BlockConfirmer(runtime, nodes, nodeClient, batcher);
+    BlockCopier copier = new BlockCopier(runtime, nodes, nodeClient, batcher, confirmer, settings);
+    scanner = new NodeScanner(runtime, nodes, batcher);
+    scheduler = new RepairScheduler(runtime, nodes, selector, batcher, copier, confirmer);
+    nodes.addListener(scanner);
+    nodes.addListener(
         new InventoryScheduler(
-            runtime, nodeClient, updateSender, batcher, mirror::finishComparison, settings));
+            runtime, nodes, nodeClient, updateSender, batcher, mirror::finishComparison, settings));
     scanner.start();
-    new PlacementScanner(runtime, registry, scanner, scheduler).start();
-    new Rebalancer(runtime, registry, selector, copier, scheduler, settings).start();
-    new QuarantineScanner(runtime, registry, nodeClient, updateSender, settings).start();
-    new NodeRemover(runtime, registry, updateSender).start();
+    new PlacementScanner(runtime, nodes, scanner, scheduler).start();
+    new Rebalancer(runtime, nodes, selector, copier, scheduler, settings).start();
+    new QuarantineScanner(runtime, nodes, nodeClient, updateSender, settings).start();
+    new NodeRemover(runtime, nodes, updateSender).start();
   }
 }

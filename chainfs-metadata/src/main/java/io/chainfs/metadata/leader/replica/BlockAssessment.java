@@ -158,6 +158,18 @@ public final class BlockAssessment {
     return countPlaced(valid) < valid.size();
   }
 
+  /**
+   * Returns the valid replicas that must not keep a quarantined one from being adopted. Restored
+   * metadata may name nodes that were retired long ago, so those get no {@code repair.delay}.
+   */
+  public List<Holder> listPresumedLost() {
+    return listHolders(
+        holder ->
+            holder.status().isValid()
+                && !holder.node().isReachable()
+                && (holder.node().isDead() || !holder.node().isVerified(holder.replica())));
+  }
+
   /** Returns the number of hosts that have just confirmed a reachable replica. */
   public int countConfirmed(Set<Long> confirmedReplicaIds) {
     return PlacementRules.countHosts(

@@ -33,7 +33,7 @@ public final class Quarantine {
    * The rule below level 5: {@code block} lacks replicas and the node has a complete copy. That is
    * one which a restore left behind, or one on a returned disk whose successors have all gone.
    */
-  public static boolean isAdoptable(
+  static boolean isAdoptable(
       BlockRecord block,
       long storageId,
       ReplicaReport replica,
