@@ -22,7 +22,6 @@ public final class BookKeeperProvider implements BackendProvider {
     configuration.setNumIOThreads(12);
     configuration.setNumWorkerThreads(16);
     configuration.setZkTimeout(60_000);
-    configuration.setAddEntryTimeout(30);
     configuration.setReadEntryTimeout(30);
     clientSettings.forEach(configuration::setProperty);
     return new BookKeeperBackend(configuration, uri.getAuthority());
