@@ -175,7 +175,7 @@ class NamespaceCommandsIT {
       assertThat(input).hasBinaryContent(oldContent);
     }
 
-    runner.expectSuccess("put", "-f", localSource, path + ".new");
+    runner.expectSuccess("put", "-f", "--skip-trash", localSource, path + ".new");
     runner.expectSuccess(command, "-f", "--skip-trash", source, path);
     assertThat(client.getTrash().purge(path)).isZero();
   }
@@ -304,7 +304,7 @@ class NamespaceCommandsIT {
     }
     writeFile("/checked/file", 10);
     client.getTrash().delete("/checked/file", /* recursive= */ false);
-    assertThat(runner.expectSuccess("fsck", "/checked/directory")).startsWith("2 files, 3 blocks");
+    assertThat(runner.expectSuccess("fsck", "/checked/directory")).contains("\n2 files, 3 blocks");
     assertThat(runner.expectError(1, "fsck", "/checked/absent")).contains("no such file");
 
     for (LocalNode node : CLUSTER.getCluster().getNodes(ServerRole.STORAGE)) {

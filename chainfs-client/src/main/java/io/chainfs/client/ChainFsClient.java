@@ -245,9 +245,6 @@ public final class ChainFsClient implements Closeable {
 
   public FileStatus getStatus(String path, LengthMode lengthMode) throws IOException {
     PathArguments.checkEncoding(path);
-    if (path.equals(ChainFsTrash.ROOT_PATH)) {
-      return TrashRoot.createStatus(path);
-    }
     return LoopCalls.callCancelable(client, scope -> scope.getStatus(path, lengthMode));
   }
 
@@ -302,9 +299,6 @@ public final class ChainFsClient implements Closeable {
   public DirectoryPage listDirectory(
       String path, String startAfter, int limit, LengthMode lengthMode) throws IOException {
     PathArguments.checkEncoding(path);
-    if (path.equals(ChainFsTrash.ROOT_PATH)) {
-      return TrashRoot.listCheckpoints();
-    }
     return LoopCalls.callCancelable(
         client, scope -> scope.listDirectory(path, startAfter, limit, lengthMode));
   }
@@ -333,10 +327,8 @@ public final class ChainFsClient implements Closeable {
   }
 
   public void createDirectories(String path, int mode) throws IOException {
-    PathArguments.checkEncoding(path);
-    if (!TrashRoot.containsPath(path)) {
-      LoopCalls.callCancelable(client, scope -> scope.createDirectories(path, mode));
-    }
+    PathArguments.checkNewPath(path);
+    LoopCalls.callCancelable(client, scope -> scope.createDirectories(path, mode));
   }
 
   /**
@@ -357,12 +349,8 @@ public final class ChainFsClient implements Closeable {
   /** With {@code overwrite}, a file replaces a closed file, and a directory an empty directory. */
   public void rename(String source, String destination, boolean overwrite) throws IOException {
     PathArguments.checkEncoding(source);
-    PathArguments.checkEncoding(destination);
-    if (TrashRoot.containsPath(destination)) {
-      getTrash().renameToRoot(source);
-    } else {
-      LoopCalls.callCancelable(client, scope -> scope.rename(source, destination, overwrite));
-    }
+    PathArguments.checkNewPath(destination);
+    LoopCalls.callCancelable(client, scope -> scope.rename(source, destination, overwrite));
   }
 
   /** Deletes a file or an empty directory. */
@@ -373,11 +361,7 @@ public final class ChainFsClient implements Closeable {
   /** Deletes atomically, and fences the writers of open files. */
   public void delete(String path, boolean recursive) throws IOException {
     PathArguments.checkEncoding(path);
-    if (recursive && TrashRoot.isCheckpoint(path)) {
-      getTrash().purge("/", /* ownOnly= */ true);
-    } else {
-      LoopCalls.callCancelable(client, scope -> scope.delete(path, recursive));
-    }
+    LoopCalls.callCancelable(client, scope -> scope.delete(path, recursive));
   }
 
   /**

@@ -2,10 +2,8 @@ package io.chainfs.client;
 
 import io.chainfs.client.error.PathExistsException;
 import io.chainfs.client.internal.async.AsyncClient;
-import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.ClusterSummary;
-import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ListTrashResponse;
 import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.TrashInfo;
@@ -14,6 +12,7 @@ import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.regex.Pattern;
 
 /**
  * Deletions that can be undone for the cluster's {@code trash.retention}. A user reaches only that
@@ -25,6 +24,9 @@ public final class ChainFsTrash {
 
   /** Assumed for a server of 0.2.0, which does not report its setting. */
   private static final Duration DEFAULT_RETENTION = Duration.ofHours(24);
+
+  private static final Pattern RESERVED_PREFIX =
+      Pattern.compile("/+" + Pattern.quote(ROOT_PATH.substring(1)) + "(/|\\z)");
 
   /** Receives the entries of a listing. */
   public interface Visitor {
@@ -44,8 +46,13 @@ public final class ChainFsTrash {
    * prefix of its text.
    */
   public static String getRootPath(String path) {
-    boolean similarName = path.startsWith(ROOT_PATH) && !TrashRoot.containsPath(path);
+    boolean similarName = path.startsWith(ROOT_PATH) && !isReservedPath(path);
     return ROOT_PATH + (similarName ? "/root" : "");
+  }
+
+  /** Returns whether {@code path} is at or below {@link #ROOT_PATH}, where nothing is created. */
+  public static boolean isReservedPath(String path) {
+    return RESERVED_PREFIX.matcher(path).lookingAt();
   }
 
   /** Returns {@code trash.retention}, rounded up. It is 0 if the trash is disabled. */
@@ -56,18 +63,6 @@ public final class ChainFsTrash {
             ? Duration.ofMillis(summary.getTrashRetentionMillis())
             : DEFAULT_RETENTION;
     return retention.plusMinutes(1).minusMillis(1).toMinutes();
-  }
-
-  /**
-   * Unlike {@link #delete}, fails if the trash is disabled, because a rename must keep the data.
-   */
-  void renameToRoot(String path) throws IOException {
-    if (getRetentionMinutes() == 0) {
-      throw new ChainFsException(
-          ErrorCode.PERMISSION_DENIED,
-          "cannot move %s to the trash, because trash.retention=0s".formatted(path));
-    }
-    delete(path, /* recursive= */ true);
   }
 
   /** Moves a path to the trash atomically. Fences its writers, and keeps what they have flushed. */
@@ -147,7 +142,14 @@ public final class ChainFsTrash {
     return purge(path, /* ownOnly= */ false);
   }
 
-  long purge(String path, boolean ownOnly) throws IOException {
+  /**
+   * Permanently deletes this user's entries, even for an administrator, and returns their count.
+   */
+  public long purgeOwnEntries() throws IOException {
+    return purge("/", /* ownOnly= */ true);
+  }
+
+  private long purge(String path, boolean ownOnly) throws IOException {
     PathArguments.checkEncoding(path);
     TrashSelection.Builder selection = TrashSelection.newBuilder().setPath(path);
     long entryCount = 0;

@@ -18,7 +18,7 @@ final class PathArguments {
   /** Checks the path of an entry that is about to be created. */
   static void checkNewPath(String path) throws ChainFsException {
     checkEncoding(path);
-    if (TrashRoot.containsPath(path)) {
+    if (ChainFsTrash.isReservedPath(path)) {
       throw new ChainFsException(
           ErrorCode.INVALID_ARGUMENT, "path is reserved for the trash: " + path);
     }

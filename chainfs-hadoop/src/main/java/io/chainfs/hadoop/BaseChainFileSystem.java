@@ -7,6 +7,7 @@ import io.chainfs.client.CreateOptions;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathExistsException;
 import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.client.hadoop.HadoopNamespace;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ClusterSummary;
@@ -75,6 +76,7 @@ public class BaseChainFileSystem extends FileSystem {
   private URI uri;
   private ClientIdentity identity;
   private ChainFsClient client;
+  private HadoopNamespace namespace;
   private OutputStreams outputStreams;
   private volatile Path workingDirectory;
   private volatile long defaultBlockSize;
@@ -90,6 +92,7 @@ public class BaseChainFileSystem extends FileSystem {
         new HashMap<>(configuration.getPropsWithPrefix(ClientSettings.KEY_PREFIX));
     identity = ClientIdentity.selectIdentity(UserGroupInformation.getCurrentUser(), settings);
     client = connectClient(uri, settings);
+    namespace = new HadoopNamespace(client);
     outputStreams = new OutputStreams(client, statistics);
     workingDirectory = getHomeDirectory();
   }
@@ -245,7 +248,7 @@ public class BaseChainFileSystem extends FileSystem {
       throw new FileAlreadyExistsException("source and destination are both " + source);
     }
     boolean overwrite = Arrays.asList(options).contains(Options.Rename.OVERWRITE);
-    runMutation(() -> client.rename(toClientPath(source), toClientPath(destination), overwrite));
+    runMutation(() -> namespace.rename(toClientPath(source), toClientPath(destination), overwrite));
   }
 
   @Override
@@ -257,7 +260,7 @@ public class BaseChainFileSystem extends FileSystem {
       return false;
     }
     try {
-      runMutation(() -> client.delete(toClientPath(path), recursive));
+      runMutation(() -> namespace.delete(toClientPath(path), recursive));
       return true;
     } catch (FileNotFoundException e) {
       return false;
@@ -293,7 +296,7 @@ public class BaseChainFileSystem extends FileSystem {
   @Override
   @SuppressWarnings("deprecation")
   protected boolean primitiveMkdir(Path path, FsPermission permission) throws IOException {
-    runMutation(() -> client.createDirectories(toClientPath(path), permission.toShort()));
+    runMutation(() -> namespace.createDirectories(toClientPath(path), permission.toShort()));
     return true;
   }
 
@@ -320,7 +323,7 @@ public class BaseChainFileSystem extends FileSystem {
   @Override
   public void access(Path path, FsAction action) throws IOException {
     identity.checkAccess(
-        runQuery(() -> client.getStatus(toClientPath(path), LengthMode.SEALED)), action);
+        runQuery(() -> namespace.getStatus(toClientPath(path), LengthMode.SEALED)), action);
   }
 
   /** Equals the checksum of HDFS with {@code dfs.checksum.combine.mode=COMPOSITE_CRC}. */
@@ -333,14 +336,14 @@ public class BaseChainFileSystem extends FileSystem {
   @Override
   public FileStatus getFileStatus(Path path) throws IOException {
     return Conversions.convertStatus(
-        client, uri, runQuery(() -> client.getStatus(toClientPath(path))));
+        client, uri, runQuery(() -> namespace.getStatus(toClientPath(path))));
   }
 
   /** Needs no storage node, even for an open file. */
   @Override
   public boolean exists(Path path) throws IOException {
     try {
-      runQuery(() -> client.getStatus(toClientPath(path), LengthMode.SEALED));
+      runQuery(() -> namespace.getStatus(toClientPath(path), LengthMode.SEALED));
       return true;
     } catch (FileNotFoundException e) {
       return false;
@@ -483,7 +486,7 @@ public class BaseChainFileSystem extends FileSystem {
   }
 
   public boolean isFileClosed(Path path) throws IOException {
-    var status = runQuery(() -> client.getStatus(toClientPath(path), LengthMode.SEALED));
+    var status = runQuery(() -> namespace.getStatus(toClientPath(path), LengthMode.SEALED));
     if (status.directory()) {
       throw new FileNotFoundException(HadoopErrors.NOT_A_FILE + path);
     }
@@ -492,7 +495,7 @@ public class BaseChainFileSystem extends FileSystem {
 
   boolean isClosedAtLength(Path path, long length) throws IOException {
     try {
-      var status = runQuery(() -> client.getStatus(toClientPath(path), LengthMode.SEALED));
+      var status = runQuery(() -> namespace.getStatus(toClientPath(path), LengthMode.SEALED));
       return !status.open() && status.length() == length;
     } catch (FileNotFoundException e) {
       return false;
@@ -547,11 +550,11 @@ public class BaseChainFileSystem extends FileSystem {
       throws IOException {
     while (true) {
       try {
-        client.rename(source, destination);
+        namespace.rename(source, destination, /* overwrite= */ false);
         return;
       } catch (PathExistsException destinationExists) {
         try {
-          client.rename(source, destination + "/" + name);
+          namespace.rename(source, destination + "/" + name, /* overwrite= */ false);
           return;
         } catch (PathNotFoundException e) {
           // One of the paths was removed between the calls. The next round tells which.

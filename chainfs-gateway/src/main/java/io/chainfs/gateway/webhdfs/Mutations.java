@@ -5,6 +5,7 @@ import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathExistsException;
 import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.client.hadoop.HadoopNamespace;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -32,7 +33,7 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
   }
 
   void createDirectories() throws IOException {
-    client.createDirectories(path, parseMode(exchange, DEFAULT_DIRECTORY_MODE));
+    getNamespace().createDirectories(path, parseMode(exchange, DEFAULT_DIRECTORY_MODE));
     sendResult(true);
   }
 
@@ -49,7 +50,7 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
       return;
     }
     try {
-      client.rename(path, destination, options.get().matches("(?i).*overwrite.*"));
+      getNamespace().rename(path, destination, options.get().matches("(?i).*overwrite.*"));
     } catch (ChainFsException e) {
       // Elsewhere this code means that no such file exists.
       throw e.getCode() == ErrorCode.IS_A_DIRECTORY
@@ -69,7 +70,7 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
     }
     boolean deleted = true;
     try {
-      client.delete(path, recursive);
+      getNamespace().delete(path, recursive);
     } catch (PathNotFoundException e) {
       deleted = false;
     }
@@ -121,7 +122,7 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
     }
     for (int attempt = 0; attempt < MAX_RENAME_ATTEMPT_COUNT; attempt++) {
       try {
-        client.rename(path, destination);
+        getNamespace().rename(path, destination, /* overwrite= */ false);
         return true;
       } catch (PathNotFoundException e) {
         return false;
@@ -132,7 +133,9 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
         }
       }
       try {
-        client.rename(path, addSeparator(destination) + new File(path).getName());
+        getNamespace()
+            .rename(
+                path, addSeparator(destination) + new File(path).getName(), /* overwrite= */ false);
         return true;
       } catch (PathExistsException e) {
         return false;
@@ -148,7 +151,7 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
 
   private Optional<FileStatus> findStatus(String statusPath) throws IOException {
     try {
-      return Optional.of(client.getStatus(statusPath, LengthMode.SEALED));
+      return Optional.of(getNamespace().getStatus(statusPath, LengthMode.SEALED));
     } catch (PathNotFoundException e) {
       return Optional.empty();
     }
@@ -167,5 +170,9 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
 
   private void sendResult(boolean result) throws IOException {
     exchange.sendJson("boolean", result);
+  }
+
+  private HadoopNamespace getNamespace() {
+    return new HadoopNamespace(client);
   }
 }

@@ -10,6 +10,7 @@ import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.Quota;
 import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.client.hadoop.HadoopNamespace;
 import io.chainfs.gateway.support.Denials;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.protocol.Limits;
@@ -29,12 +30,13 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
   private static final int HADOOP_CRC32C_TYPE = 2;
 
   void sendStatus() throws IOException {
-    exchange.sendJson("FileStatus", convertStatus(resolveLength(client.getStatus(path)), ""));
+    exchange.sendJson(
+        "FileStatus", convertStatus(resolveLength(getNamespace().getStatus(path)), ""));
   }
 
   /** Holds one page at a time. */
   CompletableFuture<Void> sendListing(PagedResponse.Pool responses) throws IOException {
-    FileStatus status = client.getStatus(path);
+    FileStatus status = getNamespace().getStatus(path);
     return responses.sendPages(
         exchange,
         json -> {
@@ -47,7 +49,7 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
 
   /** Clients only compare {@code remainingEntries} with zero, so a lower bound suffices. */
   CompletableFuture<Void> sendListingPage(PagedResponse.Pool responses) throws IOException {
-    FileStatus status = client.getStatus(path);
+    FileStatus status = getNamespace().getStatus(path);
     DirectoryPage page =
         listPage(
             status, DirectoryPage.createCursor(exchange.findParameter("startafter").orElse("")));
@@ -97,7 +99,7 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
 
   /** The permission bits are the whole access control list. */
   void sendAclStatus() throws IOException {
-    FileStatus status = client.getStatus(path, LengthMode.SEALED);
+    FileStatus status = getNamespace().getStatus(path, LengthMode.SEALED);
     ObjectNode json =
         createObject()
             .put("owner", status.owner())
@@ -114,7 +116,7 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
             .findMatchingParameter("fsaction", "[r-][w-][x-]", "three characters such as r-x")
             .orElseGet(() -> exchange.getParameter("fsaction"));
     int access = Integer.parseInt(action.replaceAll("[rwx]", "1").replace('-', '0'), 2);
-    FileStatus status = client.getStatus(path, LengthMode.SEALED);
+    FileStatus status = getNamespace().getStatus(path, LengthMode.SEALED);
     if (user.authenticated()
         && !user.role().includes(Role.ADMIN)
         && !status.grantsAccess(user.name(), user.groups(), access)) {
@@ -169,7 +171,7 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
     }
     long startNanos = System.nanoTime();
     while (true) {
-      DirectoryPage page = client.listNextPage(path, cursor, LengthMode.FLUSHED);
+      DirectoryPage page = getNamespace().listNextPage(path, cursor, LengthMode.FLUSHED);
       List<FileStatus> entries = resolveLengths(page.entries());
       if (entries != null) {
         return new DirectoryPage(
@@ -232,5 +234,9 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
 
   private static ObjectNode createObject() {
     return JsonNodeFactory.instance.objectNode();
+  }
+
+  private HadoopNamespace getNamespace() {
+    return new HadoopNamespace(client);
   }
 }
