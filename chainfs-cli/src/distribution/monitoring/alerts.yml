@@ -194,6 +194,16 @@ groups:
         annotations:
           summary: A metadata queue is full.
           description: Reduce the load of the labelled request class.
+      - alert: ChainFsUpgradeNotFinalized
+        expr: |
+          max by (cluster) (chainfs_supported_feature_level) > max by (cluster) (chainfs_feature_level)
+          or max without (alertname, alertstate, severity) (ALERTS{alertname="ChainFsUpgradeNotFinalized"})
+            and on (cluster) cluster:chainfs_no_leader
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: An upgrade has not been finalized for a day, so the new release's features are refused.
+          description: chainfs admin upgrade lists the servers. Upgrade the rest and add --finalize, or roll back.
       - alert: ChainFsCertificateExpires
         expr: |
           chainfs_certificate_expiry_seconds - time() < 30 * 86400

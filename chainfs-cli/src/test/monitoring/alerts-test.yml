@@ -289,3 +289,13 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="ChainFsSlowFlushes", alertstate="firing"})', eval_time: 39m, exp_samples: [{value: 1}]}
       - {expr: ALERTS, eval_time: 41m, exp_samples: []}
+  - name: an upgrade is finalized after 30 hours
+    interval: 1m
+    input_series:
+      - {series: 'chainfs_supported_feature_level{job="chainfs-metadata",instance="m",cluster="c"}', values: '5+0x1899'}
+      - {series: 'chainfs_feature_level{job="chainfs-metadata",instance="m",cluster="c"}', values: '4+0x1799 5+0x99'}
+      - {series: 'chainfs_feature_level{job="chainfs-metadata",instance="lagging",cluster="c"}', values: '4+0x1899'}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="ChainFsUpgradeNotFinalized", alertstate="firing"}', eval_time: 23h, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="ChainFsUpgradeNotFinalized", alertstate="firing"})', eval_time: 25h, exp_samples: [{value: 1}]}
+      - {expr: 'ALERTS{alertname="ChainFsUpgradeNotFinalized"}', eval_time: 31h, exp_samples: []}

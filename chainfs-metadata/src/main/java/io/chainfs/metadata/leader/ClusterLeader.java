@@ -18,7 +18,6 @@ import io.chainfs.metadata.leader.health.NodeMirror;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.health.RegistrationWait;
 import io.chainfs.metadata.leader.health.SuspicionCheck;
-import io.chainfs.metadata.leader.lease.CloseRebuilder;
 import io.chainfs.metadata.leader.lease.DeletedBlockFencer;
 import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
@@ -37,8 +36,6 @@ import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderMetrics;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
-import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.service.context.Leader;
@@ -68,7 +65,7 @@ final class ClusterLeader implements Leader {
   private final SuspicionCheck suspicions;
   private final MemberConfirmation memberConfirmation;
   private final RecoveryContext recoveryContext;
-  private final CloseRebuilder closeRebuilder;
+
   private final LeaseMonitor leases;
   private final LeaseRecoveryService recoveries;
   private final LengthService lengths;
@@ -108,7 +105,7 @@ final class ClusterLeader implements Leader {
             planner,
             new PeerProber(runtime, registry),
             new QuarantineSearch(runtime, registry));
-    closeRebuilder = new CloseRebuilder(recoveryContext, memberConfirmation);
+
     leases = new LeaseMonitor(runtime, leaseTimeout);
     recoveries = new LeaseRecoveryService(recoveryContext);
     NodeMirror mirror = new NodeMirror(runtime, registry, liveness);
@@ -175,11 +172,6 @@ final class ClusterLeader implements Leader {
   public CompletableFuture<Boolean> confirmLength(
       BlockRecord block, ReplicaRecord member, long length) {
     return memberConfirmation.confirmLength(block, member, length);
-  }
-
-  @Override
-  public CompletableFuture<CommandResult> closeOnRunningMembers(BlockRecord block, Command close) {
-    return closeRebuilder.closeFile(block, close);
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.chainfs.metadata.service;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.service.context.Leader;
@@ -69,11 +68,6 @@ final class FixedPlacementLeader implements Leader {
   public CompletableFuture<Boolean> confirmLength(
       BlockRecord block, ReplicaRecord member, long length) {
     return CompletableFuture.completedFuture(true);
-  }
-
-  @Override
-  public CompletableFuture<CommandResult> closeOnRunningMembers(BlockRecord block, Command close) {
-    return context.propose(close, RequestClass.NAMESPACE);
   }
 
   @Override

@@ -1,8 +1,6 @@
 package io.chainfs.metadata.service.context;
 
 import io.chainfs.metadata.message.BlockRecord;
-import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.state.StateListener;
@@ -53,12 +51,6 @@ public interface Leader extends StateListener {
 
   /** Like {@link #queryStoredLength}, but also accepts a member with a hung disk. */
   CompletableFuture<Boolean> queryLength(BlockRecord block, ReplicaRecord member, long length);
-
-  /**
-   * Proposes {@code close}, which seals {@code block} under its committed stamp, after replacing
-   * the members that do not confirm its length.
-   */
-  CompletableFuture<CommandResult> closeOnRunningMembers(BlockRecord block, Command close);
 
   /** Completes once the storage nodes that this leader can expect have reported to it. */
   default CompletableFuture<Void> awaitStorageNodes() {
