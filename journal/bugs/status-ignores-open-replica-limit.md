@@ -6,3 +6,24 @@
   Placement is unchanged: the node refuses, and the writer chooses another one.
 - **Tests.** `AdminTest.nodeAtItsOpenReplicaLimitIsNotReportedAsWritable`, `NodeLoadsTest` and `CacheMemoryTest.openReplicasAreLimitedToThePagesOfTheCache` fail without the fix.
 - **Cost.** One protocol field. The status can be Critical while blocks of other shards can still be written.
+
+## A failed disk and a wrong clock left a node healthy
+
+- **Found by** an independent model tester. A failed data disk had no metric or alert and did not show in `admin nodes`. A clock that was two hours off showed nowhere.
+- **Fix.** The node exports both, and `NodeWarnings` adds them to its description. They are no new `NodeState`, because they can accompany any state and placement ignores them.
+  The node measures its offset, as the distance of the leader's time from the interval of the heartbeat call. On the leader, a delayed heartbeat would look like an offset.
+- **Tests.** `NodeWarningScenarioTest`, and the alert tests for `promtool`.
+- **Limit.** A metadata follower's clock is compared only once it leads.
+
+## The status page showed what it did not know
+
+An independent model tester found these. `StatusPageTest` covers the first five, and failed without the fixes. `MonitoringIT` covers the last in Chromium.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| "Find writer" denied a file that `put` was writing | It looked up the path, and a staged file has none yet | The leader lists open and staged files by path |
+| "0.0/s, reported 2 s ago" before any report | Default values, and the lease's age | `OpenFileInfo.awaits_report` |
+| Streams on a dead node | Its last heartbeat | An unreachable node has none |
+| Repair waited for a decommissioned node | Every unreachable node counted | Only those with replicas that await `repair.delay` count |
+| A raw RPC error without a leader | The search printed any error | A sentence for the three errors of an outage |
+| Paused figures stayed "1 s old" | The server rendered the age | The script advances it, and dims the figures |
