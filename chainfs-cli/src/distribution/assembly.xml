@@ -11,12 +11,15 @@
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
-    <file>
-      <source>${project.parent.basedir}/chainfs-examples/src/main/python/append_log.py</source>
-      <outputDirectory>examples</outputDirectory>
-    </file>
   </files>
   <fileSets>
+    <fileSet>
+      <directory>${project.parent.basedir}/chainfs-examples/src/main/python</directory>
+      <outputDirectory>examples</outputDirectory>
+      <includes>
+        <include>*.py</include>
+      </includes>
+    </fileSet>
     <fileSet>
       <directory>${project.parent.basedir}</directory>
       <outputDirectory/>

@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.config.Settings;
 import io.chainfs.gateway.GatewayServer;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.netty.PortReservations;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
@@ -23,6 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GrowingSourceIT {
+  private static final List<String> EXPECTED_COPIES = List.of("closed=5000", "idle=1", "log=2");
+
   @Test
   void distCpCopiesALogThatGrowsAfterItsListing(@TempDir File directory) throws Exception {
     assertGrowingLogIsCopied(directory, "SOURCE");
@@ -44,28 +47,42 @@ class GrowingSourceIT {
 
   @Test
   void distCpCopiesAGrowingLogFromTheGateway(@TempDir File directory) throws Exception {
-    assertGrowingLogIsCopiedFromGateway(directory, SharedCluster.createConfiguration());
+    assertThat(copyGrowingLogFromGateway(directory, SharedCluster.createConfiguration()))
+        .isEqualTo(EXPECTED_COPIES);
   }
 
   /** DistCp uses its own listing class if the connector is not on its class path. */
   @Test
-  @ExpectedFailure("a successful DistCp creates the copy")
-  void distCpCopiesAGrowingLogWithItsOwnListing(@TempDir File directory) throws Exception {
+  void ownListingOfDistCpMisnamesACopyFromTheGatewayAsFromALocalDisk(@TempDir File directory)
+      throws Exception {
     Configuration configuration = SharedCluster.createConfiguration();
     configuration.set("distcp.copy.listing.class", GlobbedCopyListing.class.getName());
+    Configuration localConfiguration = new Configuration(configuration);
+    FileSystem.setDefaultUri(localConfiguration, "file:///");
+    localConfiguration.setBoolean("fs.file.impl.disable.cache", true);
 
-    assertGrowingLogIsCopiedFromGateway(directory, configuration);
+    List<String> localCopies =
+        copyGrowingLog(
+            directory,
+            directory.toURI() + "local",
+            "-update -skipcrccheck SOURCE",
+            localConfiguration);
+
+    assertThat(localCopies)
+        .containsExactly("closed=5000", "idle=1", "log.____distcpSplit____0.1=1");
+    assertThat(copyGrowingLogFromGateway(directory, configuration)).isEqualTo(localCopies);
   }
 
-  private static void assertGrowingLogIsCopiedFromGateway(
-      File directory, Configuration configuration) throws Exception {
+  private static List<String> copyGrowingLogFromGateway(File directory, Configuration configuration)
+      throws Exception {
     try (PortReservations ports = new PortReservations()) {
       String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
       try (GatewayServer unused =
           GatewayServer.start(
               SharedCluster.CLUSTER.getUri().toString(), address, Settings.of(Map.of()))) {
-        assertGrowingLogIsCopied(
+        return copyGrowingLog(
             directory,
+            getClusterRoot(directory, configuration),
             "-update -skipcrccheck webhdfs://%s/growing/%s/logs"
                 .formatted(address, directory.getName()),
             configuration);
@@ -74,12 +91,20 @@ class GrowingSourceIT {
   }
 
   private static void assertGrowingLogIsCopied(File directory, String arguments) throws Exception {
-    assertGrowingLogIsCopied(directory, arguments, SharedCluster.createConfiguration());
+    Configuration configuration = SharedCluster.createConfiguration();
+    assertThat(
+            copyGrowingLog(
+                directory, getClusterRoot(directory, configuration), arguments, configuration))
+        .isEqualTo(EXPECTED_COPIES);
   }
 
-  private static void assertGrowingLogIsCopied(
-      File directory, String arguments, Configuration configuration) throws Exception {
-    String root = FileSystem.getDefaultUri(configuration) + "/growing/" + directory.getName();
+  private static String getClusterRoot(File directory, Configuration configuration) {
+    return FileSystem.getDefaultUri(configuration) + "/growing/" + directory.getName();
+  }
+
+  /** Returns the name and the length of each copy. */
+  private static List<String> copyGrowingLog(
+      File directory, String root, String arguments, Configuration configuration) throws Exception {
     FileSystem.setDefaultUri(configuration, "file:///");
     configuration.set("fs.viewfs.mounttable.mounts.link./mount", root);
     configuration.setBoolean("fs.viewfs.impl.disable.cache", true);
@@ -88,6 +113,8 @@ class GrowingSourceIT {
     configuration.set("mapreduce.jobtracker.staging.root.dir", directory + "/staging");
     configuration.set("mapreduce.client.completion.pollinterval", "200");
     FileSystem fileSystem = new Path(root).getFileSystem(configuration);
+    // The local file system could not flush a partial checksum chunk.
+    fileSystem.setWriteChecksum(false);
     var sourceList = Files.writeString(directory.toPath().resolve("sources"), root + "/logs\n");
     try (FSDataOutputStream closed =
         fileSystem.create(new Path(root, "logs/closed"), false, 4096, (short) 3, 4096)) {
@@ -117,13 +144,11 @@ class GrowingSourceIT {
                   .replace("LIST", sourceList.toUri().toString())
                   .split(" "));
 
-      assertThat(fileSystem.exists(new Path(root, "backup/log")))
-          .as("a successful DistCp creates the copy")
-          .isEqualTo(exitStatus == 0);
       assertThat(exitStatus).isZero();
-      assertThat(fileSystem.listStatus(new Path(root, "backup")))
-          .extracting(status -> status.getPath().getName() + "=" + status.getLen())
-          .containsExactly("closed=5000", "idle=1", "log=2");
+      return Stream.of(fileSystem.listStatus(new Path(root, "backup")))
+          .map(status -> status.getPath().getName() + "=" + status.getLen())
+          .sorted()
+          .toList();
     }
   }
 }

@@ -3,6 +3,7 @@ package io.chainfs.cli.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import io.chainfs.bench.support.Directories;
@@ -11,7 +12,9 @@ import io.chainfs.cli.cluster.ClusterSpec;
 import io.chainfs.cli.cluster.LocalCluster;
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
+import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.MovingTrees;
+import io.chainfs.client.AppendCondition;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
@@ -22,6 +25,7 @@ import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.LeaseHeldException;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.metadata.server.MetadataServer;
+import io.chainfs.transport.netty.PortReservations;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -140,6 +144,24 @@ class UpgradeIT {
       cluster.getNode("storage-1").kill();
       verifyFiles(client, "/sealed");
       verifyFiles(client, "/open");
+    }
+  }
+
+  @Test
+  void gatewayAndAtomicAppendWaitForFinalization() throws IOException {
+    assumeThat(formatVersion).as("the level of the previous release").isEqualTo(4);
+    cluster.start();
+    CommandRunner runner = new CommandRunner(Map.of("CHAINFS_URI", cluster.getUri().toString()));
+    try (ChainFsClient client = connectClient();
+        PortReservations ports = new PortReservations()) {
+      assertThatThrownBy(() -> client.appendStaged("/sealed/small", AppendCondition.NONE))
+          .hasMessageContaining("featureLevel=5");
+      assertThatThrownBy(() -> client.takeOver("/open/small", null, client.getLastStamp()))
+          .hasMessageContaining("featureLevel=5");
+      assertThat(
+              runner.expectError(
+                  1, "gateway", "--listen", "127.0.0.1:" + ports.reserveNonEphemeralPorts(1)))
+          .contains("below featureLevel=5", "admin upgrade --finalize");
     }
   }
 

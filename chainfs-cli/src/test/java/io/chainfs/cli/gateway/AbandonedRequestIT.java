@@ -3,7 +3,6 @@ package io.chainfs.cli.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.testing.StreamClient;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -188,15 +189,14 @@ class AbandonedRequestIT extends GatewayTestBase {
   }
 
   @Test
-  void takeoverEndsWithACloseFrameBehindData() throws Exception {
+  void takeoverEndsWithACloseFrameBehindData() throws Throwable {
     gateway.sendSignal("STOP");
     try (Socket socket = sendTakeover("/close-behind-data");
         ChainFsOutputStream successor = client.create("/close-behind-data")) {
       sendLargeFrame(socket);
       socket.getOutputStream().write(CLOSE_FRAME);
       gateway.sendSignal("CONT");
-      // The refusal of the data can reset the connection.
-      catchIOException(socket.getInputStream()::readAllBytes);
+      runUntilReset(socket.getInputStream()::readAllBytes);
       awaitIdleGateway();
       successor.write(new byte[4]);
     }
@@ -228,14 +228,13 @@ class AbandonedRequestIT extends GatewayTestBase {
 
   @ParameterizedTest
   @ValueSource(ints = {LARGE_BODY_BYTES, HUGE_BODY_BYTES})
-  void takeoverThatWaitsForMetadataEndsAtItsFirstData(int byteCount) throws Exception {
+  void takeoverThatWaitsForMetadataEndsAtItsFirstData(int byteCount) throws Throwable {
     String path = "/early-" + byteCount;
     writeText(path, "kept");
     CLUSTER.getCluster().getNode("metadata-0").kill();
     try (Socket socket = sendTakeover(path)) {
       assertThat(socket.getInputStream().read()).isEqualTo('H');
-      // The refusal closes the connection, possibly during these writes.
-      catchIOException(
+      runUntilReset(
           () -> {
             for (int sentBytes = 0; sentBytes < byteCount; sentBytes += LARGE_BODY_BYTES) {
               sendLargeFrame(socket);
@@ -365,6 +364,15 @@ class AbandonedRequestIT extends GatewayTestBase {
     socket.shutdownOutput();
 
     assertThat(readResponse(socket)).contains(" 200 ");
+  }
+
+  /** The refusal of a takeover's early data closes the connection with unread bytes. */
+  private static void runUntilReset(Executable transfer) throws Throwable {
+    try {
+      transfer.execute();
+    } catch (SocketException e) {
+      assertThat(e).hasMessageMatching("(?i).*(reset|broken pipe).*");
+    }
   }
 
   private static byte[] receivePing(Socket socket) throws IOException {
