@@ -24,8 +24,10 @@ final class RepairRun {
 
   private final Simulation simulation;
   private final Sampler sampler;
+  private final int featureLevel;
 
-  RepairRun(long seed) {
+  RepairRun(long seed, int featureLevel) {
+    this.featureLevel = featureLevel;
     simulation = new Simulation(seed);
     sampler = new Sampler(simulation.getRandom());
   }
@@ -36,6 +38,7 @@ final class RepairRun {
         SimulatedCluster.start(
             simulation,
             new ClusterOptions()
+                .setFeatureLevel(featureLevel)
                 .setStorageNodeCount(NODE_COUNT)
                 .setSeparateDataDiskCount(1)
                 .set("repair.delay", repairDelay.toSeconds() + "s")

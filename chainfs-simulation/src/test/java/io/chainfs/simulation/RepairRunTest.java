@@ -2,6 +2,7 @@ package io.chainfs.simulation;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.chainfs.protocol.VersionRange;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -14,6 +15,14 @@ class RepairRunTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void closedFileStaysRedundant(long seed) {
-    assertThatCode(new RepairRun(seed)::run).as("seed=%d", seed).doesNotThrowAnyException();
+    assertThatCode(new RepairRun(seed, VersionRange.FEATURE_LEVELS.max())::run)
+        .as("seed=%d", seed)
+        .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void closedFileStaysRedundantBeforeFinalization(long seed) {
+    assertThatCode(new RepairRun(seed, 4)::run).as("seed=%d", seed).doesNotThrowAnyException();
   }
 }

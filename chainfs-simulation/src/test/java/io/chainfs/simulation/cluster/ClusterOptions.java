@@ -1,6 +1,7 @@
 package io.chainfs.simulation.cluster;
 
 import io.chainfs.config.Settings;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.store.ReplicaStore;
@@ -14,6 +15,7 @@ public final class ClusterOptions {
   int separateDataDiskCount;
   int maxShardCount = 1;
   int rackCount;
+  VersionRange featureLevels = VersionRange.FEATURE_LEVELS;
   boolean continuationsDisabled;
   Settings settings =
       Settings.of(SimulatedDisk.SMALL_STORE_SETTINGS)
@@ -37,6 +39,12 @@ public final class ClusterOptions {
 
   public ClusterOptions setMetadataMemberCount(int count) {
     metadataMemberCount = count;
+    return this;
+  }
+
+  /** Starts the cluster at this level, as if its upgrade were not finalized. */
+  public ClusterOptions setFeatureLevel(int level) {
+    featureLevels = new VersionRange(level, level);
     return this;
   }
 

@@ -6,9 +6,13 @@ import io.chainfs.metadata.leader.LeaderFactory;
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.service.MetadataService;
+import io.chainfs.metadata.service.ServiceFactory;
+import io.chainfs.metadata.service.runtime.ServiceDependencies;
+import io.chainfs.metadata.service.runtime.ServiceMetrics;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.GroupMethods;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.TransportSettings;
@@ -27,18 +31,21 @@ public final class MetadataHost extends SimulatedHost {
   private final SimulatedLogGroup logGroup;
   private Settings settings;
   private final MeterRegistry meters;
+  private final VersionRange featureLevels;
 
   MetadataHost(
       Simulation simulation,
       String name,
       SimulatedLogGroup logGroup,
       Settings settings,
-      MeterRegistry meters) {
+      MeterRegistry meters,
+      VersionRange featureLevels) {
     super(simulation, name);
     this.logGroup = logGroup;
     this.settings =
         settings.withOverrides(Map.of(TransportSettings.LISTEN_ADDRESS.key(), getAddress()));
     this.meters = meters;
+    this.featureLevels = featureLevels;
   }
 
   /** Returns this member's applied state. The view is valid until the simulation advances. */
@@ -62,17 +69,20 @@ public final class MetadataHost extends SimulatedHost {
     RpcServer server = new RpcServer(clientNetwork.getEventLoop(), process.getEventLoop());
     ReplicatedLog log = logGroup.startMember(getAddress(), process);
     MetadataService service =
-        new MetadataService(
-            process,
-            process.startThread(),
-            log,
+        ServiceFactory.createService(
+            new ServiceDependencies(
+                process,
+                process.startThread(),
+                log,
+                settings,
+                CLUSTER_ID,
+                meters,
+                new ServiceMetrics(meters),
+                process.getEventLoop().getRandom(),
+                featureLevels),
             getStore(),
             server,
-            settings,
-            CLUSTER_ID,
-            meters,
-            new LeaderFactory(settings, meters),
-            process.getEventLoop().getRandom());
+            new LeaderFactory(settings, meters));
     service.start();
     server.register(
         GroupMethods.GET_MEMBER_STATUS,

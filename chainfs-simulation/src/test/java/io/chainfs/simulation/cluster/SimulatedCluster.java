@@ -8,6 +8,7 @@ import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
+import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.transport.TransportSettings;
@@ -51,7 +52,11 @@ public final class SimulatedCluster {
     logGroup = new SimulatedLogGroup(simulation, memberAddresses);
     metadataHosts =
         memberNames.stream()
-            .map(name -> startHost(new MetadataHost(simulation, name, logGroup, settings, meters)))
+            .map(
+                name ->
+                    startHost(
+                        new MetadataHost(
+                            simulation, name, logGroup, settings, meters, options.featureLevels)))
             .toList();
     List<StorageHost> hosts = new ArrayList<>();
     for (String name : createNames("storage", options.storageNodeCount)) {
@@ -198,7 +203,14 @@ public final class SimulatedCluster {
     SimulatedLogGroup group =
         new SimulatedLogGroup(simulation, List.of(SimulatedHost.toAddress(name)));
     group.replaceDisks(prepareRestore(backup, List.of()));
-    new MetadataHost(simulation, name, group, settings, new SimpleMeterRegistry()).start();
+    new MetadataHost(
+            simulation,
+            name,
+            group,
+            settings,
+            new SimpleMeterRegistry(),
+            VersionRange.FEATURE_LEVELS)
+        .start();
   }
 
   private InMemoryKeyValueStore prepareRestore(

@@ -10,12 +10,14 @@ import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.replica.StoredReplica;
+import io.chainfs.transport.simulation.SimulatedFrame;
 import io.netty.buffer.Unpooled;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -259,6 +261,10 @@ class DamagedOpenBlockScenarioTest extends Scenario {
 
   @Test
   void operatorKeepsQuarantinedReplicasWhoseChunksCanBeCombined() {
+    assertReplicasOutlastFailedReads(SimulatedFrame::resetConnection);
+  }
+
+  private void assertReplicasOutlastFailedReads(Consumer<SimulatedFrame> fault) {
     InMemoryKeyValueStore backup = backUpAndRebuildBlock();
     chain.forEach(this::damageReplica);
     // Copies fail on the first chunk, because the sources with an intact copy do not answer.
@@ -267,7 +273,7 @@ class DamagedOpenBlockScenarioTest extends Scenario {
             frame -> {
               if (frame.isRequest(StorageMethods.READ_REPLICA)
                   && !frame.getDestination().equals(chain.get(0).getName())) {
-                frame.resetConnection();
+                fault.accept(frame);
               }
             });
     cluster.restoreMetadata(backup);
@@ -284,31 +290,13 @@ class DamagedOpenBlockScenarioTest extends Scenario {
 
   @Test
   void operatorKeepsQuarantinedReplicasThatAreUnknownDuringACopy() {
-    InMemoryKeyValueStore backup = backUpAndRebuildBlock();
-    chain.forEach(this::damageReplica);
-    // Two sources answer as if their disks had dropped out since the search.
-    Runnable removeInterceptor =
-        network.addInterceptor(
-            frame -> {
-              if (frame.isRequest(StorageMethods.READ_REPLICA)
-                  && !frame.getDestination().equals(chain.get(0).getName())) {
-                frame.replaceMessage(
-                    frame.parseRequest(StorageMethods.READ_REPLICA).toBuilder()
-                        .setReplicaId(Long.MAX_VALUE)
-                        .build());
-              }
-            });
-    cluster.restoreMetadata(backup);
-    CompletableFuture<?> recovery = file.startLeaseRecovery();
-    simulation.runFor(Duration.ofSeconds(10));
-
-    acceptLongestReplica();
-    simulation.runFor(Duration.ofSeconds(20));
-    removeInterceptor.run();
-
-    simulation.await(recovery);
-    assertThat(simulation.await(cluster.getDefaultClient().readFile(file.getPath())).length)
-        .isEqualTo(200_100);
+    // The sources answer as if their disks had dropped out since the search.
+    assertReplicasOutlastFailedReads(
+        frame ->
+            frame.replaceMessage(
+                frame.parseRequest(StorageMethods.READ_REPLICA).toBuilder()
+                    .setReplicaId(Long.MAX_VALUE)
+                    .build()));
   }
 
   @Test
