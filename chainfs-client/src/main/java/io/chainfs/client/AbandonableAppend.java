@@ -1,6 +1,5 @@
 package io.chainfs.client;
 
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.transport.EventLoop;
 import java.util.concurrent.CompletableFuture;

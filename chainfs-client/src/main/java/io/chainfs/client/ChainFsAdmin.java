@@ -1,7 +1,6 @@
 package io.chainfs.client;
 
 import com.google.protobuf.MessageLite;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;

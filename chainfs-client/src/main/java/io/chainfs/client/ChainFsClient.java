@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.client.error.Errors;
 import io.chainfs.client.error.PathNotFoundException;
-import io.chainfs.client.internal.async.AsyncClient;
-import io.chainfs.client.internal.async.ResumableWriters;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.config.ConfigurationException;
 import io.chainfs.config.Settings;
@@ -528,12 +526,12 @@ public final class ChainFsClient implements Closeable {
 
   /** Sets a listener for this client's pipeline recoveries. It runs on the event loop. */
   public void setRecoveryListener(Consumer<PipelineRecovery> listener) {
-    client.getWriteSession().setRecoveryListener(listener);
+    client.setRecoveryListener(listener);
   }
 
   /** Returns this client's flush latencies and recoveries so far. Never blocks. */
   public ClientMetrics getMetrics() {
-    return client.getWriteSession().getMetrics();
+    return client.getMetrics();
   }
 
   public ChainFsAdmin getAdmin() {

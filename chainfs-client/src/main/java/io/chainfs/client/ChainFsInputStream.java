@@ -3,7 +3,6 @@ package io.chainfs.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.chainfs.client.internal.CallTimeout;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.read.BufferFill;
 import io.chainfs.client.internal.read.FileReader;
 import io.chainfs.client.internal.read.ReadCursor;

@@ -1,7 +1,6 @@
 package io.chainfs.client;
 
 import io.chainfs.client.error.PathExistsException;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.ListTrashResponse;

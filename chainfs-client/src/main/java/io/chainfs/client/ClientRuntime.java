@@ -1,6 +1,5 @@
 package io.chainfs.client;
 
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.read.ReadResources;
 import io.chainfs.client.internal.write.RecoveryWarmUp;
 import io.chainfs.client.internal.write.WakeupQueue;
@@ -141,7 +140,8 @@ final class ClientRuntime {
   private WakeupQueue createWakeupQueue(EventLoop loop) {
     // The first queue is created for the JVM's first writer.
     if (!recoveryWarmedUp.getAndSet(true)) {
-      getWorkerExecutor().execute(() -> RecoveryWarmUp.run(loop));
+      getWorkerExecutor()
+          .execute(() -> ClientStatistics.formatRecovery("", RecoveryWarmUp.run(loop)));
     }
     return new WakeupQueue(loop);
   }

@@ -1,7 +1,6 @@
 package io.chainfs.client;
 
 import io.chainfs.client.error.LeaseLostException;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.transport.EventLoop;

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.client.error.Errors;
 import io.chainfs.client.internal.CallTimeout;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.EventLoop;

@@ -2,7 +2,6 @@ package io.chainfs.client;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.read.ReadResources;
 import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.config.Settings;

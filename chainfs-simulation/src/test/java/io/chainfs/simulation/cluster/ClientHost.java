@@ -1,6 +1,6 @@
 package io.chainfs.simulation.cluster;
 
-import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.client.AsyncClient;
 import io.chainfs.client.internal.read.ReadResources;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.client.internal.write.WriteResources;

@@ -67,7 +67,7 @@ public final class SequentialReader {
     if (expected.crc32c() % 4 != 0) {
       return CompletableFuture.completedFuture(bytes);
     }
-    return file.computeChecksum(bytes.length)
+    return file.computeChecksum(bytes.length, FileChecksum::new)
         .thenApply(
             actual -> {
               assertThat(actual).as("checksum of %s", file.getFile().getPath()).isEqualTo(expected);

@@ -1,6 +1,6 @@
 package io.chainfs.simulation.invariant;
 
-import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.client.AsyncClient;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.message.ListNodesRequest;
 import io.chainfs.protocol.message.ListOpenFilesRequest;

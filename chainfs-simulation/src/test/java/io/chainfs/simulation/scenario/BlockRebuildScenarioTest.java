@@ -36,7 +36,7 @@ class BlockRebuildScenarioTest extends Scenario {
   @Test
   void slowCopyIsNotMistakenForAStall() {
     List<PipelineRecovery> recoveries = new ArrayList<>();
-    file.getClient().getClient().getWriteSession().setRecoveryListener(recoveries::add);
+    file.getClient().getClient().setRecoveryListener(recoveries::add);
     file.writeAndFlush(BLOCK_BYTES - 100);
     network.addInterceptor(
         frame -> {
@@ -90,7 +90,6 @@ class BlockRebuildScenarioTest extends Scenario {
 
     file.writeAndFlush(300);
 
-    assertThat(file.getClient().getClient().getWriteSession().getMetrics().recoveryCount())
-        .isZero();
+    assertThat(file.getClient().getClient().getMetrics().recoveryCount()).isZero();
   }
 }

@@ -34,7 +34,7 @@ class ChainChangeScenarioTest extends Scenario {
 
   ChainChangeScenarioTest() {
     super(new ClusterOptions().set("repair.delay", "600s"));
-    file.getClient().getClient().getWriteSession().setRecoveryListener(recoveries::add);
+    file.getClient().getClient().setRecoveryListener(recoveries::add);
     file.writeAndFlush(FLUSHED_BYTES);
     simulation.runFor(Duration.ofMillis(100));
     chain = file.locateChain();
@@ -354,7 +354,7 @@ class ChainChangeScenarioTest extends Scenario {
 
     simulation.runUntil(log.startFlush(50)::isDone, Duration.ofMillis(1300));
 
-    assertThat(log.getClient().getClient().getWriteSession().getMetrics().recoveryCount()).isZero();
+    assertThat(log.getClient().getClient().getMetrics().recoveryCount()).isZero();
   }
 
   @ParameterizedTest

@@ -3,9 +3,9 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainfs.client.AsyncClient;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.PipelineRecovery;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
@@ -41,7 +41,7 @@ class ContinuationScenarioTest extends Scenario {
 
   ContinuationScenarioTest() {
     super(new ClusterOptions().setLogRecovery(LogRecovery.NEXT_BLOCK).set("repair.delay", "600s"));
-    file.getClient().getClient().getWriteSession().setRecoveryListener(recoveries::add);
+    file.getClient().getClient().setRecoveryListener(recoveries::add);
     file.writeAndFlush(FLUSHED_BYTES);
     simulation.runFor(Duration.ofMillis(100));
     chain = file.locateChain();

@@ -2,8 +2,8 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.client.AsyncClient;
 import io.chainfs.client.LengthMode;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.CheckFileRequest;

@@ -31,7 +31,7 @@ class HungMemberScenarioTest extends Scenario {
       simulation.await(closedFile.startClose());
     }
     simulation.runFor(Duration.ofSeconds(5));
-    file.getClient().getClient().getWriteSession().setRecoveryListener(recoveries::add);
+    file.getClient().getClient().setRecoveryListener(recoveries::add);
     StorageHost hungMember = chain.get(1);
     hungMember.getDataDisks().get(0).setReadsBlocked(true);
     hungMember

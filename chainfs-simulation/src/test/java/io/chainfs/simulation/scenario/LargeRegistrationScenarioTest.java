@@ -2,7 +2,7 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.client.AsyncClient;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;

@@ -112,7 +112,7 @@ class OverloadScenarioTest {
 
   private ClientHost startClient(String name) {
     ClientHost client = cluster.startClient(name);
-    client.getClient().getWriteSession().setRecoveryListener(recoveries::add);
+    client.getClient().setRecoveryListener(recoveries::add);
     return client;
   }
 

@@ -2,8 +2,8 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.client.AsyncClient;
 import io.chainfs.client.PipelineRecovery;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.protocol.AdminMethods;
@@ -27,7 +27,7 @@ class RegistrationScenarioTest extends Scenario {
   @Test
   void copyOfARunningNodeStopsWithoutDisturbingIt() {
     List<PipelineRecovery> recoveries = new ArrayList<>();
-    file.getClient().getClient().getWriteSession().setRecoveryListener(recoveries::add);
+    file.getClient().getClient().setRecoveryListener(recoveries::add);
     file.writeAndFlush(100);
     StorageHost original = file.locateChain().get(0);
 

@@ -64,7 +64,7 @@ final class ScenarioFile {
   }
 
   ClientMetrics getMetrics() {
-    return client.getClient().getWriteSession().getMetrics();
+    return client.getClient().getMetrics();
   }
 
   byte[] getContent(int length) {

@@ -2,8 +2,8 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.client.AsyncClient;
 import io.chainfs.client.CreateOptions;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.simulation.cluster.ClusterOptions;

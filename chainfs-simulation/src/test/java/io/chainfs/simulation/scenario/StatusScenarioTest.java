@@ -2,11 +2,11 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.client.AsyncClient;
 import io.chainfs.client.BlockLocation;
 import io.chainfs.client.DirectoryPage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;

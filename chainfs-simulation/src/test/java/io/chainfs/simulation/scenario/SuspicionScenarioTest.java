@@ -86,7 +86,7 @@ class SuspicionScenarioTest extends Scenario {
   @Test
   void eachAttemptOnAnUncommittedPipelineWaitsLonger() {
     List<PipelineRecovery> recoveries = new ArrayList<>();
-    file.getClient().getClient().getWriteSession().setRecoveryListener(recoveries::add);
+    file.getClient().getClient().setRecoveryListener(recoveries::add);
     network.addInterceptor(
         frame -> {
           if (isWriterOpenStream(frame)) {

@@ -2,8 +2,8 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.client.AsyncClient;
 import io.chainfs.client.CreateOptions;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.read.ReadResources;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.client.internal.write.WriteResources;
@@ -28,7 +28,6 @@ class WriteSessionScenarioTest extends Scenario {
   void errorInTheRecoveryListenerDoesNotStallTheWriter() {
     file.getClient()
         .getClient()
-        .getWriteSession()
         .setRecoveryListener(
             recovery -> {
               throw new NoClassDefFoundError("a class of the application");

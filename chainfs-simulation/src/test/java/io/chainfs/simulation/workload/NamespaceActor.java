@@ -1,7 +1,7 @@
 package io.chainfs.simulation.workload;
 
+import io.chainfs.client.AsyncClient;
 import io.chainfs.client.LengthMode;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.ErrorCode;

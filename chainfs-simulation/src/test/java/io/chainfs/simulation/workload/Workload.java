@@ -3,7 +3,7 @@ package io.chainfs.simulation.workload;
 import io.chainfs.bench.chaos.history.Event.NamespaceCall;
 import io.chainfs.bench.chaos.history.NamespaceOperation;
 import io.chainfs.bench.chaos.workload.NamespaceCalls;
-import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.client.AsyncClient;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;

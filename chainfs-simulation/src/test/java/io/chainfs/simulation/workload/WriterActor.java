@@ -1,6 +1,6 @@
 package io.chainfs.simulation.workload;
 
-import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.client.AsyncClient;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.history.FileRecord;

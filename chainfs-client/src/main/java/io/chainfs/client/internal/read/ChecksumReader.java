@@ -3,7 +3,6 @@ package io.chainfs.client.internal.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.chainfs.client.FileChecksum;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.StorageMethods;
@@ -19,16 +18,18 @@ final class ChecksumReader {
   private static final int RANGE_BYTES = 1 << 20;
   private static final int RANGES_PER_BATCH = 48;
 
-  private record Range(long offset, CompletableFuture<FileChecksum> checksum) {}
+  record Checksum(long length, int crc32c) {}
 
-  private static final class RangeChecksum extends RangeCall<FileChecksum> {
+  private record Range(long offset, CompletableFuture<Checksum> checksum) {}
+
+  private static final class RangeChecksum extends RangeCall<Checksum> {
     RangeChecksum(
         ReadContext context, BlockMap blocks, LocatedBlock block, long fileOffset, int length) {
       super(context, blocks, block, fileOffset, length);
     }
 
     @Override
-    CompletableFuture<FileChecksum> sendRequest(
+    CompletableFuture<Checksum> sendRequest(
         String address, ReadReplicaRequest request, Duration timeout) {
       return context
           .rpc()
@@ -37,7 +38,7 @@ final class ChecksumReader {
           .thenApply(
               reply -> {
                 reply.attachment().release();
-                return new FileChecksum(request.getLength(), reply.message().getChecksum());
+                return new Checksum(request.getLength(), reply.message().getChecksum());
               });
     }
   }
@@ -52,12 +53,12 @@ final class ChecksumReader {
     endOffset = Math.min(maxLength, blocks.getLength());
   }
 
-  CompletableFuture<FileChecksum> start() {
+  CompletableFuture<Checksum> start() {
     blocks.markConsumed(endOffset);
-    return extendPrefix(new FileChecksum(0, 0));
+    return extendPrefix(new Checksum(0, 0));
   }
 
-  private CompletableFuture<FileChecksum> extendPrefix(FileChecksum prefix) {
+  private CompletableFuture<Checksum> extendPrefix(Checksum prefix) {
     ChainFsException failure = blocks.getFailure();
     if (failure != null) {
       return failedFuture(failure);
@@ -93,17 +94,17 @@ final class ChecksumReader {
   }
 
   /** Stops after a result that covers only a prefix of its range. */
-  private static FileChecksum appendRanges(FileChecksum prefix, List<Range> ranges) {
+  private static Checksum appendRanges(Checksum prefix, List<Range> ranges) {
     long length = prefix.length();
     int checksum = prefix.crc32c();
     for (Range range : ranges) {
       if (range.offset() != length) {
         break;
       }
-      FileChecksum suffix = range.checksum().join();
+      Checksum suffix = range.checksum().join();
       length += suffix.length();
       checksum = Checksums.concatenate(checksum, suffix.crc32c(), suffix.length());
     }
-    return new FileChecksum(length, checksum);
+    return new Checksum(length, checksum);
   }
 }

@@ -2,7 +2,6 @@ package io.chainfs.client.internal.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.chainfs.client.FileChecksum;
 import io.chainfs.client.internal.CallTimeout;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -101,9 +101,15 @@ public final class FileReader {
     return collectBlocks(startOffset, endOffset, maxCount, converter, new ArrayList<>());
   }
 
-  /** Returns the checksum of the first {@code maxLength} bytes, or of all if there are fewer. */
-  public CompletableFuture<FileChecksum> computeChecksum(long maxLength) {
-    return new ChecksumReader(context, blocks, maxLength).start();
+  /**
+   * Converts the length and CRC32C of the first {@code maxLength} bytes, or of all if there are
+   * fewer.
+   */
+  public <T> CompletableFuture<T> computeChecksum(
+      long maxLength, BiFunction<Long, Integer, T> converter) {
+    return new ChecksumReader(context, blocks, maxLength)
+        .start()
+        .thenApply(checksum -> converter.apply(checksum.length(), checksum.crc32c()));
   }
 
   /** Ends retries and following. The owner of each cursor resets it. */

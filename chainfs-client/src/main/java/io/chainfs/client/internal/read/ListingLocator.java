@@ -3,7 +3,7 @@ package io.chainfs.client.internal.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.chainfs.client.FileStatus;
+import io.chainfs.client.internal.read.ReadSession.FilePrefix;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocatedBlock;
@@ -17,11 +17,11 @@ final class ListingLocator<T> {
   private static final int MAX_CONCURRENT_FILE_COUNT = 64;
 
   private final ReadContext context;
-  private final List<FileStatus> files;
+  private final List<FilePrefix> files;
   private final Function<LocatedBlock, T> converter;
   private final List<List<T>> results = new ArrayList<>();
 
-  ListingLocator(ReadContext context, List<FileStatus> files, Function<LocatedBlock, T> converter) {
+  ListingLocator(ReadContext context, List<FilePrefix> files, Function<LocatedBlock, T> converter) {
     this.context = context;
     this.files = files;
     this.converter = converter;
@@ -42,8 +42,8 @@ final class ListingLocator<T> {
     return completedFuture(results);
   }
 
-  private CompletableFuture<List<T>> locateFile(FileStatus file) {
-    if (file.directory() || file.length() == 0) {
+  private CompletableFuture<List<T>> locateFile(FilePrefix file) {
+    if (file.length() == 0) {
       return completedFuture(List.of());
     }
     return BlockMap.load(context, LocateBlocksRequest.newBuilder().setFileId(file.fileId()))

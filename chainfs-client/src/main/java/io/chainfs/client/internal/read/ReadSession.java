@@ -1,6 +1,5 @@
 package io.chainfs.client.internal.read;
 
-import io.chainfs.client.FileStatus;
 import io.chainfs.client.internal.CallTimeout;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
@@ -24,6 +23,8 @@ import java.util.function.Supplier;
 public final class ReadSession {
   /** A length, and the sealed length of the metadata that it belongs to. */
   public record ResolvedLength(long length, long sealedLength) {}
+
+  public record FilePrefix(long fileId, long length) {}
 
   private final ReadContext context;
 
@@ -140,9 +141,9 @@ public final class ReadSession {
             resolved -> new ResolvedLength(blocks.getLength(), blocks.getFile().getSealedLength()));
   }
 
-  /** Converts the blocks of each of {@code files}, up to the length in its status. */
+  /** Converts the blocks of each of {@code files}. */
   public <T> CompletableFuture<List<List<T>>> locateFiles(
-      List<FileStatus> files, Function<LocatedBlock, T> converter) {
+      List<FilePrefix> files, Function<LocatedBlock, T> converter) {
     return new ListingLocator<>(context, files, converter).locateRemainingFiles();
   }
 

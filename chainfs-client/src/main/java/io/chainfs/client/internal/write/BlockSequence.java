@@ -1,6 +1,5 @@
 package io.chainfs.client.internal.write;
 
-import io.chainfs.client.PipelineRecovery;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
@@ -95,10 +94,10 @@ final class BlockSequence {
     return context.options().survivorsSuffice() && !demand.bulk;
   }
 
-  void reportRecovery(PipelineRecovery recovery) {
+  void reportRecovery(RecoveryReport recovery) {
     context.statistics().recordRecovery(recovery);
     // Formatting follows the completion of the waiting flushes.
-    context.loop().execute(() -> WriteStatistics.logRecovery(path, recovery));
+    context.loop().execute(() -> context.statistics().logRecovery(path, recovery));
   }
 
   /** Takes every step that the current state allows. Each event ends with a call to this. */

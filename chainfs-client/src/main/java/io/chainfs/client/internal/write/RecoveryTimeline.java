@@ -1,16 +1,14 @@
 package io.chainfs.client.internal.write;
 
-import io.chainfs.client.PipelineRecovery;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 
 /** Attributes the time of one pipeline recovery to its phases. */
-final class RecoveryTimeline {
-  enum Phase {
+public final class RecoveryTimeline {
+  public enum Phase {
     DETECTION,
     /** Not reported, because no write waits for the block. */
     DEFERRED,
@@ -43,29 +41,19 @@ final class RecoveryTimeline {
   }
 
   /** Returns nothing if the old chain was kept. */
-  Optional<PipelineRecovery> finish(Pipeline newPipeline, long nowNanos) {
+  Optional<RecoveryReport> finish(Pipeline newPipeline, long nowNanos) {
     if (attemptCount == 0) {
       return Optional.empty();
     }
     enterPhase(Phase.RESEND, nowNanos);
     return Optional.of(
-        new PipelineRecovery(
-            fault.pipeline().getBlockId(),
-            fault.pipeline().getStamp(),
-            newPipeline.getStamp(),
+        new RecoveryReport(
+            fault.pipeline(),
+            newPipeline,
             fault.listMembers().stream().findFirst().map(ReplicaLocation::getAddress).orElse(""),
             fault.describeCause(),
             fault.isPlanned(),
-            newPipeline.getBlockId() != fault.pipeline().getBlockId(),
             attemptCount,
-            getDuration(Phase.DETECTION),
-            getDuration(Phase.STAMP),
-            getDuration(Phase.COPY),
-            getDuration(Phase.COMMIT),
-            getDuration(Phase.RESEND)));
-  }
-
-  private Duration getDuration(Phase measuredPhase) {
-    return Duration.ofNanos(phaseNanos.getOrDefault(measuredPhase, 0L));
+            phaseNanos));
   }
 }

@@ -16,7 +16,7 @@ public final class RecoveryWarmUp {
   private RecoveryWarmUp() {}
 
   /** May run on any thread, because it uses only the clock of {@code loop}. */
-  public static void run(EventLoop loop) {
+  public static RecoveryReport run(EventLoop loop) {
     ReplicaLocation member = ReplicaLocation.newBuilder().setStorageId(1).build();
     Pipeline pipeline = Pipeline.newBuilder().addMembers(member).addMembers(member).build();
     StreamError error =
@@ -34,8 +34,6 @@ public final class RecoveryWarmUp {
         AllocatePipelineRequest.newBuilder().setEarly(fault.describeEarly()), fault);
     RecoveryTimeline timeline = new RecoveryTimeline(fault, 0);
     timeline.startAttempt(0);
-    timeline
-        .finish(pipeline, 0)
-        .ifPresent(recovery -> WriteStatistics.formatRecovery("", recovery));
+    return timeline.finish(pipeline, 0).orElseThrow();
   }
 }

@@ -1,7 +1,5 @@
 package io.chainfs.client.internal.write;
 
-import io.chainfs.client.ClientMetrics;
-import io.chainfs.client.PipelineRecovery;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
@@ -16,7 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * The writers of one client. A few logs share the client's own event loop and connections. Further
@@ -28,7 +25,7 @@ public final class WriteSession {
   private final MetadataChannel metadata;
   private final Settings settings;
   private final WriteResources resources;
-  private final WriteStatistics statistics = new WriteStatistics();
+  private final WriteStatistics statistics;
   private final List<LoopWriters> groups = new ArrayList<>();
   private final List<Runnable> closeActions = new ArrayList<>();
   private boolean closed;
@@ -38,21 +35,13 @@ public final class WriteSession {
       PinnedNetwork network,
       MetadataChannel metadata,
       Settings settings,
-      WriteResources resources) {
+      WriteResources resources,
+      WriteStatistics statistics) {
     this.network = network;
     this.metadata = metadata;
     this.settings = settings;
     this.resources = resources;
-  }
-
-  /** Sets a listener that runs on a stream's event loop after each recovery. Thread-safe. */
-  public void setRecoveryListener(Consumer<PipelineRecovery> listener) {
-    statistics.setRecoveryListener(listener);
-  }
-
-  /** Thread-safe. */
-  public ClientMetrics getMetrics() {
-    return statistics.getMetrics();
+    this.statistics = statistics;
   }
 
   /** Completes on the event loop of the new writer. */

@@ -38,7 +38,7 @@ class ChecksumReaderTest {
   }
 
   private CompletableFuture<FileChecksum> requestChecksum() {
-    return cluster.openReader().computeChecksum(Long.MAX_VALUE);
+    return cluster.openReader().computeChecksum(Long.MAX_VALUE, FileChecksum::new);
   }
 
   private FileChecksum computeExpectedChecksum() {

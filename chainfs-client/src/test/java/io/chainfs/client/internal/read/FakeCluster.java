@@ -3,7 +3,7 @@ package io.chainfs.client.internal.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.client.internal.async.AsyncClient;
+import io.chainfs.client.AsyncClient;
 import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;

@@ -3,10 +3,10 @@ package io.chainfs.client.internal.read;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainfs.client.AsyncClient;
 import io.chainfs.client.BlockLocation;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.read.FakeCluster.Block;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.simulation.Simulation;

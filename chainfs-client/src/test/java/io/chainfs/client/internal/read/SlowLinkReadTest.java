@@ -2,8 +2,8 @@ package io.chainfs.client.internal.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.client.AsyncClient;
 import io.chainfs.client.internal.CallTimeout;
-import io.chainfs.client.internal.async.AsyncClient;
 import io.chainfs.client.internal.write.WriteResources;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.StorageMethods;

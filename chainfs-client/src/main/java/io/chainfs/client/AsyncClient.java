@@ -1,20 +1,8 @@
-package io.chainfs.client.internal.async;
+package io.chainfs.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.MessageLite;
-import io.chainfs.client.AppendCondition;
-import io.chainfs.client.BlockLocation;
-import io.chainfs.client.ClientSettings;
-import io.chainfs.client.CreateOptions;
-import io.chainfs.client.DirectoryPage;
-import io.chainfs.client.DirectoryUsage;
-import io.chainfs.client.FileChecksum;
-import io.chainfs.client.FileStatus;
-import io.chainfs.client.LeaseRecoveryStatus;
-import io.chainfs.client.LengthMode;
-import io.chainfs.client.Quota;
-import io.chainfs.client.RetentionPolicy;
 import io.chainfs.client.internal.CallTimeout;
 import io.chainfs.client.internal.read.FileReader;
 import io.chainfs.client.internal.read.ReadResources;
@@ -63,13 +51,16 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One client as a deterministic state machine. Any thread may construct it. Its methods run, and
- * its futures complete, on the network's event loop. {@link io.chainfs.client.ChainFsClient} is the
- * thread-safe interface and documents the operations.
+ * its futures complete, on the network's event loop. {@link ChainFsClient} is the thread-safe
+ * interface and documents the operations.
+ *
+ * <p>This class is not part of the API. It is public only for the simulator.
  */
 public final class AsyncClient {
   private final EventLoop loop;
@@ -78,6 +69,7 @@ public final class AsyncClient {
   private final MetadataChannel metadata;
   private final Duration metadataTimeout;
   private final CallTimeout callTimeout;
+  private final ClientStatistics statistics;
   private final WriteSession writeSession;
   private final ReadSession readSession;
   private final StatusReader statusReader;
@@ -94,7 +86,8 @@ public final class AsyncClient {
     metadata = new MetadataChannel(network, rpc);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
     callTimeout = new CallTimeout(metadataTimeout);
-    writeSession = new WriteSession(network, metadata, settings, writeResources);
+    statistics = new ClientStatistics();
+    writeSession = new WriteSession(network, metadata, settings, writeResources, statistics);
     readSession = new ReadSession(network, rpc, metadata, settings, readResources);
     statusReader = new StatusReader(this, readSession);
     loop.execute(metadata::refreshMembers);
@@ -107,6 +100,7 @@ public final class AsyncClient {
     metadata = parent.metadata;
     metadataTimeout = parent.metadataTimeout;
     callTimeout = new CallTimeout(metadataTimeout);
+    statistics = parent.statistics;
     writeSession = parent.writeSession;
     readSession = parent.readSession.withCallTimeout(callTimeout);
     statusReader = new StatusReader(this, readSession);
@@ -235,13 +229,19 @@ public final class AsyncClient {
         reader -> {
           cancellation.thenRun(reader::close);
           return reader
-              .computeChecksum(maxLength)
+              .computeChecksum(maxLength, FileChecksum::new)
               .whenComplete((checksum, error) -> reader.close());
         });
   }
 
   public CompletableFuture<List<List<BlockLocation>>> getBlockLocations(List<FileStatus> files) {
-    return readSession.locateFiles(files, AsyncClient::createBlockLocation);
+    return readSession.locateFiles(
+        files.stream()
+            .map(
+                file ->
+                    new ReadSession.FilePrefix(file.fileId(), file.directory() ? 0 : file.length()))
+            .toList(),
+        AsyncClient::createBlockLocation);
   }
 
   public CompletableFuture<Empty> createDirectories(String path, int mode) {
@@ -400,6 +400,16 @@ public final class AsyncClient {
 
   public RpcClient getRpcClient() {
     return rpc;
+  }
+
+  /** Sets a listener that runs on a stream's event loop after each recovery. Thread-safe. */
+  public void setRecoveryListener(Consumer<PipelineRecovery> listener) {
+    statistics.setRecoveryListener(listener);
+  }
+
+  /** Thread-safe. */
+  public ClientMetrics getMetrics() {
+    return statistics.getMetrics();
   }
 
   public WriteSession getWriteSession() {

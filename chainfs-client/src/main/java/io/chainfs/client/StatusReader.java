@@ -1,12 +1,8 @@
-package io.chainfs.client.internal.async;
+package io.chainfs.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.chainfs.client.DirectoryPage;
-import io.chainfs.client.DirectoryUsage;
-import io.chainfs.client.FileStatus;
-import io.chainfs.client.LengthMode;
 import io.chainfs.client.internal.read.ReadSession;
 import io.chainfs.client.internal.read.ReadSession.ResolvedLength;
 import io.chainfs.protocol.ChainFsException;

@@ -1,9 +1,8 @@
-package io.chainfs.client.internal.async;
+package io.chainfs.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.chainfs.client.LengthMode;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
@@ -18,17 +17,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Opens files under a writer ID that outlives a lease. Confined to the client's event loop. */
-public record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
+record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
   /** Bounds the races with a concurrent creation or with the writer's own abandoned attempts. */
   private static final int MAX_ATTEMPT_COUNT = 8;
 
   /** Appends to a closed file, or creates an absent one. */
-  public CompletableFuture<FileWriter> openFile(String path, String writerId) {
+  CompletableFuture<FileWriter> openFile(String path, String writerId) {
     return openFile(createRequest(path, writerId), 1);
   }
 
   /** Both steps are conditional on {@code maxStamp}, because a writer can come between them. */
-  public CompletableFuture<FileWriter> takeOverFile(String path, String writerId, long maxStamp) {
+  CompletableFuture<FileWriter> takeOverFile(String path, String writerId, long maxStamp) {
     return handleError(
             recoverLease(RecoverLeaseRequest.newBuilder().setPath(path).setMaxStamp(maxStamp)),
             ErrorCode.FILE_NOT_FOUND,
@@ -38,7 +37,7 @@ public record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
   }
 
   /** Checks {@code offset} first, because a refused resume must not fence anyone. */
-  public CompletableFuture<FileWriter> resumeFile(String path, String writerId, long offset) {
+  CompletableFuture<FileWriter> resumeFile(String path, String writerId, long offset) {
     return client
         .getStatus(path, LengthMode.FLUSHED)
         .thenCompose(

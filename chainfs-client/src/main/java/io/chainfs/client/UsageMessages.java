@@ -1,8 +1,5 @@
-package io.chainfs.client.internal.async;
+package io.chainfs.client;
 
-import io.chainfs.client.DirectoryUsage;
-import io.chainfs.client.Quota;
-import io.chainfs.client.RetentionPolicy;
 import io.chainfs.protocol.message.QuotaLimits;
 import io.chainfs.protocol.message.RetentionRule;
 import io.chainfs.protocol.message.SetQuotaRequest;
