@@ -1,6 +1,6 @@
 # Defects that remain until an upgrade is finalized
 
-**Found by** a review of the code: several rows of [Before finalization](../../docs/upgrade.md#before-finalization) had no test. Their fixes change how a command is applied.
+**Found by** a review of the code: several rows of the table "Before finalization" in the upgrade guide of 0.4.0 had no test. Their fixes change how a command is applied.
 Members of 0.3.0 must apply level 3 identically, so those fixes start at level 4.
 
 | Row | Expected failure |
@@ -18,3 +18,11 @@ Members of 0.3.0 must apply level 3 identically, so those fixes start at level 4
 "Metadata on old disks" and the other rows were not tried.
 
 **Cost.** None: only tests and documents changed.
+
+## Fixed by never serving below level 4
+
+**Cause.** A release served at every level that it could open, until an operator finalized.
+
+**Fix.** [The first leader commits level 4](../feature-levels.md), so the table is gone.
+
+**Test.** The expected failures above, and the two of `UpgradeIT`, now pass on a state that comes from an older level. `LevelMigrationTest` covers the service.
