@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * #reloadValue} changes one.
  */
 public final class Settings {
+
+  /** Ignored keys of 0.2.0, whose launcher has stored them in its clusters' directories. */
+  private static final Set<String> REMOVED_KEYS =
+      Set.of("client.write.log.block.size", "rebuild.budget", "storage.bulk.disk.percent");
 
   private final SortedMap<String, String> values;
 
@@ -113,7 +118,7 @@ public final class Settings {
     List<String> declaredKeys =
         declaredSettings.stream().map(Setting::key).distinct().sorted().toList();
     for (String key : values.keySet()) {
-      if (!declaredKeys.contains(key)) {
+      if (!declaredKeys.contains(key) && !REMOVED_KEYS.contains(key)) {
         throw new ConfigurationException(
             "unknown configuration key '%s'; %s".formatted(key, suggestKeys(key, declaredKeys)));
       }
