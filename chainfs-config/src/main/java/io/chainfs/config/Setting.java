@@ -5,8 +5,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,25 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the type of the parsed value
  */
 public final class Setting<T> {
+  private static final List<Map.Entry<Pattern, String>> PATH_MISTAKES =
+      List.of(
+          Map.entry(
+              Pattern.compile("^\\[\\w+]"),
+              "a storage type such as [DISK] is not supported; expected a plain path"),
+          Map.entry(
+              Pattern.compile("^\\p{Alpha}\\w*:/"),
+              "a URI is not supported; expected a plain path"),
+          Map.entry(
+              Pattern.compile("\\$\\{|(^|/)\\$[\\w(]"),
+              "variables are not expanded; expected a plain path"),
+          Map.entry(
+              Pattern.compile("^[\"']|[\"']$"), "quotes are not removed; expected a plain path"),
+          Map.entry(Pattern.compile("\\s#"), "a comment must have a line of its own"),
+          Map.entry(
+              Pattern.compile("\\{|\\*"),
+              "wildcards and braces are not expanded; expected each path in full"),
+          Map.entry(Pattern.compile("[;:\\s]\\.{0,2}/|;$"), "only a comma separates paths"));
+
   private final String key;
   private final String defaultText;
   private final String description;
@@ -89,7 +110,7 @@ public final class Setting<T> {
 
   /** Declares a local path. */
   public static Setting<String> ofPath(String key, String defaultText, String description) {
-    return new Setting<>(key, defaultText, description, "path", Setting::parsePath, null);
+    return new Setting<>(key, defaultText, description, "path", Setting::parseConfiguredPath, null);
   }
 
   /** Declares a comma-separated list of local paths. */
@@ -100,8 +121,18 @@ public final class Setting<T> {
         defaultText,
         description,
         "list of paths",
-        text -> parseList(text).stream().map(Setting::parsePath).toList(),
+        text -> parseList(text).stream().map(Setting::parseConfiguredPath).toList(),
         null);
+  }
+
+  /** Each refused form is a valid path, which a server would create on the root file system. */
+  private static String parseConfiguredPath(String text) {
+    for (Map.Entry<Pattern, String> mistake : PATH_MISTAKES) {
+      if (mistake.getKey().matcher(text).find()) {
+        throw new IllegalArgumentException(mistake.getValue());
+      }
+    }
+    return parsePath(text);
   }
 
   /** Refuses a leading tilde, which would name a directory below the working directory. */

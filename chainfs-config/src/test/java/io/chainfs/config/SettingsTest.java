@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SettingsTest {
   private static final Setting<Long> BLOCK_SIZE =
@@ -19,7 +21,43 @@ class SettingsTest {
   private static final Setting<Boolean> INSECURE = Setting.ofBoolean("insecure", "false", "");
   private static final List<Setting<?>> ALL = List.of(BLOCK_SIZE, ADDRESSES, INSECURE);
 
+  private static final Setting<List<String>> DIRECTORIES =
+      Setting.ofPathList("directories", "", "");
+
   @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "/a;/b | only a comma",
+        "/a /b | only a comma",
+        "/a:/b | only a comma",
+        "/a,/b; | only a comma",
+        "file:///a | URI",
+        "[DISK]/a | storage type",
+        "/a, [SSD]file:///b | storage type",
+        "${DATA}/x | variables",
+        "$HOME/x | variables",
+        "\"/a,/b\" | quotes",
+        "/a # first disk | comment",
+        "/mnt/disk* | wildcards",
+        "/mnt/disk{0,1} | braces"
+      })
+  void pathInTheSyntaxOfAnotherProgramIsRefused(String value, String expectedCause) {
+    assertThatThrownBy(() -> Settings.of(Map.of("directories", value)).get(DIRECTORIES))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll("directories", expectedCause);
+  }
+
+  @Test
+  void pathMayContainSpacesAndPunctuation() {
+    List<String> paths =
+        List.of("/mnt/my disk/a", "/dev/by-path/pci-0000:00:1f.2/a", "/a[1]/b$", "data#1");
+
+    assertThat(Settings.of(Map.of("directories", String.join(" , ", paths))).get(DIRECTORIES))
+        .isEqualTo(paths);
+  }
 
   @Test
   void overrideTakesPrecedenceOverFileAndFileOverDefault() throws IOException {
