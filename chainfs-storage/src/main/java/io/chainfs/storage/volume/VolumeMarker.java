@@ -52,6 +52,10 @@ public record VolumeMarker(
     }
   }
 
+  VolumeMarker withVolumeId(long newVolumeId) {
+    return new VolumeMarker(storageId, newVolumeId, sequence, witnessedLogIndex, clusterId);
+  }
+
   /** Atomically and durably replaces the file, and returns this marker. */
   public VolumeMarker write(Directory directory) throws IOException {
     byte[] clusterIdBytes = clusterId.getBytes(UTF_8);

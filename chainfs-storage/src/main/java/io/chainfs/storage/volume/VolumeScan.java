@@ -11,8 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What a data directory contains at start. Sealed files are listed, but not opened. */
 public final class VolumeScan {
@@ -21,7 +19,6 @@ public final class VolumeScan {
 
   static final String LOCK_NAME = "volume.lock";
 
-  private static final Logger LOG = LoggerFactory.getLogger(VolumeScan.class);
   private static final VolumeMarker NO_MARKER = new VolumeMarker(0, 0, 0, 0, "");
 
   /** The file of a replica that is not finalized. */
@@ -77,7 +74,7 @@ public final class VolumeScan {
     } catch (ChainFsException refusal) {
       throw refusal;
     } catch (IOException error) {
-      fail(error);
+      failure = Volume.createDiskError(disk, error);
     }
     return this;
   }
@@ -85,11 +82,6 @@ public final class VolumeScan {
   private static boolean isPartialCopy(String fileName) {
     return fileName.startsWith(PARTIAL_COPY_PREFIX)
         && ReplicaFileName.parse(fileName.substring(PARTIAL_COPY_PREFIX.length())) != null;
-  }
-
-  private void fail(IOException error) {
-    failure = Volume.createDiskError(disk, error);
-    LOG.error("Data directory {} is out of service: {}", disk.getName(), error.toString());
   }
 
   public Disk getDisk() {

@@ -4,7 +4,6 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.NodeDirectory;
 import io.chainfs.storage.disk.Directory;
-import io.chainfs.storage.disk.DirectoryUnavailableException;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.ResourceExhaustedException;
 import io.chainfs.transport.EventLoop;
@@ -213,16 +212,6 @@ public final class VolumeSet {
     volumes = members.stream().map(member -> member.volume).toList();
   }
 
-  /** What a poll has found at the path of a failed volume. */
-  private sealed interface PollResult {}
-
-  /** The volume is back. A full disk takes no new marker, but must serve reads and deletions. */
-  private record Returned(@Nullable VolumeMarker marker) implements PollResult {}
-
-  private record EmptyDirectory(String fileSystemPath) implements PollResult {}
-
-  private record Formatted(VolumeScan scan, VolumeMarker marker) implements PollResult {}
-
   private final class Member {
     private final Volume volume;
     private final NodeDirectory identity;
@@ -304,38 +293,35 @@ public final class VolumeSet {
       if (registry == null || marker == null) {
         return;
       }
-      VolumeMarker next = registry.createMarker(identity.getId());
-      long minSequence = marker.sequence();
       NodeDirectory accepted = proposalAccepted ? proposal : null;
-      VolumeMarker first = accepted == null ? next : registry.createMarker(accepted.getId());
+      VolumePoll poll =
+          new VolumePoll(
+              volume.getDisk(),
+              identity,
+              marker.sequence(),
+              accepted,
+              registry.createMarker(identity.getId()));
       volume
           .getDisk()
-          .<PollResult>call(
-              loop,
-              Disk.Queue.WRITE,
-              directory -> {
-                // The operator must be able to unmount the disk, so a failed poll holds no file.
-                directory.unlock(VolumeScan.LOCK_NAME);
-                try {
-                  if (holdsVolume(directory, identity, minSequence)) {
-                    return restoreVolume(directory, next, minSequence);
-                  }
-                  return accepted != null && isAtLocation(directory, accepted)
-                      ? formatReplacement(directory, accepted, first)
-                      : requireEmpty(directory);
-                } catch (IOException error) {
-                  directory.unlock(VolumeScan.LOCK_NAME);
-                  throw error;
-                }
-              })
-          .whenComplete(loop.guardCallback((result, error) -> applyPollResult(result)));
+          .call(loop, Disk.Queue.WRITE, poll::run)
+          .whenComplete(
+              loop.guardCallback(
+                  (result, error) -> {
+                    if (error != null && accepted != null) {
+                      LOG.warn(
+                          "Cannot format the accepted directory {}: {}",
+                          accepted.getPath(),
+                          error.toString());
+                    }
+                    applyPollResult(result);
+                  }));
     }
 
-    private void applyPollResult(@Nullable PollResult result) {
+    private void applyPollResult(VolumePoll.@Nullable Result result) {
       if (registry == null) {
         return;
       }
-      if (result instanceof Returned returned) {
+      if (result instanceof VolumePoll.Returned returned) {
         if (returned.marker() != null) {
           marker = returned.marker();
           registry.recordMarker(returned.marker());
@@ -343,7 +329,7 @@ public final class VolumeSet {
         setProposal(null);
         restoreNanos = loop.nanoTime();
         volume.restore();
-      } else if (result instanceof Formatted formatted) {
+      } else if (result instanceof VolumePoll.Formatted formatted) {
         Member successor = new Member(formatted.scan(), formatted.marker());
         members.set(members.indexOf(this), successor);
         registry.recordMarker(formatted.marker());
@@ -352,7 +338,7 @@ public final class VolumeSet {
         publishVolumes();
         LOG.info("Data directory {} has been replaced", identity.getPath());
       } else {
-        if (result instanceof EmptyDirectory empty) {
+        if (result instanceof VolumePoll.EmptyDirectory empty) {
           if (proposal == null || !proposal.getFileSystemPath().equals(empty.fileSystemPath())) {
             setProposal(
                 identity.toBuilder()
@@ -371,62 +357,5 @@ public final class VolumeSet {
       proposal = directory;
       proposalAccepted = false;
     }
-
-    /** Runs on an I/O thread, like the methods below. */
-    private Returned restoreVolume(Directory directory, VolumeMarker next, long minSequence)
-        throws IOException {
-      VolumeScan.acquireDirectory(volume.getDisk(), directory, VolumeScan.LOCK_NAME);
-      if (!holdsVolume(directory, identity, minSequence)) {
-        throw new DirectoryUnavailableException(identity.getPath(), null);
-      }
-      try {
-        return new Returned(next.write(directory));
-      } catch (ResourceExhaustedException full) {
-        return new Returned(null);
-      }
-    }
-
-    private Formatted formatReplacement(
-        Directory directory, NodeDirectory accepted, VolumeMarker first) throws IOException {
-      // An earlier attempt may have failed after it wrote the marker.
-      if (!holdsVolume(directory, accepted, 0)) {
-        requireEmpty(directory);
-      }
-      VolumeScan scan = new VolumeScan(volume.getDisk()).scanDirectory(directory);
-      if (scan.isFailed()
-          || scan.hasReplicaFiles()
-          || (scan.hasMarker() && scan.getMarker().volumeId() != accepted.getId())
-          || !isAtLocation(directory, accepted)) {
-        throw new DirectoryUnavailableException(identity.getPath(), null);
-      }
-      return new Formatted(scan, first.write(directory));
-    }
-
-    private EmptyDirectory requireEmpty(Directory directory) throws IOException {
-      if (directory.listFilesWithoutLock().stream()
-          .anyMatch(
-              name -> name.equals(VolumeMarker.NAME) || ReplicaFileName.parse(name) != null)) {
-        throw new DirectoryUnavailableException(identity.getPath(), null);
-      }
-      return new EmptyDirectory(directory.getLocation().fileSystemPath());
-    }
-  }
-
-  private static boolean holdsVolume(Directory directory, NodeDirectory expected, long minSequence)
-      throws IOException {
-    try {
-      VolumeMarker stored = VolumeMarker.read(directory);
-      return stored != null
-          && stored.volumeId() == expected.getId()
-          && stored.sequence() >= minSequence
-          && isAtLocation(directory, expected);
-    } catch (DirectoryUnavailableException absent) {
-      return false;
-    }
-  }
-
-  private static boolean isAtLocation(Directory directory, NodeDirectory expected)
-      throws IOException {
-    return directory.getLocation().fileSystemPath().equals(expected.getFileSystemPath());
   }
 }
