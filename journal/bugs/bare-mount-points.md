@@ -41,3 +41,31 @@ All 12 cases of `MountPointTest` failed without the fix, and five of `MountPoint
 - Paths and hidden nodes are recorded from feature level 4. For a node without recorded paths, the leader refuses every new node on its host while it is down.
 - Nothing distinguishes a new node from one that has lost its mounts, its address and its `node.host` at once, or an added directory from its
   mount point. Files that a node's first format left in a mount point passed for a returning disk, until [a later fix](undeclared-mount-point-returns.md).
+
+## Later: three orders of mounts still passed
+
+- **How it showed:** expected failures. Copied originals passed before the copy's sequence number was committed, a new leader below level 4 had no evidence, and a failed start on a replacement made the journal forget its volume.
+- **Cause:** the rules above guessed from files in the directory in doubt.
+- **Fix:** [recorded directory sets](../directory-sets.md) replace all of them.
+- **Tests:** `copiedOriginalsWaitBeforeASequenceNumberOfTheCopyIsCommitted` and `failedStartOnAReplacementKeepsItsMountPointKnown` in `MountPointScenarioTest`, and `RecordedDirectoriesTest`.
+
+## Nodes of one machine counted as different hosts
+
+- **How it showed:** three nodes without `node.host` advertised three addresses of one machine. A file had all its replicas there, and `fsck` exited 0.
+- **Cause:** the default host name comes from the address.
+- **Fix:** nodes report the kernel's boot ID. Two running nodes that share it need equal host names, or an explicit one on both.
+- **Test:** `SharedMachineScenarioTest`.
+
+## Subvolumes multiplied a disk's capacity
+
+- **How it showed:** three subvolumes of one btrfs reported three times its size.
+- **Cause:** each subvolume has its own `st_dev`.
+- **Fix:** the device comes from the mount table, which has that of the superblock.
+- **Test:** `MountTableTest.subvolumesOfOneBtrfsShareADevice`.
+
+## A mistyped list created one wrongly named directory
+
+- **How it showed:** `/a;/b`, `/a /b`, `file:///a`, `[DISK]/a` and `${DATA}/x` each created one directory, usually on the root file system.
+- **Cause:** each is a valid path.
+- **Fix:** path settings refuse those forms, and name the cause.
+- **Test:** `SettingsTest.pathInTheSyntaxOfAnotherProgramIsRefused`.

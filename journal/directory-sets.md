@@ -1,0 +1,54 @@
+# Telling a new disk from a missing mount
+
+## Problem
+
+An unmounted disk looks like an empty one. A node that formats the bare mount point acknowledges bytes that the next mount hides,
+and one boot script can do that to all three holders of a block. Releases 0.3.0 and 0.4.0 guessed the operator's intent from a file
+`replaced`, modification times, marker flags and device numbers. Ten bug files record how each guess failed, five classes with 761 lines
+held the rules, and three known issues remained. The file `replaced` was the root cause: it lay in the very directory whose identity was in doubt.
+
+## Options
+
+Nothing here was timed; the choice is about what each value can distinguish.
+
+| Option | Verdict |
+|---|---|
+| A mandatory `--format` | Breaks every documented way to add a node, and the originals of a copy are formatted. |
+| Inode numbers | Refuses every rollback in place. |
+| Device numbers | Change at a reboot. |
+| "Is it on the root file system?" | Release 0.4.0's test. It fails below a separate parent mount, and in containers. |
+| **The path within the directory's own file system** | Chosen. A missing mount always changes it, and a rollback or a reboot does not. |
+
+The leader records the set in the registration's log entry, before the node's first ack. It is encoded into `journal_file_system`,
+which level 4 stores without interpreting it, so the fix needs no finalization and 0.4.0 still opens everything.
+
+An acceptance is only soft state of the leader, which admits the node's next registration. So it cannot be hidden or reused, and the
+command's success means that the set is committed. Its change ID covers the set and the boot IDs of the records concerned, so a delayed request accepts nothing later.
+
+## What the first design got wrong
+
+| First design | Counter-example | Now |
+|---|---|---|
+| Only data directories have IDs. | An empty journal disk at the same mount has the same paths. | The journal has an ID, in a record that 0.4.0 ignores. A shared directory uses its marker. |
+| Every node is compared with the stopped nodes of its host and address. | Containers with equal paths wait for each other after each power loss, and swapped addresses need an operator. | Only a node that is new or was displaced is compared with others. |
+| The loss check runs only for a missing volume or an old journal. | The original of a copied data directory has the right ID and a current journal beside it, but lacks later replicas. | It always runs, and waiting nodes answer it. |
+| The registration commits the set, and the node then formats. | A crash in between leaves a recorded volume that no disk holds. A leader of 0.4.0 would commit anything. | `CheckDirectories` comes first. A running node's replacement does commit first, and needs a second acceptance after such a crash. |
+| A waiting node formats nothing. | Without a journal it has no store, so it could answer no query. | It creates an empty journal, which takes `storage.journal.size` in the mount point. A node without any disk also writes its marker. |
+| The mount is the longest matching prefix. | A later mount on a parent directory hides it. | `MountTable` walks the mount tree. |
+| A node without `node.host` is refused beside one with another name. | If it starts first, an explicitly named neighbor joins it. Nodes that start together have no records yet. | Either order is refused, and pending registrations count. |
+
+A waiting node's entry expires at the pace of its requests. With a fixed timeout, an operator who restarts a node and accepts at once would be shown the change of the previous process.
+
+## Limits
+
+- A directory that is added, or a node that first starts, before its disk is mounted is formatted in the mount point. Nothing has recorded that disk. The later mount is a change, and passes the loss check.
+- A node that loses its mounts, its address and its host name at once, or whose empty record has been removed, looks new.
+- Two copies that take turns at one mount are a rollback, which sequence numbers and inventory comparison handle.
+- The first registration after an upgrade can compare only what 0.4.0 recorded: the mounted paths and the journal's sequence number.
+  Originals below a separate parent mount pass it if the copy has served for under about a second.
+- Nodes of 0.4.0 report no kernel boot ID, so they can share a machine unnoticed until they are upgraded.
+
+## Tests
+
+`MountPointScenarioTest` runs each order of mounts on the production node and leader, and `RecordedDirectoriesTest` the mixtures of releases at level 4.
+The seeded runs start nodes without mounts, also on copies, beside a simulated operator who never passes `--accept-data-loss`, so a false refusal fails the run.
