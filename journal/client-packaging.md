@@ -26,3 +26,9 @@ Flink's Hadoop wrapper refuses a `RecoverableWriter` for schemes other than HDFS
 Java client directly. Concatenating one file per checkpoint would have avoided truncate, but costs a create, a close and a
 block per checkpoint; with truncate a checkpoint is one flush. Flink's contract test assumes that one `read` fills its
 buffer, and failed at the block boundary after an append, so that adapter loops.
+
+## Packages without cycles
+
+The internal packages returned the API's value types, and the API called them. Those types cannot move without breaking programs.
+Copies of all of them in an internal package would have added a conversion for each. Instead `AsyncClient`, which uses most, moved into `io.chainfs.client`, where it is public only for the simulator.
+The read and write packages needed four: they now take a converter or report through `WriteStatistics`.

@@ -9,3 +9,10 @@
 - **Test.** `SlowLinkReadTest.hungReadFailsWhileItsNodeAnswersOtherReads` failed before.
 - **Cost.** Three fields per call. The last request before the read timeout still runs until its own timeout, and other reads add up to two of their intervals and 8 s.
   A copy between nodes keeps the limit of 32 calls.
+
+## The last request ran beyond the timeout
+
+- **Showed** as an error after 21 s with a timeout of 10 s.
+- **Cause.** Request timeouts grew with the elapsed time, regardless of the time that remained. Each response to a later read also added a whole request timeout.
+- **Fix.** The last request ends with the read timeout. An overtaken request is extended only while bytes have arrived within 2 s, since a queued response would be arriving.
+- **Test.** `SlowLinkReadTest.hungReadFailsAtTheReadTimeout` allows 3 s beyond the timeout. `hungReadFailsWhileItsNodeAnswersOtherReads` now allows 5 s instead of 60 s.

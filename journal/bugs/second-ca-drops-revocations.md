@@ -6,3 +6,12 @@
 - **Rejected.** Requiring a list of every CA would also protect a start, but a CA that has revoked nothing has none, so running rollovers could not restart. A process that starts on the wrong file, after the refusal or without a reload, has no evidence of the other list.
 - **Test.** `RevocationIT.listOfASecondAuthorityDoesNotReplaceTheFirst` failed without the fix.
 - **Cost.** None.
+
+## A restart accepted the file that a reload refused
+
+- **Showed** to an independent model tester: after a restart with only the second CA's list, a revoked user listed the root.
+- **Fix.** The rejected rule above, after all: every load refuses a `crl.pem` that omits a trusted CA. `certs ca` writes an empty list, and `certs crl` prints one for an older CA.
+  An empty list is not copied to identities, so a cluster that has revoked nothing still has no `crl.pem` and adds a CA as before.
+- **Rejected.** Storing the last lists in each server's directory protects neither a new node nor a gateway.
+- **Test.** `CertificatesCommandTest.startRefusesAListThatOmitsATrustedAuthority`. The tester's script took a refused start for a harness failure; its adapted copy follows the message and then makes the same check.
+- **Cost.** A rollover that is in progress during the upgrade needs the second list first. A deleted `crl.pem` still revokes nothing.

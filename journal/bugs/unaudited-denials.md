@@ -25,3 +25,9 @@ The gateway's denials of `doas`, an origin, a host name and `CHECKACCESS` reach 
 ## Cost
 
 One log line per denial.
+
+## Retries for a length were audited as denials
+
+- **Showed** as 51 records in 10 s for one reader that waited for a stopped member.
+- **Cause.** `ConfirmLength` and `RecordVisibleLength` answer `PERMISSION_DENIED` to make readers ask again. Readers of 0.4.0 depend on that code.
+- **Fix.** Neither method checks a permission, so their `MethodPolicy` audits nothing.

@@ -16,7 +16,7 @@ Only `create` refused the reserved path.
 
 ## The same mistake elsewhere
 
-`rename` and `createDirectories` keep their meaning for Hadoop's trash policy. `append` and `resume` create nothing.
+`rename` and `createDirectories` refuse it too. Only `HadoopNamespace`, the adapter of the connector and the gateway, gives them the meaning that Hadoop's trash policy needs. `append` and `resume` create nothing.
 
 ## Test
 

@@ -34,3 +34,18 @@ A user who may get a directory's usage can learn the length and block locations 
 A review of the code found that the query needed no permission at all, so that even a root with mode 0711 hid no open file's length.
 It now needs the access to get the usage of one ancestor. `PermissionsTest.lengthBehindADeniedPathNeedsAccessToTheUsageOfAnAncestor` failed without that.
 Such a query resolves the path once more; not timed.
+
+## The leader now returns only the sum
+
+- **Fix** of the cost above. `GetUsage` omits the open files that its caller cannot reach. The leader asks their members, 256 files at a time, and adds the flushed bytes to `sealed_length`, so a client of 0.4.0 gets the right total unchanged.
+  If a length is unavailable, the call fails with `BLOCK_UNAVAILABLE`; a new client then retries or walks the tree, and `du` of 0.4.0 reports the error instead of a lower bound.
+- **Rejected.** Omitting the whole list makes clients walk the tree, which is the first bug of this file again.
+- **Test.** `PermissionsTest.usageRevealsNoOpenFileBehindADeniedPath`, and the two tests above.
+- **Limit.** The sum over one file is its length, as for closed files.
+
+## A read token covered truncated bytes
+
+- **Showed** in a review of the code. `truncate` shortens an extent but not its replicas, and a token named the whole block.
+- **Fix.** From level 5, when every node understands it, a token for a sealed block carries its extent's length. Refusing longer ranges was not enough: a node answers with whole chunks, so up to 4,095 cut bytes
+  came with a legal read. It now shortens the last chunk and computes its checksum again. Clients treat tokens as opaque and already accept a short last chunk.
+- **Test.** `AuthorizationIT.tokenEndsWithTheTruncatedFile`, `BlockTokensTest.prefixTokenIsValidOnlyWithItsLength`.

@@ -9,7 +9,7 @@
 - **Test.** All cases of `SlowWriteScenarioTest` failed without the fix. With real processes, the 16 writers flush 128 MB by sending 183 MB,
   and a file of 3 MiB takes 72 s at 6 s per sync, and 84 s at 12 s.
 - **Limit.** An ack must arrive within 134 s, or 89 s if one disk explains the wait. A simulated journal with 12 s added latency still fails the write on three nodes,
-  which is an expected failure of that test.
+  because no flush may return without a third journal and no fourth node exists. `writeFailsWithoutLossIfNoThirdJournalAnswersInTime` checks that it fails with that cause and loses nothing.
 - **Failed attempt** for that limit: at the longest timeout, the writer sent its members as `tried_storage_ids`, so that the leader declined the same three nodes.
   It then kept its last attempt from 120 s on, but the slow node did not ack even the opening of the stream within the remaining 180 s. The cause of that delay was not found.
 - **Cost.** After such a series, a block's writer leaves a hung member later, until two acks arrive within 600 ms. The first attempts still waste bandwidth.
