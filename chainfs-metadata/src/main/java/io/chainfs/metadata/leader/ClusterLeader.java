@@ -23,7 +23,6 @@ import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
 import io.chainfs.metadata.leader.lease.LengthService;
 import io.chainfs.metadata.leader.lease.PeerProber;
-import io.chainfs.metadata.leader.lease.QuarantineSearch;
 import io.chainfs.metadata.leader.lease.RecoveryContext;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
 import io.chainfs.metadata.leader.placement.NodeSelector;
@@ -98,13 +97,7 @@ final class ClusterLeader implements Leader {
     memberConfirmation = new MemberConfirmation(runtime, registry, suspicions);
     recoveryContext =
         new RecoveryContext(
-            runtime,
-            registry,
-            liveness,
-            nodeClient,
-            planner,
-            new PeerProber(runtime, registry),
-            new QuarantineSearch(runtime, registry));
+            runtime, registry, liveness, nodeClient, planner, new PeerProber(runtime, registry));
 
     leases = new LeaseMonitor(runtime, leaseTimeout);
     recoveries = new LeaseRecoveryService(recoveryContext);

@@ -253,7 +253,7 @@ public final class AdminService {
               "cannot start the maintenance of %s: fewer than %d hosts would remain for writers"
                   .formatted(node, Limits.REPLICA_COUNT)));
     }
-    return new MaintenanceCheck(runtime, registry, nodeClient, node).run();
+    return new StopConflictFinder(runtime, registry, nodeClient, node).checkStop();
   }
 
   private CompletableFuture<DeclareLostResponse> declareLost(
@@ -336,7 +336,7 @@ public final class AdminService {
   }
 
   private CompletableFuture<ListNodesResponse> checkStop(long storageId) throws ChainFsException {
-    return new MaintenanceCheck(
+    return new StopConflictFinder(
             runtime, registry, nodeClient, resolveNode(Long.toString(storageId)))
         .findConflict()
         .thenApply(

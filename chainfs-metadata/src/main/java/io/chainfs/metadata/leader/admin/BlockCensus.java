@@ -92,12 +92,11 @@ final class BlockCensus {
   private boolean hasReadableUncountedNode() {
     return registry.getNodes().stream()
         .filter(Node::isReachable)
-        .map(Node::getRecord)
         .anyMatch(
             node ->
-                node.getDecommissioning()
-                    || node.getUnverified()
-                    || node.getRestoredReplicaId() != 0);
+                node.isDecommissioning()
+                    || node.hasOldDisk()
+                    || node.getRecord().getRestoredReplicaId() != 0);
   }
 
   /** Returns the number of blocks with one or two. */

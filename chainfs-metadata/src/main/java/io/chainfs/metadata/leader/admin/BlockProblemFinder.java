@@ -1,7 +1,7 @@
 package io.chainfs.metadata.leader.admin;
 
 import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.ReplicaCheck;
+import io.chainfs.metadata.leader.health.ReplicaQuery;
 import io.chainfs.metadata.leader.node.NodeSet;
 import io.chainfs.metadata.leader.replica.BlockAssessment;
 import io.chainfs.metadata.leader.replica.BlockAssessment.Holder;
@@ -32,7 +32,7 @@ final class BlockProblemFinder {
   private final ReplicaView view;
   private final NodeSet<?> nodes;
   private final boolean verifyContent;
-  private final ReplicaCheck check;
+  private final ReplicaQuery query;
   private final Set<Long> confirmedIds = new HashSet<>();
   private final Set<Long> damagedIds = new HashSet<>();
   private final Set<Long> absentIds = new HashSet<>();
@@ -42,22 +42,22 @@ final class BlockProblemFinder {
     this.view = view;
     this.nodes = nodes;
     this.verifyContent = verifyContent;
-    check = new ReplicaCheck(nodes, nodeClient, verifyContent ? Limits.MAX_BLOCK_BYTES : 0);
+    query = new ReplicaQuery(nodes, nodeClient, verifyContent ? Limits.MAX_BLOCK_BYTES : 0);
   }
 
   CompletableFuture<List<BlockProblem>> findProblems(List<BlockRecord> blocks) {
     for (BlockRecord block : blocks) {
       BlockAssessment.assessBlock(nodes, block)
           .listReachable()
-          .forEach(holder -> check.addReplica(block, holder.replica()));
+          .forEach(holder -> query.addReplica(block, holder.replica()));
     }
-    return check
+    return query
         .queryNodes()
         .thenApply(
             intactIds -> {
               confirmedIds.addAll(intactIds);
               if (verifyContent) {
-                check.listLosses().forEach(this::recordLosses);
+                query.listLosses().forEach(this::recordLosses);
               }
               return blocks.stream().map(this::describeBlock).filter(this::isReported).toList();
             });
@@ -112,7 +112,7 @@ final class BlockProblemFinder {
     if (damagedIds.contains(holder.getReplicaId())) {
       return Finding.CORRUPT;
     }
-    if (holder.status().isValid() && check.isUnavailable(holder.node())) {
+    if (holder.status().isValid() && query.isUnavailable(holder.node())) {
       return Finding.NONE;
     }
     return switch (holder.status()) {

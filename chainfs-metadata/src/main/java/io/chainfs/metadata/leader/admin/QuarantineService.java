@@ -6,7 +6,7 @@ import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
-import io.chainfs.metadata.leader.repair.PurgeCheck;
+import io.chainfs.metadata.leader.repair.PurgeFilter;
 import io.chainfs.metadata.leader.restore.RestoredFileRecovery;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
@@ -48,7 +48,7 @@ public final class QuarantineService {
   private final LeaderRuntime runtime;
   private final StateView view;
   private final NodeRegistry registry;
-  private final PurgeCheck purgeCheck;
+  private final PurgeFilter purgeFilter;
   private final ClusterReporter reporter;
   private final long retentionMillis;
 
@@ -62,7 +62,7 @@ public final class QuarantineService {
     this.reporter = reporter;
     this.registry = registry;
     view = runtime.getView();
-    purgeCheck = new PurgeCheck(view, registry, nodeClient);
+    purgeFilter = new PurgeFilter(view, registry, nodeClient);
     retentionMillis = settings.get(LeaderSettings.QUARANTINE_RETENTION).toMillis();
   }
 
@@ -121,7 +121,7 @@ public final class QuarantineService {
   private CompletableFuture<Void> checkInventoriesCompared() {
     List<Node> uncomparedNodes =
         registry.getNodes().stream()
-            .filter(node -> node.isReachable() && node.getInventoryVersion() == 0)
+            .filter(node -> node.isReachable() && !node.isComparedByThisLeader())
             .toList();
     if (view.getSummary().hasReversibleRestoreMillis() && !uncomparedNodes.isEmpty()) {
       return CompletableFuture.failedFuture(
@@ -203,7 +203,7 @@ public final class QuarantineService {
     List<Long> blockIds = page.stream().map(QuarantinedReplica::getBlockId).toList();
     return runtime
         .loadBlocks(blockIds)
-        .thenCompose(loaded -> purgeCheck.selectBlockIds(blockIds))
+        .thenCompose(loaded -> purgeFilter.selectBlockIds(blockIds))
         .thenCompose(purgeableIds -> purgeReplicas(page, purgeableIds, response))
         .thenCompose(purged -> purgePages(request, response));
   }

@@ -54,8 +54,7 @@ public final class Node implements NodeView {
   /** Grows whenever an inventory comparison must start again. */
   long comparisonId;
 
-  boolean inventoryRecorded;
-  long finishedComparisonCount;
+  boolean comparedByThisLeader;
 
   /** The node is probed if no heartbeat arrives by this time. */
   long deadlineMillis;
@@ -138,11 +137,11 @@ public final class Node implements NodeView {
   }
 
   /**
-   * Returns 0 unless this leader has finished an inventory comparison since the node's registration
-   * or last disk change. Otherwise returns a number that each comparison increases.
+   * Returns whether this leader has finished a comparison since the node's registration or last
+   * disk change. Only then does the quarantine list all of the node's unknown replicas.
    */
-  public long getInventoryVersion() {
-    return inventoryRecorded ? finishedComparisonCount : 0;
+  public boolean isComparedByThisLeader() {
+    return comparedByThisLeader;
   }
 
   @Override

@@ -48,15 +48,14 @@ public final class NodeMirror implements NodeRegistry.Listener {
         node -> {
           if (node.comparisonId == status.comparisonId()) {
             node.comparisonPending = false;
-            node.inventoryRecorded = true;
-            node.finishedComparisonCount++;
+            node.comparedByThisLeader = true;
           }
         });
   }
 
   @Override
   public void onNodeAdded(Node node) {
-    if (node.needsVerification()) {
+    if (node.isComparisonRequired()) {
       requireComparison(node);
     }
     forwardEvent(node, NodeListener::onNodeAdded);
@@ -97,7 +96,7 @@ public final class NodeMirror implements NodeRegistry.Listener {
 
   private void requireComparison(Node node) {
     node.comparisonId++;
-    node.inventoryRecorded = false;
+    node.comparedByThisLeader = false;
     node.comparisonPending = runtime.getView().getReplicaCount(node.getStorageId()) > 0;
   }
 

@@ -13,5 +13,4 @@ public record RecoveryContext(
     LivenessMonitor liveness,
     NodeClient nodeClient,
     ChainPlanner planner,
-    PeerProber prober,
-    QuarantineSearch quarantine) {}
+    PeerProber prober) {}

@@ -89,23 +89,19 @@ public interface NodeView {
   }
 
   /** Returns whether the durable record awaits the end of an inventory comparison. */
-  default boolean needsVerification() {
+  default boolean isComparisonRequired() {
     return hasOldDisk()
         || getRecord().getRestoredReplicaId() != 0
         || getRecord().getComparisonPending();
   }
 
-  /**
-   * Returns false if an old disk or a restore makes it doubtful that the node holds the replica.
-   */
-  default boolean isVerified(ReplicaRecord replica) {
-    return !hasOldDisk() && replica.getReplicaId() > getRecord().getRestoredReplicaId();
+  /** Returns whether the replica comes from restored metadata, and awaits the node's comparison. */
+  default boolean isRestoredReplica(ReplicaRecord replica) {
+    return replica.getReplicaId() <= getRecord().getRestoredReplicaId();
   }
 
-  /**
-   * Returns whether this leader knows that an inventory comparison followed the last disk change.
-   */
-  default boolean isCompared() {
+  /** Returns whether the node is known to hold the replicas that the metadata lists for it. */
+  default boolean isInventoryTrusted() {
     return hasSentHeartbeat() && !isComparisonPending();
   }
 

@@ -4,7 +4,7 @@ import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.chainfs.metadata.leader.health.NodeRegistry;
-import io.chainfs.metadata.leader.health.ReplicaCheck;
+import io.chainfs.metadata.leader.health.ReplicaQuery;
 import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
@@ -35,36 +35,29 @@ record LastReplicaCheck(
     NodeRegistry registry,
     WaitingNodes waitingNodes,
     DirectoryComparison change) {
-  private static final int REPLICAS_PER_STEP = 512;
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
 
   /** Fails with {@code BLOCK_UNAVAILABLE} for the first block without a confirmed replica. */
   CompletableFuture<Void> run() {
-    CompletableFuture<Void> result = scanReplicas(change.request().getStorageId(), 0);
+    CompletableFuture<Void> result = scanReplicas(change.request().getStorageId());
     for (NodeRecord node : change.displacedNodes()) {
-      result = result.thenCompose(checked -> scanReplicas(node.getStorageId(), 0));
+      result = result.thenCompose(checked -> scanReplicas(node.getStorageId()));
     }
     return result;
   }
 
-  private CompletableFuture<Void> scanReplicas(long storageId, long startAfterReplicaId) {
+  private CompletableFuture<Void> scanReplicas(long storageId) {
     return runtime
-        .loadBlocksOfNode(storageId, startAfterReplicaId, REPLICAS_PER_STEP)
+        .searchReplicas(storageId, 0, this::findUnconfirmedBlock)
         .thenCompose(
-            loaded -> {
-              List<IndexedReplica> page =
-                  runtime.getView().listReplicas(storageId, startAfterReplicaId, REPLICAS_PER_STEP);
-              return checkPage(page)
-                  .thenCompose(
-                      checked ->
-                          page.size() < REPLICAS_PER_STEP
-                              ? completedFuture(null)
-                              : scanReplicas(storageId, page.get(page.size() - 1).replicaId()));
-            });
+            block ->
+                block.isEmpty()
+                    ? completedFuture(null)
+                    : CompletableFuture.failedFuture(createRefusal(block.get())));
   }
 
-  private CompletableFuture<Void> checkPage(List<IndexedReplica> page) {
-    ReplicaCheck check = new ReplicaCheck(registry, this::listReplicas);
+  private CompletableFuture<Optional<BlockRecord>> findUnconfirmedBlock(List<IndexedReplica> page) {
+    ReplicaQuery check = new ReplicaQuery(registry, this::listReplicas);
     List<BlockRecord> blocks = new ArrayList<>();
     for (IndexedReplica entry : page) {
       BlockRecord block = runtime.getView().getBlock(entry.blockId());
@@ -77,13 +70,9 @@ record LastReplicaCheck(
     }
     return check
         .queryNodes()
-        .thenCompose(
+        .thenApply(
             confirmedIds ->
-                blocks.stream()
-                    .filter(block -> isUnconfirmed(block, confirmedIds))
-                    .findFirst()
-                    .map(block -> CompletableFuture.<Void>failedFuture(createRefusal(block)))
-                    .orElse(completedFuture(null)));
+                blocks.stream().filter(block -> isUnconfirmed(block, confirmedIds)).findFirst());
   }
 
   /** An invalid replica on a disk that is given up may be all that remains of its block. */

@@ -1,7 +1,7 @@
 package io.chainfs.metadata.leader.repair;
 
 import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.ReplicaCheck;
+import io.chainfs.metadata.leader.health.ReplicaQuery;
 import io.chainfs.metadata.leader.node.NodeStatus;
 import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.replica.BlockAssessment;
@@ -49,11 +49,11 @@ final class BlockConfirmer {
    * @param vacatedStorageIds nodes whose replicas do not count although they are healthy
    */
   CompletableFuture<Boolean> confirmBlock(BlockRecord block, List<Long> vacatedStorageIds) {
-    ReplicaCheck check = createCheck(block, vacatedStorageIds, 0);
+    ReplicaQuery query = createQuery(block, vacatedStorageIds, 0);
     BlockUpdate.Builder update = BlockUpdate.newBuilder().setBlockId(block.getBlockId());
-    return runCheck(check)
+    return runQuery(query)
         .thenCompose(confirmedIds -> batcher.submitUpdate(update, vacatedStorageIds))
-        .thenApply(evaluated -> check.isAnswered());
+        .thenApply(evaluated -> query.isAnswered());
   }
 
   boolean canStartVerification(BlockAssessment assessment) {
@@ -69,12 +69,12 @@ final class BlockConfirmer {
    */
   CompletableFuture<Boolean> removeExcessReplicas(BlockAssessment assessment) {
     BlockRecord block = assessment.getBlock();
-    ReplicaCheck check = createCheck(block, List.of(), block.getLength());
+    ReplicaQuery query = createQuery(block, List.of(), block.getLength());
     BlockUpdate.Builder update = BlockUpdate.newBuilder().setBlockId(block.getBlockId());
     List<NodeStatus> holders = listDurableNodes(assessment);
     verifyingBlockIds.add(block.getBlockId());
     addVerificationCounts(holders, 1);
-    return runCheck(check)
+    return runQuery(query)
         .thenApply(ids -> holders.stream().allMatch(nodes::hasSameInventory) ? ids : Set.<Long>of())
         .thenCompose(confirmedIds -> batcher.submitUpdate(update, List.of(), confirmedIds))
         .whenComplete(
@@ -82,7 +82,7 @@ final class BlockConfirmer {
               verifyingBlockIds.remove(block.getBlockId());
               addVerificationCounts(holders, -1);
             })
-        .thenApply(evaluated -> check.isAnswered());
+        .thenApply(evaluated -> query.isAnswered());
   }
 
   /**
@@ -102,7 +102,7 @@ final class BlockConfirmer {
                 .isEmpty()
             && BlockAssessment.assessBlock(nodes, block, vacatedStorageIds).countDurable()
                 < Limits.REPLICA_COUNT
-        ? runCheck(createCheck(updated, vacatedStorageIds, 0))
+        ? runQuery(createQuery(updated, vacatedStorageIds, 0))
         : CompletableFuture.completedFuture(Set.of());
   }
 
@@ -119,28 +119,28 @@ final class BlockConfirmer {
     }
   }
 
-  private ReplicaCheck createCheck(
+  private ReplicaQuery createQuery(
       BlockRecord block, List<Long> vacatedStorageIds, long verifiedSuffixBytes) {
     BlockAssessment assessment = BlockAssessment.assessBlock(nodes, block, vacatedStorageIds);
-    ReplicaCheck check = new ReplicaCheck(nodes, nodeClient, verifiedSuffixBytes);
+    ReplicaQuery query = new ReplicaQuery(nodes, nodeClient, verifiedSuffixBytes);
     boolean removesReplicas = !assessment.listExcess().isEmpty();
     for (Holder holder : assessment.listDurable()) {
-      if (removesReplicas || !holder.node().isCompared()) {
-        check.addReplica(block, holder.replica());
+      if (removesReplicas || !holder.node().isInventoryTrusted()) {
+        query.addReplica(block, holder.replica());
       }
     }
-    return check;
+    return query;
   }
 
-  private CompletableFuture<Set<Long>> runCheck(ReplicaCheck check) {
-    return check
+  private CompletableFuture<Set<Long>> runQuery(ReplicaQuery query) {
+    return query
         .queryNodes()
-        .thenCompose(confirmedIds -> recordLosses(check).thenApply(recorded -> confirmedIds));
+        .thenCompose(confirmedIds -> recordLosses(query).thenApply(recorded -> confirmedIds));
   }
 
-  private CompletableFuture<Void> recordLosses(ReplicaCheck check) {
+  private CompletableFuture<Void> recordLosses(ReplicaQuery query) {
     return CompletableFuture.allOf(
-        check.listLosses().stream()
+        query.listLosses().stream()
             .map(losses -> Command.newBuilder().setRecordInventory(losses))
             .map(command -> runtime.propose(command, RequestClass.BACKGROUND))
             .toArray(CompletableFuture<?>[]::new));

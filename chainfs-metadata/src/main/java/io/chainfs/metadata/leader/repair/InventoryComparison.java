@@ -242,7 +242,7 @@ final class InventoryComparison {
       return CompletableFuture.completedFuture(false);
     }
     NodeStatus current = nodes.findNode(node.getStorageId());
-    if (current == null || !current.needsVerification()) {
+    if (current == null || !current.isComparisonRequired()) {
       return CompletableFuture.completedFuture(true);
     }
     return runtime

@@ -98,7 +98,7 @@ final class InventoryScheduler implements NodeListener<NodeStatus> {
     schedules.put(
         node.getStorageId(),
         new Schedule(node.getStorageId(), runtime.getTimeMillis() + INITIAL_DELAY_MILLIS));
-    if (node.needsVerification()) {
+    if (node.isComparisonRequired()) {
       startUrgentComparison(node);
     }
   }

@@ -33,7 +33,7 @@ final class QuarantineScanner {
   private final ReplicaView view;
   private final NodeStatusTable nodes;
   private final ReplicaAdopter adopter;
-  private final PurgeCheck purgeCheck;
+  private final PurgeFilter purgeFilter;
   private final long retentionMillis;
   private final Queue<Long> remainingStorageIds = new ArrayDeque<>();
 
@@ -50,7 +50,7 @@ final class QuarantineScanner {
     this.nodes = nodes;
     view = runtime.getView();
     adopter = new ReplicaAdopter(runtime, nodes, nodeClient, updateSender);
-    purgeCheck = new PurgeCheck(view, nodes, nodeClient);
+    purgeFilter = new PurgeFilter(view, nodes, nodeClient);
     retentionMillis = settings.get(LeaderSettings.QUARANTINE_RETENTION).toMillis();
   }
 
@@ -97,7 +97,7 @@ final class QuarantineScanner {
                     Quarantine.getRemainingMillis(record, view.getSummary(), retentionMillis) == 0)
             .map(QuarantineRecord::getReplica)
             .toList();
-    return purgeCheck
+    return purgeFilter
         .selectBlockIds(expired.stream().map(ReplicaReport::getBlockId).toList())
         .thenCompose(
             blockIds ->

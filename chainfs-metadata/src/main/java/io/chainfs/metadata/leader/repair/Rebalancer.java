@@ -112,7 +112,7 @@ final class Rebalancer {
             node ->
                 node.isHealthy()
                     && !node.hasOldDisk()
-                    && node.isCompared()
+                    && node.isInventoryTrusted()
                     && node.getLoad().getCapacityBytes() > 0
                     && isWithinRate(node))
         .sorted(Comparator.comparingDouble(this::getFullness))

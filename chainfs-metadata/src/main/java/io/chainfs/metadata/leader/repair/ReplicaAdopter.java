@@ -3,7 +3,7 @@ package io.chainfs.metadata.leader.repair;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.ReplicaCheck;
+import io.chainfs.metadata.leader.health.ReplicaQuery;
 import io.chainfs.metadata.leader.node.NodeStatus;
 import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.replica.BlockAssessment;
@@ -71,14 +71,14 @@ record ReplicaAdopter(
 
   private CompletableFuture<Set<Long>> confirmReplicas(
       NodeStatus node, List<ReplicaReport> replicas) {
-    ReplicaCheck check = new ReplicaCheck(nodes, nodeClient);
+    ReplicaQuery query = new ReplicaQuery(nodes, nodeClient);
     for (ReplicaReport replica : replicas) {
       BlockRecord block = runtime.getView().getBlock(replica.getBlockId());
       if (block != null) {
-        check.addReplica(block, Quarantine.createRecord(node.getStorageId(), replica));
+        query.addReplica(block, Quarantine.createRecord(node.getStorageId(), replica));
       }
     }
-    return check.queryNodes();
+    return query.queryNodes();
   }
 
   private CompletableFuture<Void> commitAdoptions(NodeStatus node, List<ReplicaReport> replicas) {

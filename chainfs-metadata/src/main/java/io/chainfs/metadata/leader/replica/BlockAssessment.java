@@ -101,7 +101,7 @@ public final class BlockAssessment {
   }
 
   /** Returns the number of hosts from which a read is expected to succeed. */
-  public int countReadable() {
+  int countReadable() {
     return PlacementRules.countHosts(listNodes(holder -> holder.status().isReadable()));
   }
 
@@ -167,7 +167,9 @@ public final class BlockAssessment {
         holder ->
             holder.status().isValid()
                 && !holder.node().isReachable()
-                && (holder.node().isDead() || !holder.node().isVerified(holder.replica())));
+                && (holder.node().isDead()
+                    || holder.node().hasOldDisk()
+                    || holder.node().isRestoredReplica(holder.replica())));
   }
 
   /** Returns the number of hosts that have just confirmed a reachable replica. */
@@ -177,12 +179,6 @@ public final class BlockAssessment {
             holder ->
                 holder.status().isReachable()
                     && confirmedReplicaIds.contains(holder.getReplicaId())));
-  }
-
-  /** Returns whether the block survives the loss of the node with {@code storageId}. */
-  public boolean hasOtherConfirmedReplica(long storageId, Set<Long> confirmedReplicaIds) {
-    return listOtherReachableReplicas(storageId).stream()
-        .anyMatch(replica -> confirmedReplicaIds.contains(replica.getReplicaId()));
   }
 
   /**
@@ -198,7 +194,7 @@ public final class BlockAssessment {
             .filter(holder -> !holder.node().isInMaintenance())
             .anyMatch(
                 holder ->
-                    holder.node().isCompared()
+                    holder.node().isInventoryTrusted()
                         || confirmedReplicaIds.contains(holder.getReplicaId()));
   }
 

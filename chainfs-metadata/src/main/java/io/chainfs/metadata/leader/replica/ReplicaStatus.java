@@ -46,8 +46,11 @@ public enum ReplicaStatus {
     if (replica.getSuspected()) {
       return SUSPECTED;
     }
-    if (!node.isVerified(replica)) {
-      return node.hasOldDisk() ? UNVERIFIED : RESTORED;
+    if (node.hasOldDisk()) {
+      return UNVERIFIED;
+    }
+    if (node.isRestoredReplica(replica)) {
+      return RESTORED;
     }
     return node.isDecommissioning() ? LEAVING : AVAILABLE;
   }

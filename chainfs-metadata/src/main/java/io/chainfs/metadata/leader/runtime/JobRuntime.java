@@ -12,14 +12,18 @@ import io.chainfs.transport.HostCache;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** The clock, timers and callbacks of one leadership on one loop. Nothing runs after its end. */
 public class JobRuntime {
   public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+  private static final int REPLICAS_PER_SEARCH_PAGE = 512;
 
   private final JobContext context;
   private final EventLoop loop;
@@ -116,6 +120,27 @@ public class JobRuntime {
         getView().listReplicas(storageId, startAfterReplicaId, limit).stream()
             .map(ReplicaView.IndexedReplica::blockId)
             .toList());
+  }
+
+  /** Passes the node's replicas to {@code search} in loaded pages, until it has a result. */
+  public <T> CompletableFuture<Optional<T>> searchReplicas(
+      long storageId,
+      long startAfterReplicaId,
+      Function<List<ReplicaView.IndexedReplica>, CompletableFuture<Optional<T>>> search) {
+    return loadBlocksOfNode(storageId, startAfterReplicaId, REPLICAS_PER_SEARCH_PAGE)
+        .thenCompose(
+            loaded -> {
+              List<ReplicaView.IndexedReplica> page =
+                  getView().listReplicas(storageId, startAfterReplicaId, REPLICAS_PER_SEARCH_PAGE);
+              return search
+                  .apply(page)
+                  .thenCompose(
+                      result ->
+                          result.isPresent() || page.size() < REPLICAS_PER_SEARCH_PAGE
+                              ? CompletableFuture.completedFuture(result)
+                              : searchReplicas(
+                                  storageId, page.get(page.size() - 1).replicaId(), search));
+            });
   }
 
   public void shuffle(List<?> elements) {

@@ -107,12 +107,6 @@ class BlockAssessmentTest {
         new Question(
             "confirmed", 0, block -> block.countConfirmed(FIRST_REPLICA) == 1, UNREACHABLE, HUNG),
         new Question(
-            "outlives a loss",
-            1,
-            block -> block.hasOtherConfirmedReplica(2, FIRST_REPLICA),
-            UNREACHABLE,
-            HUNG),
-        new Question(
             "outlives a stop",
             1,
             block -> block.canStop(2, Set.of()),

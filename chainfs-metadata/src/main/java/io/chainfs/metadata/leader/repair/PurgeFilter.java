@@ -1,7 +1,7 @@
 package io.chainfs.metadata.leader.repair;
 
 import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.ReplicaCheck;
+import io.chainfs.metadata.leader.health.ReplicaQuery;
 import io.chainfs.metadata.leader.node.NodeSet;
 import io.chainfs.metadata.leader.replica.BlockAssessment;
 import io.chainfs.metadata.message.BlockRecord;
@@ -14,13 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** Finds the blocks whose quarantined replicas may be deleted. */
-public record PurgeCheck(ReplicaView view, NodeSet<?> nodes, NodeClient nodeClient) {
+public record PurgeFilter(ReplicaView view, NodeSet<?> nodes, NodeClient nodeClient) {
   /** Reveals a missing, truncated or foreign file. Whole replicas would outlast a purge's call. */
   private static final int VERIFIED_SUFFIX_BYTES = 4096;
 
   /** Selects the blocks that do not exist, and the sealed ones that three hosts confirm now. */
   public CompletableFuture<Set<Long>> selectBlockIds(List<Long> blockIds) {
-    ReplicaCheck check = new ReplicaCheck(nodes, nodeClient, VERIFIED_SUFFIX_BYTES);
+    ReplicaQuery query = new ReplicaQuery(nodes, nodeClient, VERIFIED_SUFFIX_BYTES);
     blockIds.stream()
         .map(view::getBlock)
         .filter(Objects::nonNull)
@@ -29,8 +29,8 @@ public record PurgeCheck(ReplicaView view, NodeSet<?> nodes, NodeClient nodeClie
             block ->
                 BlockAssessment.assessBlock(nodes, block)
                     .listReachable()
-                    .forEach(holder -> check.addReplica(block, holder.replica())));
-    return check
+                    .forEach(holder -> query.addReplica(block, holder.replica())));
+    return query
         .queryNodes()
         .thenApply(
             confirmedIds ->

@@ -21,7 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks nodes, once, whether they hold the replicas that block records attribute to them. */
-public final class ReplicaCheck {
+public final class ReplicaQuery {
   /** Sends one query to a node. */
   public interface Lister {
     CompletableFuture<ListReplicasResponse> listReplicas(
@@ -36,22 +36,22 @@ public final class ReplicaCheck {
   private final Map<Long, NodeQuery> queries = new LinkedHashMap<>();
   private final Set<Long> confirmedReplicaIds = new HashSet<>();
 
-  public ReplicaCheck(NodeSet<?> nodes, NodeClient nodeClient) {
+  public ReplicaQuery(NodeSet<?> nodes, NodeClient nodeClient) {
     this(nodes, nodeClient, 0);
   }
 
   /**
    * A node reads up to {@code verifiedSuffixBytes} at the end of a replica before it confirms it.
    */
-  public ReplicaCheck(NodeSet<?> nodes, NodeClient nodeClient, long verifiedSuffixBytes) {
+  public ReplicaQuery(NodeSet<?> nodes, NodeClient nodeClient, long verifiedSuffixBytes) {
     this(nodes, nodeClient::listReplicas, verifiedSuffixBytes);
   }
 
-  public ReplicaCheck(NodeSet<?> nodes, Lister lister) {
+  public ReplicaQuery(NodeSet<?> nodes, Lister lister) {
     this(nodes, lister, 0);
   }
 
-  private ReplicaCheck(NodeSet<?> nodes, Lister lister, long verifiedSuffixBytes) {
+  private ReplicaQuery(NodeSet<?> nodes, Lister lister, long verifiedSuffixBytes) {
     this.verifiedSuffixBytes = verifiedSuffixBytes;
     this.nodes = nodes;
     this.lister = lister;

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
-import io.chainfs.metadata.leader.health.ReplicaCheck;
+import io.chainfs.metadata.leader.health.ReplicaQuery;
 import io.chainfs.metadata.leader.replica.BlockAssessment;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
@@ -21,15 +21,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Determines whether every block stays readable when one more node is stopped. */
-final class MaintenanceCheck {
-  private static final int REPLICAS_PER_STEP = 512;
-
+final class StopConflictFinder {
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final NodeClient nodeClient;
   private final Node node;
 
-  MaintenanceCheck(LeaderRuntime runtime, NodeRegistry registry, NodeClient nodeClient, Node node) {
+  StopConflictFinder(
+      LeaderRuntime runtime, NodeRegistry registry, NodeClient nodeClient, Node node) {
     this.runtime = runtime;
     this.registry = registry;
     this.nodeClient = nodeClient;
@@ -37,7 +36,7 @@ final class MaintenanceCheck {
   }
 
   /** Fails with {@code BLOCK_UNAVAILABLE} if the node has the last available replica of a block. */
-  CompletableFuture<Void> run() {
+  CompletableFuture<Void> checkStop() {
     if (!node.isReachable()) {
       return completedFuture(null);
     }
@@ -58,8 +57,13 @@ final class MaintenanceCheck {
     boolean sealedBlocksRedundant =
         runtime.getView().getRepairCount(0) + runtime.getView().getRepairCount(1) == 0
             && registry.getNodes().stream()
-                .allMatch(other -> isAvailable(other) && other.isCompared());
-    return sealedBlocksRedundant ? checkOpenBlocks() : scanReplicas(0);
+                .allMatch(other -> isAvailable(other) && other.isInventoryTrusted());
+    return sealedBlocksRedundant
+        ? checkOpenBlocks()
+        : runtime.searchReplicas(
+            node.getStorageId(),
+            0,
+            page -> checkBlocks(page.stream().map(ReplicaView.IndexedReplica::blockId).toList()));
   }
 
   /** The repair index has no open blocks. */
@@ -71,26 +75,9 @@ final class MaintenanceCheck {
     return runtime.loadBlocks(blockIds).thenCompose(loaded -> checkBlocks(blockIds));
   }
 
-  private CompletableFuture<Optional<String>> scanReplicas(long startAfterReplicaId) {
-    return runtime
-        .loadBlocksOfNode(node.getStorageId(), startAfterReplicaId, REPLICAS_PER_STEP)
-        .thenCompose(loaded -> checkPage(startAfterReplicaId));
-  }
-
-  private CompletableFuture<Optional<String>> checkPage(long startAfterReplicaId) {
-    List<ReplicaView.IndexedReplica> page =
-        runtime.getView().listReplicas(node.getStorageId(), startAfterReplicaId, REPLICAS_PER_STEP);
-    return checkBlocks(page.stream().map(ReplicaView.IndexedReplica::blockId).toList())
-        .thenCompose(
-            conflict ->
-                conflict.isPresent() || page.size() < REPLICAS_PER_STEP
-                    ? completedFuture(conflict)
-                    : scanReplicas(page.get(page.size() - 1).replicaId()));
-  }
-
   /** Asks the other holders of each block that has none whose inventory is compared. */
   private CompletableFuture<Optional<String>> checkBlocks(List<Long> blockIds) {
-    ReplicaCheck check = new ReplicaCheck(registry, nodeClient);
+    ReplicaQuery query = new ReplicaQuery(registry, nodeClient);
     List<Long> unconfirmedBlockIds = new ArrayList<>();
     for (long blockId : blockIds) {
       BlockRecord block = runtime.getView().getBlock(blockId);
@@ -98,10 +85,10 @@ final class MaintenanceCheck {
         unconfirmedBlockIds.add(blockId);
         BlockAssessment.assessBlock(registry, block)
             .listOtherReachableReplicas(node.getStorageId())
-            .forEach(replica -> check.addReplica(block, replica));
+            .forEach(replica -> query.addReplica(block, replica));
       }
     }
-    return check
+    return query
         .queryNodes()
         .thenApply(confirmedIds -> describeConflict(unconfirmedBlockIds, confirmedIds));
   }
