@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -75,6 +76,16 @@ public final class DurableFiles {
     sync(source);
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     sync(getParent(target));
+  }
+
+  /** Does not sync, and follows no symbolic link. {@code path} may be absent. */
+  public static void deleteTree(Path path) throws IOException {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      for (Path entry : listDirectory(path)) {
+        deleteTree(entry);
+      }
+    }
+    Files.deleteIfExists(path);
   }
 
   /** Unlike {@link Files#exists}, fails if {@code path} cannot be examined. */

@@ -3,7 +3,6 @@ package io.chainfs.metadata.kv;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.ratis.util.FileUtils;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 
@@ -36,7 +35,7 @@ final class RocksDbLibrary {
             e);
       } finally {
         // A loaded library stays mapped after its file is deleted.
-        FileUtils.deleteFully(temporaryDirectory);
+        DurableFiles.deleteTree(temporaryDirectory);
       }
     }
   }

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ReadOptions;
@@ -188,7 +187,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   public synchronized List<CheckpointFile> createCheckpoint(Path checkpointDirectory)
       throws IOException {
     writeQueue.awaitWrites();
-    FileUtils.deleteFully(checkpointDirectory);
+    DurableFiles.deleteTree(checkpointDirectory);
     try (Checkpoint checkpoint = Checkpoint.create(getDatabase())) {
       checkpoint.createCheckpoint(checkpointDirectory.toString());
     } catch (RocksDBException e) {
@@ -352,7 +351,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   }
 
   private static void clearDirectory(Path directory) throws IOException {
-    FileUtils.deleteFully(directory);
+    DurableFiles.deleteTree(directory);
     DurableFiles.createPrivateDirectory(directory);
   }
 

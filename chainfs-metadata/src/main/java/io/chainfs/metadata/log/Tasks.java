@@ -6,6 +6,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.apache.ratis.util.IOUtils;
 
 /** Passes work between event loops and threads that may block. */
 public final class Tasks {
@@ -89,7 +89,8 @@ public final class Tasks {
       throw e.getCause() instanceof IOException cause ? cause : ChainFsException.from(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw IOUtils.toInterruptedIOException("interrupted while waiting for a task", e);
+      throw (IOException)
+          new InterruptedIOException("interrupted while waiting for a task").initCause(e);
     }
   }
 }

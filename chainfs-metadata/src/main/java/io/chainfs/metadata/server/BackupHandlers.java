@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one backup at a time from a checkpoint. A single worker thread owns the state. */
@@ -144,6 +143,6 @@ final class BackupHandlers {
 
   private void deleteBackup() throws IOException {
     manifest = null;
-    FileUtils.deleteFully(directory);
+    DurableFiles.deleteTree(directory);
   }
 }

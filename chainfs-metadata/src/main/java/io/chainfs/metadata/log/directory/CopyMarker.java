@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Records whether the member's log derives from a copy of a directory, and so may lack committed
@@ -24,23 +23,28 @@ public final class CopyMarker {
   private volatile boolean copy;
   private boolean storedAsCopy;
 
-  /** Must precede any write to {@code acknowledgmentFiles}. */
-  CopyMarker(Path file, Path lockFile, List<Path> acknowledgmentFiles) throws IOException {
+  CopyMarker(Path file, Path lockFile) throws IOException {
     this.file = file;
     originalContent = (readChangeTime(lockFile) + "\n").getBytes(UTF_8);
     boolean exists = DurableFiles.exists(file);
     storedAsCopy = exists && !Arrays.equals(Files.readAllBytes(file), originalContent);
     copy = storedAsCopy;
-    // rsync skips the unchanged lock file. It sets an old modification time on each file that it
-    // replaces, whereas the member's own writes set both times to one value.
-    for (Path acknowledgments : acknowledgmentFiles) {
-      copy |=
-          DurableFiles.exists(acknowledgments)
-              && !readChangeTime(acknowledgments)
-                  .equals(Files.getLastModifiedTime(acknowledgments));
-    }
-    if (!exists || copy != storedAsCopy) {
+    if (!exists) {
       writeFile();
+    }
+  }
+
+  /**
+   * Detects a copy by rsync, which skips the unchanged lock file. It sets an old modification time
+   * on each file that it replaces, whereas the member's own writes set both times to one value.
+   * Must precede the opening of the log.
+   */
+  public void checkFileTimes(IncarnationFiles files) throws IOException {
+    Path acknowledgments = files.getAcknowledgmentPath();
+    if (DurableFiles.exists(acknowledgments)
+        && !readChangeTime(acknowledgments).equals(Files.getLastModifiedTime(acknowledgments))) {
+      setCopy(true);
+      store();
     }
   }
 

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.chainfs.metadata.kv.CheckpointFiles;
 import io.chainfs.metadata.kv.CorruptStateException;
 import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.log.LogPosition;
 import io.chainfs.metadata.log.snapshot.Snapshot;
 import io.chainfs.metadata.log.snapshot.SnapshotStore;
+import io.chainfs.metadata.message.StoredLogEntry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -26,15 +29,11 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.server.protocol.TermIndex;
 
 /** The files of one member ID: its snapshots, its Ratis storage and its acknowledgments. */
 public record IncarnationFiles(Path root) {
   /** Member IDs are random, so they already keep different groups apart. */
-  public static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  public static final UUID GROUP_UUID = new UUID(0, 1);
 
   Path getSnapshotRoot() {
     return root.resolve("snapshots");
@@ -45,7 +44,7 @@ public record IncarnationFiles(Path root) {
   }
 
   public Path getLogDirectory() {
-    return getRaftDirectory().resolve(GROUP_ID.getUuid().toString()).resolve("current");
+    return getRaftDirectory().resolve(GROUP_UUID.toString()).resolve("current");
   }
 
   /** Returns the highest index that segments of {@code retainedBytes} follow, or 0. */
@@ -75,7 +74,7 @@ public record IncarnationFiles(Path root) {
   /** Returns the size of the last configuration that is readable despite damage, or 0. */
   public int findVoterCount() throws IOException {
     NavigableMap<Long, Integer> countsByIndex = new TreeMap<>(Map.of(0L, 0));
-    Consumer<LogEntryProto> collector =
+    Consumer<StoredLogEntry> collector =
         entry -> {
           if (entry.hasConfigurationEntry()) {
             countsByIndex.put(entry.getIndex(), entry.getConfigurationEntry().getPeersCount());
@@ -95,14 +94,14 @@ public record IncarnationFiles(Path root) {
   /** Returns the highest index of a snapshot or of a segment's start, or 0. Reads no file. */
   long findHighestNamedIndex() throws IOException {
     return LongStream.concat(
-            SnapshotStore.listPositions(getSnapshotRoot()).stream().mapToLong(TermIndex::getIndex),
+            SnapshotStore.listPositions(getSnapshotRoot()).stream().mapToLong(LogPosition::index),
             SegmentFile.listSegments(getLogDirectory()).stream().mapToLong(SegmentFile::startIndex))
         .max()
         .orElse(0);
   }
 
   /** Verifies the log without modifying it. */
-  RaftLogRecovery readLog(TermIndex snapshotPosition) throws IOException {
+  RaftLogRecovery readLog(LogPosition snapshotPosition) throws IOException {
     return new RaftLogRecovery(
         getLogDirectory(),
         snapshotPosition,
@@ -117,7 +116,7 @@ public record IncarnationFiles(Path root) {
 
   /** Computes the manifest that the latest snapshot lacks in format version 1. */
   Snapshot describeVersion1Snapshot() throws IOException {
-    TermIndex position = SnapshotStore.findLatestPosition(getSnapshotRoot());
+    LogPosition position = SnapshotStore.findLatestPosition(getSnapshotRoot());
     Path directory = SnapshotStore.getDirectory(getSnapshotRoot(), position);
     return new Snapshot(
         directory,
@@ -128,16 +127,16 @@ public record IncarnationFiles(Path root) {
   }
 
   /** Returns the configuration entries of the snapshot and of the verified log. */
-  List<RaftConfigurationProto> readConfigurations(Snapshot snapshot) throws IOException {
-    List<RaftConfigurationProto> configurations = new ArrayList<>();
-    Consumer<LogEntryProto> collector =
+  List<StoredLogEntry.Configuration> readConfigurations(Snapshot snapshot) throws IOException {
+    List<StoredLogEntry.Configuration> configurations = new ArrayList<>();
+    Consumer<StoredLogEntry> collector =
         entry -> {
           if (entry.hasConfigurationEntry()) {
             configurations.add(entry.getConfigurationEntry());
           }
         };
     collector.accept(parseConfiguration(snapshot));
-    readLog(snapshot.getTermIndex()).readEntries(collector);
+    readLog(snapshot.getPosition()).readEntries(collector);
     return configurations;
   }
 
@@ -145,7 +144,7 @@ public record IncarnationFiles(Path root) {
   boolean wasPromoted(Snapshot snapshot, String memberId) throws IOException {
     return readConfigurations(snapshot).stream()
         .flatMap(configuration -> configuration.getPeersList().stream())
-        .anyMatch(peer -> peer.getId().toStringUtf8().equals(memberId));
+        .anyMatch(peer -> peer.getId().equals(memberId));
   }
 
   /** Returns the file whose presence means that this member ID must never vote again. */
@@ -159,7 +158,7 @@ public record IncarnationFiles(Path root) {
 
   /** Verifies and repairs the files that Ratis is about to open on top of {@code snapshot}. */
   public AcknowledgmentFile prepareLog(Snapshot snapshot) throws IOException {
-    RaftLogRecovery recovery = readLog(snapshot.getTermIndex());
+    RaftLogRecovery recovery = readLog(snapshot.getPosition());
     ByteString configuration = snapshot.manifest().getConfiguration();
     AcknowledgmentFile.Position stored = AcknowledgmentFile.readPosition(getAcknowledgmentPath());
     AcknowledgmentFile.Position recorded =
@@ -223,35 +222,32 @@ public record IncarnationFiles(Path root) {
     }
   }
 
-  private ByteString findVersion1Configuration(TermIndex position) throws IOException {
-    Deque<LogEntryProto> configurations = new ArrayDeque<>();
+  private ByteString findVersion1Configuration(LogPosition position) throws IOException {
+    Deque<StoredLogEntry> configurations = new ArrayDeque<>();
     readLog(position)
         .readEntries(
             entry -> {
-              if (entry.hasConfigurationEntry() && entry.getIndex() <= position.getIndex()) {
+              if (entry.hasConfigurationEntry() && entry.getIndex() <= position.index()) {
                 configurations.add(entry);
               }
             });
     if (configurations.isEmpty() && DurableFiles.exists(getConfigurationFile())) {
       try {
         // The entry was purged. The last applied configuration is the closest committed one.
-        LogEntryProto applied = LogEntryProto.parseFrom(Files.readAllBytes(getConfigurationFile()));
+        StoredLogEntry applied =
+            StoredLogEntry.parseFrom(Files.readAllBytes(getConfigurationFile()));
         configurations.add(
-            applied.toBuilder()
-                .setIndex(Math.min(applied.getIndex(), position.getIndex()))
-                .build());
-      } catch (org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException e) {
+            applied.toBuilder().setIndex(Math.min(applied.getIndex(), position.index())).build());
+      } catch (InvalidProtocolBufferException e) {
         throw new CorruptStateException(
             getConfigurationFile() + " is malformed: " + e.getMessage());
       }
     }
-    return configurations.isEmpty()
-        ? ByteString.EMPTY
-        : ByteString.copyFrom(configurations.getLast().toByteArray());
+    return configurations.isEmpty() ? ByteString.EMPTY : configurations.getLast().toByteString();
   }
 
-  private static LogEntryProto parseConfiguration(Snapshot snapshot) throws IOException {
-    return LogEntryProto.parseFrom(snapshot.manifest().getConfiguration().toByteArray());
+  private static StoredLogEntry parseConfiguration(Snapshot snapshot) throws IOException {
+    return StoredLogEntry.parseFrom(snapshot.manifest().getConfiguration());
   }
 
   private Path getVoteFile() {

@@ -6,7 +6,6 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ public final class LogDirectorySyncer {
   private final Consumer<Throwable> fatalErrorHandler;
   private @Nullable Path syncedOpenSegment;
   private @Nullable IOException failure;
-  private @Nullable RaftStorageMetadata syncedVote;
+  private @Nullable Object syncedVote;
 
   public LogDirectorySyncer(
       Path logDirectory, SyncFunction syncFunction, Consumer<Throwable> fatalErrorHandler) {
@@ -50,8 +49,8 @@ public final class LogDirectorySyncer {
     }
   }
 
-  /** {@code vote} is the content that the vote file had before this call. */
-  public synchronized void syncIfVoteChanged(RaftStorageMetadata vote) throws IOException {
+  /** {@code vote} identifies, by equality, the content that the vote file had before this call. */
+  public synchronized void syncIfVoteChanged(Object vote) throws IOException {
     if (!vote.equals(syncedVote)) {
       sync();
       syncedVote = vote;

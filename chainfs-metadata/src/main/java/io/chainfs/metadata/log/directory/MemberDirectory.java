@@ -9,6 +9,7 @@ import io.chainfs.metadata.kv.CorruptStateException;
 import io.chainfs.metadata.kv.DurableFiles;
 import io.chainfs.metadata.kv.RocksDbStore;
 import io.chainfs.metadata.log.GroupSettings;
+import io.chainfs.metadata.log.LogPosition;
 import io.chainfs.metadata.log.snapshot.Snapshot;
 import io.chainfs.metadata.log.snapshot.SnapshotStore;
 import java.io.IOException;
@@ -18,8 +19,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +32,7 @@ public final class MemberDirectory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MemberDirectory.class);
 
   /** Ratis ignores the votes of members with empty logs, so every member starts at a snapshot. */
-  private static final TermIndex INITIAL_POSITION = TermIndex.valueOf(1, 1);
+  private static final LogPosition INITIAL_POSITION = new LogPosition(1, 1);
 
   private final Path root;
   private final FileChannel lockChannel;
@@ -61,13 +60,7 @@ public final class MemberDirectory implements AutoCloseable {
       }
       // The marker records the change time of this file.
       lockChannel.force(true);
-      CopyMarker copyMarker =
-          new CopyMarker(
-              root.resolve("origin"),
-              root.resolve(LOCK_FILE_NAME),
-              listIncarnations(root).stream()
-                  .map(incarnation -> new IncarnationFiles(incarnation).getAcknowledgmentPath())
-                  .toList());
+      CopyMarker copyMarker = new CopyMarker(root.resolve("origin"), root.resolve(LOCK_FILE_NAME));
       long cacheBytes = settings.get(GroupSettings.CACHE_SIZE);
       return new MemberDirectory(
           root,
@@ -157,7 +150,7 @@ public final class MemberDirectory implements AutoCloseable {
               .withFoundingIndex(foundingIndex),
           emptyStore);
     } finally {
-      FileUtils.deleteFully(temporaryDirectory);
+      DurableFiles.deleteTree(temporaryDirectory);
     }
   }
 
@@ -165,10 +158,10 @@ public final class MemberDirectory implements AutoCloseable {
   MemberIdentity createIncarnation(MemberIdentity identity, RocksDbStore initialState)
       throws IOException {
     DurableFiles.createPrivateDirectory(getFiles(identity).root());
-    long index = Math.max(INITIAL_POSITION.getIndex(), initialState.getAppliedIndex());
+    long index = Math.max(INITIAL_POSITION.index(), initialState.getAppliedIndex());
     SnapshotStore.create(getFiles(identity).getSnapshotRoot())
         .createSnapshot(
-            initialState, TermIndex.valueOf(INITIAL_POSITION.getTerm(), index), ByteString.EMPTY);
+            initialState, new LogPosition(INITIAL_POSITION.term(), index), ByteString.EMPTY);
     writeIdentity(identity);
     return identity;
   }
@@ -199,7 +192,7 @@ public final class MemberDirectory implements AutoCloseable {
     }
     LOG.info("Returning to memberId={}, whose log is intact", predecessor.memberId());
     writeIdentity(predecessor);
-    FileUtils.deleteFully(getFiles(current).root());
+    DurableFiles.deleteTree(getFiles(current).root());
     return predecessor;
   }
 
@@ -217,7 +210,7 @@ public final class MemberDirectory implements AutoCloseable {
         Snapshot snapshot = files.readLatestSnapshot();
         if (files.wasPromoted(snapshot, memberId)) {
           identitiesByIndex.put(
-              files.readLog(snapshot.getTermIndex()).getLastIndex(),
+              files.readLog(snapshot.getPosition()).getLastIndex(),
               current.toPredecessor(memberId));
         }
       } catch (CorruptStateException e) {
@@ -235,13 +228,13 @@ public final class MemberDirectory implements AutoCloseable {
         index = Math.max(index, new IncarnationFiles(entry).findHighestNamedIndex());
       }
     }
-    return index > INITIAL_POSITION.getIndex() ? index : 0;
+    return index > INITIAL_POSITION.index() ? index : 0;
   }
 
   public void deleteOtherIncarnations(MemberIdentity identity) throws IOException {
     for (Path entry : listIncarnations(root)) {
       if (!entry.equals(getFiles(identity).root())) {
-        FileUtils.deleteFully(entry);
+        DurableFiles.deleteTree(entry);
       }
     }
   }

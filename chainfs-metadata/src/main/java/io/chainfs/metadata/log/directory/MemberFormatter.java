@@ -4,6 +4,7 @@ import io.chainfs.config.ConfigurationException;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.CheckpointReader;
 import io.chainfs.metadata.kv.CheckpointWriter;
+import io.chainfs.metadata.kv.DurableFiles;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.kv.RocksDbStore;
 import io.chainfs.metadata.log.GroupSettings;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import org.apache.ratis.util.FileUtils;
 
 /** Prepares a directory for the founding of a group, either empty or from a checkpoint. */
 public final class MemberFormatter {
@@ -63,7 +63,7 @@ public final class MemberFormatter {
 
   private static void loadCopy(RestoreSource source, Path copyDirectory, RocksDbStore store)
       throws IOException {
-    FileUtils.deleteFully(copyDirectory);
+    DurableFiles.deleteTree(copyDirectory);
     try {
       CheckpointReader reader =
           new CheckpointReader(source.checkpointDirectory(), source.checkpointFiles());
@@ -73,7 +73,7 @@ public final class MemberFormatter {
       }
       store.loadCheckpoint(copyDirectory, source.checkpointFiles());
     } finally {
-      FileUtils.deleteFully(copyDirectory);
+      DurableFiles.deleteTree(copyDirectory);
     }
   }
 

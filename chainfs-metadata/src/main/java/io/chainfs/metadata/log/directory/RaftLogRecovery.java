@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.chainfs.metadata.kv.CorruptStateException;
 import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.log.LogPosition;
+import io.chainfs.metadata.message.StoredLogEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,8 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +25,7 @@ final class RaftLogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLogRecovery.class);
 
   private final Path logDirectory;
-  private final TermIndex snapshotPosition;
+  private final LogPosition snapshotPosition;
   private final List<SegmentFile> segments;
   private final List<SegmentFile.Prefix> retained = new ArrayList<>();
   private long nextIndex;
@@ -43,16 +43,16 @@ final class RaftLogRecovery {
    */
   RaftLogRecovery(
       Path logDirectory,
-      TermIndex snapshotPosition,
+      LogPosition snapshotPosition,
       AcknowledgmentFile.@Nullable Position acknowledged)
       throws IOException {
     this.logDirectory = logDirectory;
     this.snapshotPosition = snapshotPosition;
     segments = SegmentFile.listSegments(logDirectory);
     scanSegments();
-    if (superseded || nextIndex <= snapshotPosition.getIndex()) {
+    if (superseded || nextIndex <= snapshotPosition.index()) {
       retained.clear();
-      nextIndex = snapshotPosition.getIndex() + 1;
+      nextIndex = snapshotPosition.index() + 1;
     }
     if (acknowledged == null && damage != null) {
       throw new CorruptStateException(damage);
@@ -72,11 +72,11 @@ final class RaftLogRecovery {
   }
 
   long getLastTerm() {
-    return retained.isEmpty() ? snapshotPosition.getTerm() : lastEntryTerm;
+    return retained.isEmpty() ? snapshotPosition.term() : lastEntryTerm;
   }
 
   /** Visits the usable entries in order, including those that the snapshot covers. */
-  void readEntries(Consumer<LogEntryProto> consumer) throws IOException {
+  void readEntries(Consumer<StoredLogEntry> consumer) throws IOException {
     for (SegmentFile.Prefix prefix : retained) {
       prefix.segment().readPrefix(consumer);
     }
@@ -104,13 +104,13 @@ final class RaftLogRecovery {
     for (SegmentFile segment : segments) {
       if (segment.startIndex() != nextIndex) {
         if (segment.startIndex() < nextIndex
-            || segment.startIndex() > snapshotPosition.getIndex() + 1) {
+            || segment.startIndex() > snapshotPosition.index() + 1) {
           damage =
               requireNonNullElse(
                   damage,
                   segment.file()
                       + " follows neither the previous segment nor snapshotIndex="
-                      + snapshotPosition.getIndex());
+                      + snapshotPosition.index());
           return;
         }
         // The snapshot covers the gap.
@@ -131,9 +131,8 @@ final class RaftLogRecovery {
     }
   }
 
-  private void compareWithSnapshot(LogEntryProto entry) {
+  private void compareWithSnapshot(StoredLogEntry entry) {
     superseded |=
-        entry.getIndex() == snapshotPosition.getIndex()
-            && entry.getTerm() != snapshotPosition.getTerm();
+        entry.getIndex() == snapshotPosition.index() && entry.getTerm() != snapshotPosition.term();
   }
 }

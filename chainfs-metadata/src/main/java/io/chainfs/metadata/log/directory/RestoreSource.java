@@ -58,7 +58,7 @@ public record RestoreSource(
         identity.formatVersion() == 1
             ? files.describeVersion1Snapshot()
             : files.readLatestSnapshot();
-    RaftLogRecovery log = files.readLog(snapshot.getTermIndex());
+    RaftLogRecovery log = files.readLog(snapshot.getPosition());
     if ((identity.origin() == MemberIdentity.Origin.JOINER
             && !files.wasPromoted(snapshot, identity.memberId()))
         || log.getLastIndex() < identity.foundingIndex()) {
@@ -81,10 +81,7 @@ public record RestoreSource(
     log.readEntries(
         entry -> {
           if (entry.getIndex() > snapshot.getIndex() && entry.hasStateMachineLogEntry()) {
-            entries.put(
-                entry.getIndex(),
-                ByteString.copyFrom(
-                    entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer()));
+            entries.put(entry.getIndex(), entry.getStateMachineLogEntry().getLogData());
           }
         });
     // An empty entry only starts the digest.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
 import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.message.StoredLogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -17,10 +18,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /**
- * A Ratis log segment: a header followed by records, each a varint length, a {@code LogEntryProto}
+ * A Ratis log segment: a header followed by records, each a varint length, a {@link StoredLogEntry}
  * and the CRC32C of both.
  *
  * @param endIndex the last index according to the file name, or {@link Long#MAX_VALUE} if it is
@@ -55,7 +55,7 @@ public record SegmentFile(Path file, long startIndex, long endIndex) {
     return segments;
   }
 
-  Prefix readPrefix(Consumer<LogEntryProto> consumer) throws IOException {
+  Prefix readPrefix(Consumer<StoredLogEntry> consumer) throws IOException {
     byte[] content = Files.readAllBytes(file);
     int offset = 0;
     long nextIndex = startIndex;
@@ -64,8 +64,8 @@ public record SegmentFile(Path file, long startIndex, long endIndex) {
       for (int length;
           nextIndex <= endIndex && (length = getRecordLength(content, offset)) > 0;
           nextIndex++) {
-        LogEntryProto entry =
-            LogEntryProto.parseFrom(
+        StoredLogEntry entry =
+            StoredLogEntry.parseFrom(
                 CodedInputStream.newInstance(content, offset, length).readByteArray());
         if (entry.getIndex() != nextIndex) {
           break;

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.apache.ratis.protocol.RaftPeer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,15 +66,15 @@ final class ElectionStarter {
   }
 
   private void probeLeader() {
-    RaftPeer leader = node.getConfiguration().getPeer(node.getInfo().getLeaderId());
-    if (leader == null || !node.hasMissedHeartbeats()) {
+    String leaderAddress = node.getLeaderAddress();
+    if (leaderAddress.isEmpty() || !node.hasMissedHeartbeats()) {
       node.setLeaderDown(false);
       leaderRefusal = CompletableFuture.completedFuture(false);
     } else if (leaderRefusal.isDone()) {
       node.setLeaderDown(leaderRefusal.join());
       leaderRefusal =
           peerClient
-              .queryPeer(leader.getAddress())
+              .queryPeer(leaderAddress)
               .handle(
                   (state, error) ->
                       error != null

@@ -161,12 +161,12 @@ public final class GroupMember implements AutoCloseable {
             .setLeader(log.isLeader())
             .setLeaderAddress(log.getLeaderAddress())
             .addAllMemberAddresses(log.getMemberAddresses())
-            .setAppliedLogIndex(log.getAppliedPosition().getIndex());
+            .setAppliedLogIndex(log.getAppliedPosition().index());
     RaftNode node = log.getNode();
     if (node != null) {
       status
           .setMemberId(node.getIdentity().memberId())
-          .setTerm(node.getInfo().getCurrentTerm())
+          .setTerm(node.getTerm())
           .setVoting(node.isVoting());
     }
     return status.build();
@@ -214,7 +214,7 @@ public final class GroupMember implements AutoCloseable {
   }
 
   private Empty checkHistory(Authority history) throws ChainFsException {
-    if (log.getNode() == null || history.getLogIndex() > log.getAppliedPosition().getIndex()) {
+    if (log.getNode() == null || history.getLogIndex() > log.getAppliedPosition().index()) {
       throw new ChainFsException(
           ErrorCode.UNAVAILABLE, "logIndex=" + history.getLogIndex() + " is not applied");
     }

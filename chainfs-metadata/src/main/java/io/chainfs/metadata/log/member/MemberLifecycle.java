@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.chainfs.metadata.kv.CorruptStateException;
 import io.chainfs.metadata.log.GroupSettings;
+import io.chainfs.metadata.log.LogPosition;
 import io.chainfs.metadata.log.directory.MemberDirectory;
 import io.chainfs.metadata.log.directory.MemberIdentity;
 import io.chainfs.metadata.log.peer.GroupPeers;
@@ -35,7 +36,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -277,7 +277,7 @@ final class MemberLifecycle {
     while (waitForNextPoll()) {
       synchronized (node) {
         throwStoreFailure();
-        if (!node.getInfo().isAlive()) {
+        if (!node.isAlive()) {
           // Ratis stops a leader that has removed itself.
           if (node.isInNewestConfiguration()) {
             // Ratis ignores a failed truncation, and then fails an assertion in the next append.
@@ -325,7 +325,7 @@ final class MemberLifecycle {
   }
 
   private void announceMember(RaftNode node) {
-    if (node.getInfo().getLeaderId() == null && announcement.isDone()) {
+    if (!node.knowsLeader() && announcement.isDone()) {
       announcement = context.peerClient().announceMember(getOwnPeer(node), node.getVoters());
     }
   }
@@ -340,7 +340,7 @@ final class MemberLifecycle {
   private void requestPromotion(RaftNode node) throws IOException {
     // A promotion deletes the earlier IDs, and a damaged one has not had a witness check.
     long predecessorIndex = directory.findPredecessorIndex(node.getIdentity());
-    if (predecessorIndex > 0 && node.getInfo().getLeaderId() == null) {
+    if (predecessorIndex > 0 && !node.knowsLeader()) {
       WitnessCheck.checkPredecessor(
           context.peerClient(),
           describeIdentity(node.getIdentity()).build(),
@@ -373,19 +373,18 @@ final class MemberLifecycle {
   }
 
   private PeerState.Builder describeConfiguration(RaftNode node) {
-    return GroupPeers.setConfiguration(
-        describeIdentity(node.getIdentity()), node.getEffectiveConfiguration());
+    return node.describeConfiguration(describeIdentity(node.getIdentity()));
   }
 
   private PeerState describeNode(RaftNode node, List<String> witnessAddresses) {
-    TermIndex committed = log.getAppliedPosition();
-    TermIndex last = node.getLastPosition();
+    LogPosition committed = log.getAppliedPosition();
+    LogPosition last = node.getLastPosition();
     return describeConfiguration(node)
-        .setTerm(node.getInfo().getCurrentTerm())
-        .setCommittedIndex(committed.getIndex())
-        .setCommittedTerm(committed.getTerm())
-        .setLastIndex(last.getIndex())
-        .setLastTerm(last.getTerm())
+        .setTerm(node.getTerm())
+        .setCommittedIndex(committed.index())
+        .setCommittedTerm(committed.term())
+        .setLastIndex(last.index())
+        .setLastTerm(last.term())
         .setLeaderSilent(node.isLeaderSilent())
         .putAllAcknowledgedIndexes(node.getAcknowledgedIndexes())
         .addAllWitnessAddresses(witnessAddresses)

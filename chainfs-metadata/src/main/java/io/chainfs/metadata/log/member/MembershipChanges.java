@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.apache.ratis.server.RaftConfiguration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,12 +50,10 @@ final class MembershipChanges {
     if (node == null || !log.isLeader()) {
       throw log.createNotLeaderError();
     }
-    RaftConfiguration configuration = node.getConfiguration();
-    if (!configuration.getPreviousPeers().isEmpty()
-        || configuration.getLogEntryIndex() > log.getAppliedPosition().getIndex()) {
+    List<GroupPeer> voters = node.findStableVoters();
+    if (voters == null) {
       throw new ChainFsException(ErrorCode.UNAVAILABLE, "a membership change is in progress");
     }
-    List<GroupPeer> voters = GroupPeers.fromRaftPeers(configuration.getCurrentPeers());
     List<String> addresses = GroupPeers.getAddresses(voters);
     if (!addresses.contains(oldAddress)
         && (newAddress.isEmpty() || addresses.contains(newAddress))) {
@@ -184,18 +181,18 @@ final class MembershipChanges {
       RaftNode node, List<GroupPeer> voters, List<GroupPeer> newVoters) {
     if (!GroupPeers.containsId(newVoters, node.getIdentity().memberId())) {
       // The caller retries on the successor, which removes this member without an election timeout.
-      log.resign(node.getInfo().getCurrentTerm());
+      log.resign(node.getTerm());
       return CompletableFuture.failedFuture(log.createNotLeaderError());
     }
     return node.changeVoters(voters, newVoters)
         .handle(
-            (reply, error) -> {
-              Throwable failure = error == null ? reply.getException() : error;
+            (changed, failure) -> {
               if (failure != null) {
                 throw new CompletionException(
                     new ChainFsException(
                         ErrorCode.UNAVAILABLE,
-                        "the membership change did not complete: " + failure.getMessage(),
+                        "the membership change did not complete: "
+                            + ChainFsException.from(failure).getMessage(),
                         failure));
               }
               LOG.info("The voters are now {}", GroupPeers.getAddresses(newVoters));

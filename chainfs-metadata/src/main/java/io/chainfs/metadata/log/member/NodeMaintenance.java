@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.metadata.log.ClusterView;
 import io.chainfs.metadata.log.GroupSettings;
-import io.chainfs.metadata.log.peer.GroupPeers;
 import io.chainfs.metadata.log.ratis.MemberContext;
 import io.chainfs.metadata.log.ratis.RaftNode;
 import io.chainfs.metadata.log.ratis.RatisLog;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.server.RaftConfiguration;
 
 /**
  * The periodic work of a running {@link RaftNode}: snapshots, integrity checks and leadership
@@ -110,12 +108,10 @@ final class NodeMaintenance {
 
   /** A restarted member knows only from its snapshot that the last change was committed. */
   private boolean takeVoterChange() {
-    RaftConfiguration configuration = node.getConfiguration();
-    List<GroupPeer> voters = GroupPeers.fromRaftPeers(configuration.getAllPeers());
+    List<GroupPeer> voters = node.getVoters();
     votersChanged |= !voters.equals(lastVoters);
     lastVoters = voters;
-    boolean due =
-        votersChanged && configuration.getLogEntryIndex() <= log.getAppliedPosition().getIndex();
+    boolean due = votersChanged && node.getConfigurationIndex() <= log.getAppliedPosition().index();
     votersChanged &= !due;
     return due;
   }

@@ -23,7 +23,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
-import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 
 /** Serves the Raft port, on an event loop that the metadata service cannot occupy. */
 public final class RaftEndpoint {
@@ -100,18 +99,7 @@ public final class RaftEndpoint {
   }
 
   private <R> CompletableFuture<R> submitRequest(Callable<R> task) {
-    return Tasks.completeOn(
-        loop,
-        Tasks.submit(
-            worker,
-            () -> {
-              try {
-                return task.call();
-              } catch (ServerNotReadyException e) {
-                throw new ChainFsException(
-                    ErrorCode.UNAVAILABLE, "the Raft server is not running", e);
-              }
-            }));
+    return Tasks.completeOn(loop, Tasks.submit(worker, task));
   }
 
   /** Ratis does not check the recipient, so a new member would answer for its predecessor. */

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.log.member;
 
+import io.chainfs.metadata.log.LogPosition;
 import io.chainfs.metadata.log.peer.GroupPeers;
 import io.chainfs.metadata.log.peer.PeerClient;
 import io.chainfs.metadata.log.ratis.MemberContext;
@@ -20,7 +21,6 @@ import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.ratis.server.protocol.TermIndex;
 
 /** Decides from peers and storage nodes whether a restarted member may rely on its disk. */
 final class WitnessCheck {
@@ -30,7 +30,7 @@ final class WitnessCheck {
   sealed interface Result {}
 
   /** The member is current or merely lags. A later leader must have applied {@code histories}. */
-  record Admitted(VoteFloor floor, TermIndex latestLogEnd, List<Authority> histories)
+  record Admitted(VoteFloor floor, LogPosition latestLogEnd, List<Authority> histories)
       implements Result {}
 
   /** The member ID must never vote again. */
@@ -117,7 +117,7 @@ final class WitnessCheck {
           floor,
           Collections.max(
               voters.stream()
-                  .map(voter -> TermIndex.valueOf(voter.getLastTerm(), voter.getLastIndex()))
+                  .map(voter -> new LogPosition(voter.getLastTerm(), voter.getLastIndex()))
                   .toList()),
           histories);
     }

@@ -4,16 +4,11 @@ import io.chainfs.metadata.message.GroupPeer;
 import io.chainfs.metadata.message.PeerState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
-import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.server.RaftConfiguration;
 
 /** Conversions and look-ups for member IDs and addresses. */
 public final class GroupPeers {
@@ -24,25 +19,6 @@ public final class GroupPeers {
 
   public static GroupPeer create(String memberId, String address) {
     return GroupPeer.newBuilder().setMemberId(memberId).setAddress(address).build();
-  }
-
-  public static List<GroupPeer> fromRaftPeers(Collection<RaftPeer> peers) {
-    return peers.stream()
-        .map(peer -> create(peer.getId().toString(), peer.getAddress()))
-        .sorted(Comparator.comparing(GroupPeer::getAddress))
-        .toList();
-  }
-
-  public static List<RaftPeer> toRaftPeers(List<GroupPeer> peers, RaftPeerRole role) {
-    return peers.stream()
-        .map(
-            peer ->
-                RaftPeer.newBuilder()
-                    .setId(peer.getMemberId())
-                    .setAddress(peer.getAddress())
-                    .setStartupRole(role)
-                    .build())
-        .toList();
   }
 
   public static boolean containsId(List<GroupPeer> peers, String memberId) {
@@ -61,22 +37,6 @@ public final class GroupPeers {
                       .toList();
               return ids.stream().filter(countedId).count() > ids.size() / 2;
             });
-  }
-
-  /** Sets the fields of {@code state} that describe {@code configuration}. */
-  public static PeerState.Builder setConfiguration(
-      PeerState.Builder state, RaftConfiguration configuration) {
-    Collection<RaftPeer> previousPeers = configuration.getPreviousPeers();
-    for (RaftPeer peer : configuration.getAllPeers()) {
-      if (!configuration.getCurrentPeers().contains(peer)) {
-        state.addLeavingIds(peer.getId().toString());
-      } else if (!previousPeers.isEmpty() && !previousPeers.contains(peer)) {
-        state.addJoiningIds(peer.getId().toString());
-      }
-    }
-    return state
-        .addAllVoters(fromRaftPeers(configuration.getAllPeers()))
-        .setConfigurationIndex(configuration.getLogEntryIndex());
   }
 
   public static List<String> getAddresses(List<GroupPeer> peers) {

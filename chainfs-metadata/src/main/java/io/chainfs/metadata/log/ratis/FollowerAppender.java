@@ -104,7 +104,7 @@ final class FollowerAppender extends LogAppenderBase {
         } else {
           sendingSnapshotIndex = snapshot.getIndex();
           try {
-            sendSnapshot((Snapshot) snapshot);
+            sendSnapshot(((RatisSnapshot) snapshot).snapshot());
           } finally {
             sendingSnapshotIndex = 0;
           }

@@ -106,8 +106,8 @@ final class LeadershipConfirmer {
     Set<String> ownId = Set.of(node.getIdentity().memberId());
     round =
         new Round(
-            GroupPeers.fromRaftPeers(configuration.getCurrentPeers()),
-            GroupPeers.fromRaftPeers(configuration.getPreviousPeers()),
+            RaftPeers.fromRaftPeers(configuration.getCurrentPeers()),
+            RaftPeers.fromRaftPeers(configuration.getPreviousPeers()),
             new HashSet<>(ownId),
             new HashSet<>(ownId),
             new HashSet<>(),

@@ -17,6 +17,8 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
+import org.apache.ratis.util.function.CheckedSupplier;
 
 /** Passes peers' requests to Ratis, and makes each reply durable. Handles one request at a time. */
 public final class PeerRequestHandler {
@@ -39,9 +41,9 @@ public final class PeerRequestHandler {
         RequestVoteRequestProto.parseFrom(message.getPayload().toByteArray());
     node.getGate().checkCandidate(request);
     node.getElections().checkPreVote(request);
+    boolean leaderActive = getSilenceNanos() < node.getElectionTimeoutNanos();
     RequestVoteReplyProto reply =
-        node.getElectionControl()
-            .requestVote(request, getSilenceNanos() < node.getElectionTimeoutNanos());
+        callRatis(() -> node.getElectionControl().requestVote(request, leaderActive));
     if (!request.getPreVote()) {
       node.recordAcknowledgment(reply.getTerm(), 0);
     }
@@ -91,7 +93,7 @@ public final class PeerRequestHandler {
       throws IOException {
     node.getGate().checkLeader(request.getLeaderTerm());
     checkOrder(request.getLeaderTerm(), request.getServerRequest().getCallId());
-    AppendEntriesReplyProto reply = node.getServer().appendEntries(request);
+    AppendEntriesReplyProto reply = callRatis(() -> node.getServer().appendEntries(request));
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
       node.recordAcknowledgment(request.getLeaderTerm(), reply.getMatchIndex());
     }
@@ -129,7 +131,15 @@ public final class PeerRequestHandler {
     StartLeaderElectionRequestProto request =
         StartLeaderElectionRequestProto.parseFrom(message.getPayload().toByteArray());
     node.getGate().checkLeader(request.getLeaderLastEntry().getTerm());
-    return createReply(node.getElections().acceptTransfer(request).toByteArray());
+    return createReply(callRatis(() -> node.getElections().acceptTransfer(request)).toByteArray());
+  }
+
+  private static <R> R callRatis(CheckedSupplier<R, IOException> call) throws IOException {
+    try {
+      return call.get();
+    } catch (ServerNotReadyException e) {
+      throw new ChainFsException(ErrorCode.UNAVAILABLE, "the Raft server is not running", e);
+    }
   }
 
   private RaftMessage createReply(byte[] payload) {

@@ -60,7 +60,7 @@ public final class ProgressMonitor implements AutoCloseable {
           Math.max(
               syncProgress.measureStallNanos(syncedIndex, node.getLastIndex()),
               applyProgress.measureStallNanos(
-                  context.log().getAppliedPosition().getIndex(), node.getCommittedIndex()));
+                  context.log().getAppliedPosition().index(), node.getCommittedIndex()));
       node.getGate().recordProgress(System.nanoTime() - stallNanos);
     } catch (IOException | RuntimeException e) {
       LOG.debug("The Raft server is restarting or has stopped", e);

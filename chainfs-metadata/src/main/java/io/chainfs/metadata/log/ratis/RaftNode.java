@@ -3,6 +3,7 @@ package io.chainfs.metadata.log.ratis;
 import static java.util.Objects.requireNonNullElse;
 
 import io.chainfs.metadata.log.GroupSettings;
+import io.chainfs.metadata.log.LogPosition;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.directory.AcknowledgmentFile;
 import io.chainfs.metadata.log.directory.CopyMarker;
@@ -13,6 +14,7 @@ import io.chainfs.metadata.log.peer.GroupPeers;
 import io.chainfs.metadata.log.snapshot.Snapshot;
 import io.chainfs.metadata.log.snapshot.SnapshotStore;
 import io.chainfs.metadata.message.GroupPeer;
+import io.chainfs.metadata.message.PeerState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
@@ -33,6 +35,7 @@ import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
@@ -53,6 +56,7 @@ import org.slf4j.LoggerFactory;
 /** The Ratis server of one member ID. Thread-safe; holding its monitor excludes a restart. */
 public final class RaftNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(IncarnationFiles.GROUP_UUID);
 
   /** A running server. Installing a snapshot replaces it. */
   private record Instance(
@@ -88,6 +92,7 @@ public final class RaftNode implements AutoCloseable {
     this.identity = identity;
     this.context = context;
     files = context.directory().getFiles(identity);
+    getCopyMarker().checkFileTimes(files);
     snapshots = context.directory().openSnapshots(identity);
     directorySyncer =
         new LogDirectorySyncer(
@@ -124,8 +129,8 @@ public final class RaftNode implements AutoCloseable {
     // A member whose initial group omits it stays in STARTING and can never vote.
     List<RaftPeer> initialPeers =
         identity.origin() == MemberIdentity.Origin.FOUNDER
-            ? GroupPeers.toRaftPeers(identity.founders(), RaftPeerRole.FOLLOWER)
-            : GroupPeers.toRaftPeers(
+            ? RaftPeers.toRaftPeers(identity.founders(), RaftPeerRole.FOLLOWER)
+            : RaftPeers.toRaftPeers(
                 List.of(GroupPeers.create(identity.memberId(), context.getOwnAddress())),
                 RaftPeerRole.LISTENER);
     Parameters parameters = new Parameters();
@@ -133,7 +138,7 @@ public final class RaftNode implements AutoCloseable {
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(identity.memberId()))
-            .setGroup(RaftGroup.valueOf(IncarnationFiles.GROUP_ID, initialPeers))
+            .setGroup(RaftGroup.valueOf(GROUP_ID, initialPeers))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(stateMachine)
             .setProperties(
@@ -143,7 +148,7 @@ public final class RaftNode implements AutoCloseable {
             .setParameters(parameters)
             .build();
     try {
-      RaftServer.Division division = server.getDivision(IncarnationFiles.GROUP_ID);
+      RaftServer.Division division = server.getDivision(GROUP_ID);
       stateMachine.setCommittedIndexSource(() -> division.getRaftLog().getLastCommittedIndex());
       ElectionRunner elections =
           new ElectionRunner(this, division, transport, context.fatalErrorHandler());
@@ -222,20 +227,21 @@ public final class RaftNode implements AutoCloseable {
     return instance.division().getRaftLog().getLastCommittedIndex();
   }
 
-  public TermIndex getLastPosition() {
-    return requireNonNullElse(
-        instance.division().getRaftLog().getLastEntryTermIndex(),
-        snapshots.getLatest().getTermIndex());
+  public LogPosition getLastPosition() {
+    TermIndex last = instance.division().getRaftLog().getLastEntryTermIndex();
+    return last == null
+        ? snapshots.getLatest().getPosition()
+        : new LogPosition(last.getTerm(), last.getIndex());
   }
 
   /** Writes a snapshot of the applied state, unless the latest one is current. */
   public synchronized void createSnapshot() throws IOException {
-    TermIndex position = context.log().getAppliedPosition();
-    if (position.getIndex() > snapshots.getLatest().getIndex()) {
+    LogPosition position = context.log().getAppliedPosition();
+    if (position.index() > snapshots.getLatest().getIndex()) {
       snapshots.createSnapshot(
           context.directory().getStore(),
           position,
-          instance.stateMachine().takeConfiguration(position.getIndex()));
+          instance.stateMachine().takeConfiguration(position.index()));
     }
   }
 
@@ -255,29 +261,71 @@ public final class RaftNode implements AutoCloseable {
     return snapshots;
   }
 
-  public DivisionInfo getInfo() {
+  public boolean isAlive() {
+    return getInfo().isAlive();
+  }
+
+  public long getTerm() {
+    return getInfo().getCurrentTerm();
+  }
+
+  /** Unlike {@link #isLeaderOfTerm}, does not require a commit in the current term. */
+  public boolean isRaftLeader() {
+    return getInfo().isLeader();
+  }
+
+  public boolean knowsLeader() {
+    return getInfo().getLeaderId() != null;
+  }
+
+  /** Returns an empty string unless the configuration names the known leader. */
+  public String getLeaderAddress() {
+    RaftPeer leader = getConfiguration().getPeer(getInfo().getLeaderId());
+    return leader == null ? "" : leader.getAddress();
+  }
+
+  DivisionInfo getInfo() {
     return instance.division().getInfo();
   }
 
-  public RaftConfiguration getConfiguration() {
+  RaftConfiguration getConfiguration() {
     return instance.division().getRaftConf();
   }
 
   /** Returns the configuration whose majorities the next commit needs. */
-  public RaftConfiguration getEffectiveConfiguration() {
+  RaftConfiguration getEffectiveConfiguration() {
     return requireNonNullElse(
         transport.findAwaitedConfiguration(getInfo().getCurrentTerm()), getConfiguration());
   }
 
+  /** Sets the fields of {@code state} that describe {@link #getEffectiveConfiguration}. */
+  public PeerState.Builder describeConfiguration(PeerState.Builder state) {
+    return RaftPeers.setConfiguration(state, getEffectiveConfiguration());
+  }
+
+  /** Returns null while the configuration is joint or not applied. */
+  public @Nullable List<GroupPeer> findStableVoters() {
+    RaftConfiguration configuration = getConfiguration();
+    return configuration.getPreviousPeers().isEmpty()
+            && configuration.getLogEntryIndex() <= context.log().getAppliedPosition().index()
+        ? RaftPeers.fromRaftPeers(configuration.getCurrentPeers())
+        : null;
+  }
+
+  /** Returns the log index of the configuration entry of {@link #getVoters}. */
+  public long getConfigurationIndex() {
+    return getConfiguration().getLogEntryIndex();
+  }
+
   /** During a membership change, returns the voters of both configurations. */
   public List<GroupPeer> getVoters() {
-    return GroupPeers.fromRaftPeers(getConfiguration().getAllPeers());
+    return RaftPeers.fromRaftPeers(getConfiguration().getAllPeers());
   }
 
   /** During a membership change, considers only the new voters. */
   public boolean isInNewestConfiguration() {
     return GroupPeers.containsId(
-        GroupPeers.fromRaftPeers(getConfiguration().getCurrentPeers()), identity.memberId());
+        RaftPeers.fromRaftPeers(getConfiguration().getCurrentPeers()), identity.memberId());
   }
 
   public boolean isConfiguredAsVoter() {
@@ -288,8 +336,7 @@ public final class RaftNode implements AutoCloseable {
    * A new voter adds no fault tolerance while a majority of the previous voters is required too.
    */
   public boolean isVoting() {
-    List<GroupPeer> previousVoters =
-        GroupPeers.fromRaftPeers(getConfiguration().getPreviousPeers());
+    List<GroupPeer> previousVoters = RaftPeers.fromRaftPeers(getConfiguration().getPreviousPeers());
     return gate.isOpen()
         && (previousVoters.isEmpty() || GroupPeers.containsId(previousVoters, identity.memberId()))
         && isConfiguredAsVoter()
@@ -343,6 +390,7 @@ public final class RaftNode implements AutoCloseable {
       if (leaderId == null || !isLeaderSilent()) {
         return;
       }
+      LogPosition last = getLastPosition();
       getElections()
           .acceptTransfer(
               StartLeaderElectionRequestProto.newBuilder()
@@ -351,9 +399,8 @@ public final class RaftNode implements AutoCloseable {
                           .setRequestorId(leaderId.toByteString())
                           .setReplyId(getServer().getId().toByteString())
                           .setRaftGroupId(
-                              RaftGroupIdProto.newBuilder()
-                                  .setId(IncarnationFiles.GROUP_ID.toByteString())))
-                  .setLeaderLastEntry(getLastPosition().toProto())
+                              RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
+                  .setLeaderLastEntry(TermIndex.valueOf(last.term(), last.index()).toProto())
                   .build());
     }
   }
@@ -392,7 +439,7 @@ public final class RaftNode implements AutoCloseable {
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
             .setServerId(getServer().getId())
-            .setGroupId(IncarnationFiles.GROUP_ID)
+            .setGroupId(GROUP_ID)
             .setCallId(CallId.getAndIncrement())
             .setMessage(proposal)
             .setType(RaftClientRequest.writeRequestType())
@@ -410,23 +457,24 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Brings new voters up to date as non-voters, then changes the group by joint consensus. */
-  public CompletableFuture<RaftClientReply> changeVoters(
+  public CompletableFuture<Void> changeVoters(
       List<GroupPeer> expectedVoters, List<GroupPeer> newVoters) {
     SetConfigurationRequest.Arguments arguments =
         SetConfigurationRequest.Arguments.newBuilder()
             .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
-            .setServersInCurrentConf(GroupPeers.toRaftPeers(expectedVoters, RaftPeerRole.FOLLOWER))
-            .setServersInNewConf(GroupPeers.toRaftPeers(newVoters, RaftPeerRole.FOLLOWER))
+            .setServersInCurrentConf(RaftPeers.toRaftPeers(expectedVoters, RaftPeerRole.FOLLOWER))
+            .setServersInNewConf(RaftPeers.toRaftPeers(newVoters, RaftPeerRole.FOLLOWER))
             .build();
     try {
       return getServer()
           .setConfigurationAsync(
               new SetConfigurationRequest(
-                  clientId,
-                  getServer().getId(),
-                  IncarnationFiles.GROUP_ID,
-                  CallId.getAndIncrement(),
-                  arguments));
+                  clientId, getServer().getId(), GROUP_ID, CallId.getAndIncrement(), arguments))
+          .thenCompose(
+              reply ->
+                  reply.getException() == null
+                      ? CompletableFuture.completedFuture(null)
+                      : CompletableFuture.failedFuture(reply.getException()));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -471,7 +519,7 @@ public final class RaftNode implements AutoCloseable {
                   new TransferLeadershipRequest(
                       clientId,
                       getServer().getId(),
-                      IncarnationFiles.GROUP_ID,
+                      GROUP_ID,
                       CallId.getAndIncrement(),
                       successorId,
                       timeoutMillis));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.chainfs.metadata.log.LogPosition;
 import io.chainfs.metadata.log.directory.AcknowledgmentFile;
 import io.chainfs.metadata.log.directory.LogDirectorySyncer;
 import io.chainfs.metadata.log.snapshot.Snapshot;
@@ -21,7 +22,6 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.exceptions.StateMachineException;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -53,7 +53,7 @@ final class RaftStateMachine extends BaseStateMachine {
     this.acknowledgments = acknowledgments;
     Snapshot snapshot = snapshots.getLatest();
     configurations.put(snapshot.getIndex(), snapshot.manifest().getConfiguration());
-    setLastAppliedTermIndex(snapshot.getTermIndex());
+    setLastAppliedTermIndex(getLatestSnapshot().getTermIndex());
   }
 
   void setCommittedIndexSource(LongSupplier committedIndexSource) {
@@ -96,14 +96,14 @@ final class RaftStateMachine extends BaseStateMachine {
     } catch (IOException e) {
       fatalErrorHandler.accept(e);
     }
-    log.enqueueEntry(TermIndex.valueOf(entry), getEntryData(entry));
+    log.enqueueEntry(new LogPosition(entry.getTerm(), entry.getIndex()), getEntryData(entry));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
   @Override
   public void notifyTermIndexUpdated(long term, long index) {
-    log.enqueueEntry(TermIndex.valueOf(term, index), null);
+    log.enqueueEntry(new LogPosition(term, index), null);
     super.notifyTermIndexUpdated(term, index);
   }
 
@@ -154,7 +154,7 @@ final class RaftStateMachine extends BaseStateMachine {
 
   @Override
   public SnapshotInfo getLatestSnapshot() {
-    return snapshots.getLatest();
+    return new RatisSnapshot(snapshots.getLatest());
   }
 
   @Override

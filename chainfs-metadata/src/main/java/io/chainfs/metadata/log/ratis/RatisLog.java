@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.chainfs.metadata.kv.DigestHistory;
 import io.chainfs.metadata.kv.RocksDbStore;
+import io.chainfs.metadata.log.LogPosition;
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.directory.CopyMarker;
@@ -28,8 +29,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +57,7 @@ public final class RatisLog implements ReplicatedLog {
   /** A member that does not lead has no reads to serve, and may be replaying its log to lead. */
   private static final Duration CATCH_UP_TIME_SLICE = Duration.ofMillis(20);
 
-  private record CommittedEntry(TermIndex position, @Nullable ByteString data) {}
+  private record CommittedEntry(LogPosition position, @Nullable ByteString data) {}
 
   private final EventLoop loop;
   private final RpcClient rpcClient;
@@ -71,7 +70,7 @@ public final class RatisLog implements ReplicatedLog {
   private final AtomicLong applyNanos = new AtomicLong();
   private final Queue<String> joinerAddresses = new ConcurrentLinkedQueue<>();
   private volatile @Nullable RaftNode node;
-  private volatile TermIndex appliedPosition = TermIndex.valueOf(0, 0);
+  private volatile LogPosition appliedPosition = new LogPosition(0, 0);
   private volatile long resignedTerm;
   private volatile boolean halted;
   private final AtomicReference<String> successorAddress = new AtomicReference<>("");
@@ -169,19 +168,15 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public long getAppliedTerm() {
-    return appliedPosition.getTerm();
+    return appliedPosition.term();
   }
 
   @Override
   public String getLeaderAddress() {
     RaftNode currentNode = getNode();
-    if (currentNode == null) {
-      return "";
-    }
-    RaftPeer leader = currentNode.getConfiguration().getPeer(currentNode.getInfo().getLeaderId());
-    return leader == null || (currentNode.getInfo().isLeader() && !isLeader())
+    return currentNode == null || (currentNode.isRaftLeader() && !isLeader())
         ? ""
-        : leader.getAddress();
+        : currentNode.getLeaderAddress();
   }
 
   @Override
@@ -244,7 +239,7 @@ public final class RatisLog implements ReplicatedLog {
     return leadership != null && !isHalted();
   }
 
-  public TermIndex getAppliedPosition() {
+  public LogPosition getAppliedPosition() {
     return appliedPosition;
   }
 
@@ -283,7 +278,7 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   /** Blocks while the loop is behind. {@code entry} is null for an entry of Ratis itself. */
-  void enqueueEntry(TermIndex position, @Nullable ByteString entry) {
+  void enqueueEntry(LogPosition position, @Nullable ByteString entry) {
     queuePermits.acquireUninterruptibly();
     committedEntries.add(new CommittedEntry(position, entry));
     executeOnLoop(this::applyTimeSlice);
@@ -299,7 +294,7 @@ public final class RatisLog implements ReplicatedLog {
           }
           updateLeadership();
           store.loadCheckpoint(snapshot.directory(), snapshot.manifest().getFilesList());
-          appliedPosition = snapshot.getTermIndex();
+          appliedPosition = snapshot.getPosition();
           requireNonNull(listener).onSnapshotInstalled();
         });
   }
@@ -361,13 +356,13 @@ public final class RatisLog implements ReplicatedLog {
     }
   }
 
-  private void applyEntry(TermIndex position, @Nullable ByteString entry) {
+  private void applyEntry(LogPosition position, @Nullable ByteString entry) {
     if (START_DIGEST_ENTRY.equals(entry)) {
       store.startDigest();
-    } else if (entry != null && position.getIndex() > store.getAppliedIndex()) {
+    } else if (entry != null && position.index() > store.getAppliedIndex()) {
       // The condition skips the entries that a checkpoint includes beyond its position.
       long startNanos = loop.nanoTime();
-      requireNonNull(listener).applyEntry(position.getIndex(), entry);
+      requireNonNull(listener).applyEntry(position.index(), entry);
       applyNanos.addAndGet(loop.nanoTime() - startNanos);
     }
     appliedBytes.addAndGet(ENTRY_OVERHEAD_BYTES + (entry == null ? 0L : entry.size()));
@@ -379,7 +374,7 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private void updateLeadership() {
-    long term = appliedPosition.getTerm();
+    long term = appliedPosition.term();
     RaftNode currentNode = getNode();
     boolean leading =
         currentNode != null
@@ -398,7 +393,7 @@ public final class RatisLog implements ReplicatedLog {
       if (isHalted()) {
         return;
       }
-      LOG.info("Leading in term {} from index {}", term, appliedPosition.getIndex());
+      LOG.info("Leading in term {} from index {}", term, appliedPosition.index());
       leadership =
           new LeadershipConfirmer(
               loop,

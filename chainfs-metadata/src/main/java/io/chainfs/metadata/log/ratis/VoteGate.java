@@ -1,10 +1,10 @@
 package io.chainfs.metadata.log.ratis;
 
+import io.chainfs.metadata.log.LogPosition;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.time.Duration;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +18,14 @@ public final class VoteGate {
 
   private volatile long progressNanos = System.nanoTime();
   private volatile @Nullable VoteFloor floor;
-  private volatile TermIndex preferredLogEnd = TermIndex.valueOf(0, 0);
+  private volatile LogPosition preferredLogEnd = new LogPosition(0, 0);
   private volatile long preferenceDeadlineNanos = System.nanoTime();
 
   /**
    * Refuses candidates whose logs end below that of a reachable voter, which may hold entries that
    * this member has silently lost. The preference expires, because that voter may never be elected.
    */
-  public void preferLog(TermIndex logEnd, Duration electionTimeout) {
+  public void preferLog(LogPosition logEnd, Duration electionTimeout) {
     preferredLogEnd = logEnd;
     preferenceDeadlineNanos =
         System.nanoTime() + electionTimeout.toNanos() * PREFERENCE_ELECTION_TIMEOUTS;
@@ -58,17 +58,19 @@ public final class VoteGate {
   }
 
   void checkCandidate(RequestVoteRequestProto request) throws ChainFsException {
+    LogPosition candidateLogEnd =
+        new LogPosition(
+            request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex());
     if (!getFloor().permitsVote(request)) {
       throw new ChainFsException(
           ErrorCode.STALE_HISTORY,
           "candidate with term="
               + request.getCandidateTerm()
               + " and lastEntry="
-              + TermIndex.valueOf(request.getCandidateLastEntry())
+              + candidateLogEnd
               + " is below "
               + floor);
     }
-    TermIndex candidateLogEnd = TermIndex.valueOf(request.getCandidateLastEntry());
     if (candidateLogEnd.compareTo(preferredLogEnd) < 0
         && System.nanoTime() - preferenceDeadlineNanos < 0) {
       throw new ChainFsException(

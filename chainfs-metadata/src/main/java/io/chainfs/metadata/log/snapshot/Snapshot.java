@@ -4,28 +4,26 @@ import com.google.protobuf.ByteString;
 import io.chainfs.metadata.kv.CheckpointReader;
 import io.chainfs.metadata.kv.ChecksumTrailer;
 import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.log.LogPosition;
 import io.chainfs.metadata.message.SnapshotManifest;
 import io.chainfs.protocol.message.CheckpointFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.FileInfo;
-import org.apache.ratis.statemachine.SnapshotInfo;
 
 /**
  * A RocksDB checkpoint with its manifest. It includes every entry up to its position, and possibly
  * later committed ones.
  */
-public record Snapshot(Path directory, SnapshotManifest manifest) implements SnapshotInfo {
+public record Snapshot(Path directory, SnapshotManifest manifest) {
   private static final String MANIFEST_NAME = "chainfs-snapshot.manifest";
 
   /** {@code configuration} is as in {@link SnapshotManifest#getConfiguration}. */
   public static SnapshotManifest createManifest(
-      TermIndex position, ByteString configuration, List<CheckpointFile> files) {
+      LogPosition position, ByteString configuration, List<CheckpointFile> files) {
     return SnapshotManifest.newBuilder()
-        .setTerm(position.getTerm())
-        .setIndex(position.getIndex())
+        .setTerm(position.term())
+        .setIndex(position.index())
         .setConfiguration(configuration)
         .addAllFiles(files)
         .build();
@@ -51,15 +49,12 @@ public record Snapshot(Path directory, SnapshotManifest manifest) implements Sna
     return new CheckpointReader(directory, manifest.getFilesList(), rangeReader);
   }
 
-  @Override
-  public TermIndex getTermIndex() {
-    return TermIndex.valueOf(manifest.getTerm(), manifest.getIndex());
+  public LogPosition getPosition() {
+    return new LogPosition(manifest.getTerm(), manifest.getIndex());
   }
 
-  /** Ratis never transfers the files. */
-  @Override
-  public List<FileInfo> getFiles() {
-    return List.of();
+  public long getIndex() {
+    return manifest.getIndex();
   }
 
   @Override

@@ -1,13 +1,13 @@
 package io.chainfs.metadata.log.snapshot;
 
 import io.chainfs.metadata.kv.CheckpointWriter;
+import io.chainfs.metadata.kv.DurableFiles;
 import io.chainfs.metadata.message.SnapshotChunk;
 import io.chainfs.metadata.message.SnapshotManifest;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles a snapshot from the leader's chunks. One thread at a time may use it. */
@@ -27,7 +27,7 @@ public final class SnapshotReceiver {
     // Any failure ends the transfer.
     writer = null;
     if (chunk.getChunkIndex() == 0) {
-      FileUtils.deleteFully(directory);
+      DurableFiles.deleteTree(directory);
       manifest = chunk.getManifest();
       current = new CheckpointWriter(directory, manifest.getFilesList());
     } else if (current == null || chunk.getChunkIndex() != nextChunkIndex) {

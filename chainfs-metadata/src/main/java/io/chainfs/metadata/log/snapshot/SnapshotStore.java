@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.chainfs.metadata.kv.CorruptStateException;
 import io.chainfs.metadata.kv.DurableFiles;
 import io.chainfs.metadata.kv.RocksDbStore;
+import io.chainfs.metadata.log.LogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -13,8 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The durable snapshots of a member, in directories named {@code term_index}. Thread-safe. */
@@ -41,22 +40,22 @@ public final class SnapshotStore {
     DurableFiles.sync(root);
     for (Path entry : DurableFiles.listDirectory(root)) {
       if (!NAME_PATTERN.matcher(entry.getFileName().toString()).matches()) {
-        FileUtils.deleteFully(entry);
+        DurableFiles.deleteTree(entry);
       }
     }
     return store;
   }
 
-  public static TermIndex findLatestPosition(Path root) throws IOException {
-    List<TermIndex> positions = listPositions(root);
+  public static LogPosition findLatestPosition(Path root) throws IOException {
+    List<LogPosition> positions = listPositions(root);
     if (positions.isEmpty()) {
       throw new CorruptStateException(root + " contains no snapshot");
     }
     return positions.get(positions.size() - 1);
   }
 
-  public static Path getDirectory(Path root, TermIndex position) {
-    return root.resolve(position.getTerm() + "_" + position.getIndex());
+  public static Path getDirectory(Path root, LogPosition position) {
+    return root.resolve(position.term() + "_" + position.index());
   }
 
   public Snapshot getLatest() {
@@ -64,7 +63,7 @@ public final class SnapshotStore {
   }
 
   /** The entries up to {@code position} must have been applied to {@code store}. */
-  public void createSnapshot(RocksDbStore store, TermIndex position, ByteString configuration)
+  public void createSnapshot(RocksDbStore store, LogPosition position, ByteString configuration)
       throws IOException {
     Path directory = root.resolve("checkpoint");
     publish(
@@ -76,11 +75,11 @@ public final class SnapshotStore {
   /** Durably makes a snapshot in a temporary directory the latest, unless a newer one exists. */
   public synchronized void publish(Snapshot snapshot) throws IOException {
     if (latest != null && snapshot.getIndex() <= getLatest().getIndex()) {
-      FileUtils.deleteFully(snapshot.directory());
+      DurableFiles.deleteTree(snapshot.directory());
       return;
     }
     snapshot.writeManifest();
-    Path directory = getDirectory(root, snapshot.getTermIndex());
+    Path directory = getDirectory(root, snapshot.getPosition());
     DurableFiles.publish(snapshot.directory(), directory);
     latest = new Snapshot(directory, snapshot.manifest());
   }
@@ -90,14 +89,14 @@ public final class SnapshotStore {
    * index of the older of the last two.
    */
   public synchronized long deleteOldSnapshots(Collection<Long> retainedIndexes) throws IOException {
-    List<TermIndex> positions = listPositions(root);
+    List<LogPosition> positions = listPositions(root);
     int oldCount = Math.max(0, positions.size() - 2);
-    for (TermIndex position : positions.subList(0, oldCount)) {
-      if (!retainedIndexes.contains(position.getIndex())) {
-        FileUtils.deleteFully(getDirectory(root, position));
+    for (LogPosition position : positions.subList(0, oldCount)) {
+      if (!retainedIndexes.contains(position.index())) {
+        DurableFiles.deleteTree(getDirectory(root, position));
       }
     }
-    return positions.get(oldCount).getIndex();
+    return positions.get(oldCount).index();
   }
 
   Path getIncomingDirectory() {
@@ -105,13 +104,12 @@ public final class SnapshotStore {
   }
 
   /** Oldest first. */
-  public static List<TermIndex> listPositions(Path root) throws IOException {
+  public static List<LogPosition> listPositions(Path root) throws IOException {
     return DurableFiles.listDirectory(root).stream()
         .map(entry -> NAME_PATTERN.matcher(entry.getFileName().toString()))
         .filter(Matcher::matches)
-        .map(
-            name -> TermIndex.valueOf(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
-        .sorted(Comparator.comparingLong(TermIndex::getIndex))
+        .map(name -> new LogPosition(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+        .sorted(Comparator.comparingLong(LogPosition::index))
         .toList();
   }
 }

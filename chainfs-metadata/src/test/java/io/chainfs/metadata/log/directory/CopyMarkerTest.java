@@ -73,9 +73,8 @@ class CopyMarkerTest {
   }
 
   private CopyMarker openMarker() throws IOException {
-    return new CopyMarker(
-        directory.resolve("origin"),
-        directory.resolve("lock"),
-        List.of(directory.resolve("acknowledged")));
+    CopyMarker marker = new CopyMarker(directory.resolve("origin"), directory.resolve("lock"));
+    marker.checkFileTimes(new IncarnationFiles(directory));
+    return marker;
   }
 }

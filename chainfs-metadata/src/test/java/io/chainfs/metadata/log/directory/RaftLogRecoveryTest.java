@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.kv.CorruptStateException;
 import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.log.LogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -12,7 +13,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,9 +87,9 @@ class RaftLogRecoveryTest {
     int recordBytes = (content.length - HEADER_BYTES) / 3;
     Arrays.fill(content, HEADER_BYTES + recordBytes, HEADER_BYTES + 2 * recordBytes, (byte) 0);
     Files.write(segment, content);
-    assertThatThrownBy(() -> recoverLog(TermIndex.valueOf(1, 1), 3))
+    assertThatThrownBy(() -> recoverLog(new LogPosition(1, 1), 3))
         .hasMessageContaining("acknowledgedIndex=3");
-    recoverLog(TermIndex.valueOf(1, 1), 2);
+    recoverLog(new LogPosition(1, 1), 2);
     assertThat(segment).hasSize(HEADER_BYTES + (long) recordBytes);
   }
 
@@ -99,7 +99,7 @@ class RaftLogRecoveryTest {
     writeSegment("log_5-6", 5, 9);
     writeSegment("log_7-12", 7, 8);
     writeSegment("log_inprogress_13", 13, 14);
-    recoverLog(TermIndex.valueOf(1, 1), 8);
+    recoverLog(new LogPosition(1, 1), 8);
     assertThat(DurableFiles.listDirectory(directory))
         .extracting(file -> file.getFileName().toString())
         .containsExactly("log_2-4", "log_5-6", "log_7-8");
@@ -109,15 +109,15 @@ class RaftLogRecoveryTest {
   @Test
   void logThatDivergesFromAnInstalledSnapshotIsDeleted() throws IOException {
     writeSegment("log_inprogress_2", 2, 9);
-    recoverLog(TermIndex.valueOf(2, 5), 9);
+    recoverLog(new LogPosition(2, 5), 9);
     assertThat(directory).isEmptyDirectory();
   }
 
   private void recoverLog(long snapshotIndex) throws IOException {
-    new RaftLogRecovery(directory, TermIndex.valueOf(1, snapshotIndex), null).repairFiles();
+    new RaftLogRecovery(directory, new LogPosition(1, snapshotIndex), null).repairFiles();
   }
 
-  private void recoverLog(TermIndex snapshotPosition, long acknowledgedIndex) throws IOException {
+  private void recoverLog(LogPosition snapshotPosition, long acknowledgedIndex) throws IOException {
     new RaftLogRecovery(
             directory, snapshotPosition, new AcknowledgmentFile.Position(1, acknowledgedIndex))
         .repairFiles();

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.chainfs.metadata.kv.CheckpointFiles;
 import io.chainfs.metadata.kv.CheckpointReader;
 import io.chainfs.metadata.kv.DurableFiles;
+import io.chainfs.metadata.log.LogPosition;
 import io.chainfs.metadata.log.peer.RaftMethods;
 import io.chainfs.metadata.log.snapshot.Snapshot;
 import io.chainfs.metadata.log.snapshot.SnapshotReceiver;
@@ -22,7 +23,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTest extends GroupTestBase {
@@ -97,7 +97,7 @@ class SnapshotTest extends GroupTestBase {
       Files.write(source.resolve(length + ".sst"), content);
     }
     SnapshotStore snapshots = SnapshotStore.create(directory.resolve("snapshots"));
-    TermIndex position = TermIndex.valueOf(1, 1);
+    LogPosition position = new LogPosition(1, 1);
     List<CheckpointFile> files = new ArrayList<>();
     for (Path file : DurableFiles.listDirectory(source)) {
       files.add(CheckpointFiles.describeFile(file));
@@ -134,7 +134,7 @@ class SnapshotTest extends GroupTestBase {
       snapshots.publish(
           new Snapshot(
               Files.createDirectory(directory.resolve("source")),
-              Snapshot.createManifest(TermIndex.valueOf(1, index), ByteString.EMPTY, List.of())));
+              Snapshot.createManifest(new LogPosition(1, index), ByteString.EMPTY, List.of())));
     }
 
     assertThat(snapshots.deleteOldSnapshots(List.of(2L))).isEqualTo(5);

@@ -332,7 +332,7 @@ final class TestMember {
   /** Unlike {@link #isLeader}, does not require a commit in the new term. */
   boolean isRaftLeader() {
     RaftNode node = getNode();
-    return node != null && node.getInfo().isLeader();
+    return node != null && node.isRaftLeader();
   }
 
   private <T> CompletableFuture<T> callOnLoop(Callable<CompletableFuture<T>> call) {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import com.google.protobuf.ByteString;
 import io.chainfs.metadata.kv.CheckpointFiles;
 import io.chainfs.metadata.kv.CorruptStateException;
+import io.chainfs.metadata.log.LogPosition;
 import io.chainfs.transport.DirectIo;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,7 +18,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,7 +65,7 @@ class SnapshotScrubberTest {
     snapshots.publish(
         new Snapshot(
             source,
-            Snapshot.createManifest(TermIndex.valueOf(1, 1), ByteString.EMPTY, List.of(file))));
+            Snapshot.createManifest(new LogPosition(1, 1), ByteString.EMPTY, List.of(file))));
     try (Stream<Path> paths = Files.walk(directory.resolve("snapshots"))) {
       return paths.filter(path -> path.endsWith(file.getName())).findFirst().orElseThrow();
     }
