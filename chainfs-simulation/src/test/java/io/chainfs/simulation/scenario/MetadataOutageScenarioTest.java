@@ -28,7 +28,7 @@ class MetadataOutageScenarioTest extends Scenario {
       CompletableFuture<Long> growth = reader.awaitGrowth(length, OUTAGE);
       simulation.runFor(FLUSH_INTERVAL);
       file.writeAndFlush(1);
-      simulation.runFor(Duration.ofMillis(500));
+      simulation.runUntil(growth::isDone, Duration.ofMillis(500));
       assertThat(growth).isCompletedWithValue(++length);
     }
 
