@@ -86,3 +86,10 @@ The log was then unreadable and its lease recovery stayed pending, although ever
 - **Fix.** It refuses a length that a damaged member exceeds. `ContinuationGuard` reads the same answers, but takes the length from the writer.
 - **Test.** `intactMemberThatLostItsLastWriteGivesAReaderNoLength` failed before.
 - **Cost.** The reader waits for the rebuild or the lease recovery.
+
+## An unknown source counted as a damaged one
+
+- **How it showed.** A model tester suspected it from the code. In the simulator, `recover-lease --longest` ended a file early while two sources answered `REPLICA_UNKNOWN`.
+- **Cause.** `ReplicaCopy` took that answer for proof that a source can never supply a chunk. A node also gives it for a withheld replica, and for one whose disk has dropped out since the search.
+- **Fix.** It is an ordinary failure. A replica that is really gone is absent from the next search.
+- **Test.** `operatorKeepsQuarantinedReplicasThatAreUnknownDuringACopy` failed before. It injects the answer, and removes no disk.

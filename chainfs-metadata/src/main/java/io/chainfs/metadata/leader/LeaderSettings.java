@@ -96,7 +96,7 @@ public final class LeaderSettings {
       Setting.ofInt(
               "rebalance.threshold.percent",
               "10",
-              "Blocks move between nodes whose utilization differs by more percentage points. 100 moves none.")
+              "Blocks move between nodes whose disk fullness differs by more percentage points. 100 moves none.")
           .withRange("1", "100");
   public static final Setting<Long> REBALANCE_RATE =
       Setting.ofSize(
