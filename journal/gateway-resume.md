@@ -40,3 +40,9 @@ is that every stream ends once during the upgrade.
 
 The leader copied the claim into every recovery command, even an absent one. Code that then tested the field's presence took
 each recovery for a resume. The test is the presence of `resume_offset`.
+
+## Comparing the bytes of a writer without read access
+
+Such a writer got acks for resent bytes that nobody had compared. The plan was to compare a CRC32C on the storage nodes, but any comparison is an oracle: a user could resume at offset 0 and
+guess a private file byte by byte. The inode therefore records the offset at which its writer ID started. From there on all bytes are that writer's own, and the gateway reads them with its own identity.
+Resending earlier bytes needs read access. `GatewayAuthorizationIT.writerWithoutReadAccessIsComparedOnlyWithItsOwnBytes` tests both.

@@ -75,3 +75,8 @@ by arithmetic, 60 s need 1.1 MiB/s for 64 MiB and 2.2 MiB/s for 128 MiB. A compl
 Streams still do not wait for `PendingAppends`. An abandoned append stores nothing in either order, and waiting would only let it take the lease first.
 
 **Open.** A stream with `recover=true` has the same bound of 64 MiB, so more data can hide its close. `AbandonedRequestIT.takeoverEndsWithACloseFrameBehindAFullSpool` is expected to fail.
+
+## Final fix
+
+Both open cases above are closed, and the spool, `PendingAppends` and `PrefetchingSource` are deleted. An `APPEND` is staged and published in one log entry, and a takeover is bounded by a
+ping: see [the design](../atomic-append.md). `AtomicAppendIT`, `StagedAppendTest`, `TakeoverTest` and the takeovers of `AbandonedRequestIT` test it.

@@ -25,3 +25,23 @@ Both tests of `ReplacedFileIT` failed without the fix.
 ## Cost
 
 None without a concurrent change.
+
+## Ranged reads mixed two versions
+
+**How it showed.** fsspec read 1 MiB of a 12 MiB file, the file was overwritten, and the remaining reads returned the new bytes. Found by an independent model tester.
+
+**Cause.** Each range is a request of its own, and `OPEN` sent no validator.
+
+**Fix.** The `ETag` is the file ID, the ID of the last block and the length.
+
+| Rejected | Why |
+|---|---|
+| The truncation count in place of the block ID | A lease recovery that discards unflushed bytes, or a restore, shortens a file without changing that count. |
+| The modification time | Clients set it, and a flush does not advance it. |
+| 304 for `If-Modified-Since` | It would be wrong after a second write within one second. |
+| A cookie that pins a version for fsspec | A session is shared by all its open files, so a second reader would move the pin of the first. |
+
+**Limits.** A request without a condition is identical for a reader that continues and for one that starts at that offset, so no server can fail only the first. The same holds for a `FOLLOW` with `offset` alone.
+The examples `consistent_webhdfs.py` and `follow_log.py` send the version. One tag can still recur across a restore, if both histories concatenate the same last file behind different bytes of equal length.
+
+**Test.** `ConditionalReadIT`, and both examples in `OutsideProgramsIT`.
