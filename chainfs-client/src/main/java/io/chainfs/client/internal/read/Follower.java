@@ -92,16 +92,17 @@ final class Follower {
 
   /**
    * Waits only briefly, because a writable block grows without the metadata service. An outage
-   * fails the waiters only if they need that service to find their next bytes.
+   * fails the waiters only if they have needed that service for the whole read timeout.
    */
   private CompletableFuture<Void> refreshBlocks() {
+    boolean wasWritable = blockWritable;
     refresh = blocks.refreshTail();
     CompletableFuture<Void> result = new CompletableFuture<>();
     EventLoop.Timer timer = context.loop().schedule(POLL_WAIT, () -> result.complete(null));
     refresh.whenComplete(
         (refreshed, error) -> {
           timer.cancel();
-          if (error != null && !(blockWritable && isOutage(error))) {
+          if (error != null && !((wasWritable || blockWritable) && isOutage(error))) {
             failWaiters(error);
           }
           result.complete(null);
