@@ -44,11 +44,16 @@ public final class FaultInjector {
           "damaged replica file",
           "damaged journal");
 
+  /** One seed of this many restores the metadata before and after its bursts. */
+  private static final int RESTORE_SEED_INTERVAL = 7;
+
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final Sampler sampler;
   private final Coverage coverage;
   private final FaultBudget budget;
+  private final RestoreFault restore;
+  private final boolean restoresEnabled;
   private final List<Fault> weightedFaults = new ArrayList<>();
   private final List<Fault> singleHostFaults = new ArrayList<>();
   private final List<Predicate<SimulatedFrame>> triggers = new ArrayList<>();
@@ -66,7 +71,11 @@ public final class FaultInjector {
     this.sampler = sampler;
     this.coverage = coverage;
     budget = new FaultBudget(cluster.getStorageHosts(), crashExemptClients, sampler);
+    restoresEnabled =
+        simulation.getSeed() % RESTORE_SEED_INTERVAL == 3
+            && faultNameFilter.test(RestoreFault.NAME);
     Supervisor supervisor = new Supervisor(cluster, budget);
+    restore = new RestoreFault(cluster, budget, supervisor, history, coverage);
     List<Fault> faults =
         new ArrayList<>(new ProcessFaults(cluster, budget, sampler, supervisor).listFaults());
     faults.addAll(new NetworkFaults(cluster, simulation, sampler).listFaults());
@@ -90,6 +99,7 @@ public final class FaultInjector {
 
   /** Runs the simulation through one burst, and returns the quiet period that must follow. */
   public Duration runBurst() {
+    restoreAtRandom();
     Duration duration = budget.chooseBurstDuration(sampler);
     burstEndNanos = simulation.nanoTime() + duration.toNanos();
     for (int count = sampler.chooseInt(1, 24); count > 0; count--) {
@@ -101,7 +111,14 @@ public final class FaultInjector {
         weightedFaults, sampler.choose(cluster.listHosts()), sampler.choose(cluster.listHosts()));
     simulation.runFor(duration);
     triggers.clear();
+    restoreAtRandom();
     return budget.chooseQuietPeriod(sampler);
+  }
+
+  private void restoreAtRandom() {
+    if (restoresEnabled && sampler.chooseBoolean(0.5)) {
+      restore.restoreMetadata();
+    }
   }
 
   /** Concentrates unrecorded losses and long outages on the damageable hosts. */

@@ -77,7 +77,7 @@ final class Supervisor {
   }
 
   /** Returns whether the node's machine or all its disks are gone: every host left is another. */
-  private boolean isDestroyed(long storageId) {
+  boolean isDestroyed(long storageId) {
     return cluster.getStorageHosts().stream()
         .filter(host -> !budget.isDestroyed(host))
         .allMatch(

@@ -42,6 +42,9 @@ public interface HistoryListener {
 
   default void onDiskFaultEnded(StorageHost host, DiskFault fault) {}
 
+  /** A restore has revoked every lease. */
+  default void onMetadataRestored() {}
+
   /** The node has stopped itself. */
   default void onNodeExited(StorageHost host, ChainFsException cause) {}
 

@@ -4,6 +4,7 @@ import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.OpenFileInfo;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.simulation.cluster.ClientHost;
@@ -69,8 +70,15 @@ public final class Liveness {
                             ListOpenFilesRequest.getDefaultInstance()))
                 .getFilesList()
                 .stream()
+                .filter(file -> !isUndecidedInTrash(file))
                 .findFirst()
                 .map(file -> file.getPath() + " is still open: " + file.getPendingReason()));
+  }
+
+  /** An operator can name such a file only once {@link #verifyFiles} takes it out of the trash. */
+  private static boolean isUndecidedInTrash(OpenFileInfo file) {
+    return file.getPath().startsWith("/.trash-")
+        && file.getPendingReason().contains("from before the restore is undecided");
   }
 
   /** Recovers, extends and reads every file, and waits until the replicas match what was read. */

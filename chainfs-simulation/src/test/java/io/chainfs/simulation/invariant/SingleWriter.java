@@ -25,6 +25,7 @@ public final class SingleWriter implements HistoryListener {
   private final Duration leaseTimeout;
   private final Map<Long, Long> fenceStampsByReplicaId = new HashMap<>();
   private final Set<String> damagedHosts = new HashSet<>();
+  private long lastRestoreNanos = -1;
 
   public SingleWriter(Simulation simulation, Duration leaseTimeout) {
     this.simulation = simulation;
@@ -104,6 +105,11 @@ public final class SingleWriter implements HistoryListener {
     damagedHosts.add(host.getName());
   }
 
+  @Override
+  public void onMetadataRestored() {
+    lastRestoreNanos = simulation.nanoTime();
+  }
+
   private void checkFence(ReplicaReport replica) {
     long fenceStamp = fenceStampsByReplicaId.getOrDefault(replica.getReplicaId(), 0L);
     if (replica.getStamp() < fenceStamp) {
@@ -116,6 +122,7 @@ public final class SingleWriter implements HistoryListener {
 
   private boolean mayBeRevoked(WriterRecord writer) {
     return writer.getFile().wasRecoveryRequestedSince(writer.getRequestNanos())
+        || lastRestoreNanos >= writer.getRequestNanos()
         || simulation.nanoTime() - writer.getRequestNanos() >= leaseTimeout.toNanos();
   }
 }

@@ -880,7 +880,7 @@ class RestoreScenarioTest extends Scenario {
     scenario.file.closeAndVerify();
     scenario.cluster.restoreMetadata(emptyBackup);
 
-    scenario.simulation.runFor(Duration.ofSeconds(600));
+    scenario.simulation.runFor(Duration.ofMinutes(10));
 
     assertThat(scenario.cluster.getStorageHosts()).flatMap(StorageHost::listReplicas).hasSize(3);
   }
