@@ -37,6 +37,7 @@ Real processes on four cores and loopback, one run each:
 | Lookups fail after 10 s, under TLS; the leader and then a node are killed | 21 to 67 ms | 0 |
 
 Members of 0.5.0 with storage nodes of 0.4.0 and clients of both releases wrote under TLS with hints. `NameServiceIT` gives writers and storage nodes no name service at all.
+Its two tests fail without the hints and without the probe.
 
 ## Limits
 

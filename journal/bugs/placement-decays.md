@@ -28,7 +28,7 @@ A scan of open files on the leader was the first design. It needs a cursor, stat
 Asking at once is wrong too: a writer that cannot use the other rack would get a new chain in the same one, and a block record, without end. `RackMoves` therefore backs off.
 A pipeline names the racks at its allocation. If a member changes its rack between that and the stream's start, the chain is reported but not moved.
 
-**Tests.** `PlacementTest.replacementKeepsASecondRackAlthoughAllOthersHaveTwoSuspects` and the two tests of moves in `RackScenarioTest` failed without the fix. `RackSpread` checks seeded runs.
+**Tests.** `PlacementTest.replacementKeepsASecondRackAlthoughAllOthersHaveTwoSuspects` and the two tests of moves in `RackScenarioTest` failed without the fix. Without the moves, `RackSpread` fails 4 of the first 600 seeds with racks, and with them none.
 On real processes, 60 idle logs, half with a client of 0.4.0, had moved 7.8 s after a rack was ready again, and `fsck` succeeded after 13.5 s.
 
 ## The last node of a rack joined every chain

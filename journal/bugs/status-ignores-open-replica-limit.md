@@ -12,7 +12,7 @@
 - **Found by** an independent model tester. A failed data disk had no metric or alert and did not show in `admin nodes`. A clock that was two hours off showed nowhere.
 - **Fix.** The node exports both, and `NodeWarnings` adds them to its description. They are no new `NodeState`, because they can accompany any state and placement ignores them.
   The node measures its offset, as the distance of the leader's time from the interval of the heartbeat call. On the leader, a delayed heartbeat would look like an offset.
-- **Tests.** `NodeWarningScenarioTest`, and the alert tests for `promtool`.
+- **Tests.** The disk and clock cases of `NodeWarningScenarioTest` fail without the fix. `promtool` tests the alerts.
 - **Limit.** A metadata follower's clock is compared only once it leads.
 
 ## The status page showed what it did not know

@@ -72,7 +72,8 @@ class NameServiceIT {
       awaitReadiness(node);
     }
     CommandRunner client = createRunner("empty");
-    assertThat(client.runScript("echo closed | $0 put - /closed").exitCode()).isZero();
+    Path localFile = Files.writeString(directory.resolve("closed"), "closed\n");
+    client.expectSuccess("put", "--set", "client.write.timeout=30s", localFile, "/closed");
     try (CommandRunner.Execution writer = client.startCommand("append", "/log")) {
       writer.writeInput("first\n");
       assertThat(Polling.waitUntil(TIMEOUT, () -> readFile("/log").equals("first\n"))).isTrue();

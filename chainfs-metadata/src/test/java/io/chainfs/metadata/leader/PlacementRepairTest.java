@@ -32,6 +32,20 @@ class PlacementRepairTest {
   }
 
   @Test
+  void openChainInOneRackIsReportedOnceAnotherRackIsAvailable() {
+    cluster.addNodes(3, node -> node.rack = "a");
+    cluster.writeOpenFile("/log", 100, 100, 100);
+    cluster.runForSeconds(5);
+    assertThat(cluster.listProblems("/log")).isEmpty();
+
+    cluster.addNodes(1, node -> node.rack = "b");
+    cluster.runForSeconds(5);
+
+    assertMisplaced("/log", 1);
+    assertThat(cluster.getSummary().getUnderReplicatedBlockCount()).isOne();
+  }
+
+  @Test
   void replicaOfABrieflyStoppedRackIsNotRemovedAsExcess() {
     cluster.addNodes(3, node -> node.rack = node.storageId == 3 ? "b" : "a");
     cluster.writeClosedFiles(FILE_COUNT);
