@@ -20,3 +20,10 @@ members and blocks of a restored open file were quarantined already. Truncation 
 choose a shorter length in a partition and so truncate a replica; for a restored block it now takes only the longest.
 
 **Cost.** Before finalization, moving a replica frees no space until the quarantine is purged.
+
+## The documented restore purged flushed bytes
+
+A model tester followed the procedure, and its last step deleted the only copy of a log's end. The purge asked for a confirmation only above 1% of the
+cluster, and the replicas would have expired anyway. Now every purge in a restored cluster needs the count, and nothing expires before the first.
+`RestoreScenarioTest.purgeOfATinyQuarantineAfterARestoreNeedsAConfirmation` and `quarantineDoesNotExpireBeforeTheFirstPurge` failed before.
+[restore.md](../restore.md) has the design that replaced the other fixes for open blocks.

@@ -89,7 +89,7 @@ public final class LeaderSettings {
       Setting.ofRetention(
               "quarantine.retention",
               "168h",
-              "How long a replica that the metadata does not know is kept, and so how long a wrong restore can be undone.")
+              "How long a replica that the metadata does not know is kept. After a restore, none expires before the first purge.")
           .withRange("1s", "8760h");
 
   public static final Setting<Integer> REBALANCE_THRESHOLD_PERCENT =

@@ -1,0 +1,57 @@
+# A restore that knows every node
+
+## Problem
+
+A log with 11,000 flushed bytes read 4,096 after the documented restore, and its last step purged the only copy of the rest without a question,
+because it was below 1% of the cluster. Without a purge, the bytes expired after 7 days. Five expected failures showed more: a restored file could
+end with the bytes of a fenced writer (three causes), a chain of nodes that were newer than the backup could acknowledge flushes beside the restored
+group, and a clock that was behind reissued identifiers.
+
+All came from guessing. The restore did not know the nodes, so it inferred from refused connections that chains had stopped, and from the clock which
+identifiers were unused. It also fenced and sealed the backup's replicas. A wrong restore could therefore seal a stale one, so that the next restore
+could trust no seal, and told right ones from wrong ones by the distance of their IDs.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More rules in the ordinary lease recovery | Rejected. It had 15 branches for restored blocks, and [each fix](bugs/restore-shows-fenced-bytes.md) left another case. |
+| Recover open blocks in place, after all nodes have answered | Rejected. A restore with lost nodes would still seal a stale replica for all later restores. |
+| The operator lists the nodes, and each open block is copied to a new ID | Chosen. Only the history that allocated a block seals it, so every seal is right. It costs one copy of each open block. |
+
+An ack needs three nodes of the old history, and each node ends its streams before it registers, so none follows the first answer. Every history
+that has served has registered the nodes that answer, so the next floor, 2^40 above their highest value, needs no clock.
+`SourceLengthRule` has the argument for the length. "The highest stamp wins" is wrong, because a new member of a rebuild has its stamp before its bytes.
+"The longest wins" is wrong, because a head that missed a fence keeps receiving. Where the two disagree and no seal exists, an operator decides.
+
+## What the first design missed
+
+- **A purge could delete the sources of a pending recovery.** Their blocks no longer exist, which made them purgeable. The first purge now waits for those recoveries,
+  and for the inventory of every node that is not lost, because its count is what the operator confirms.
+- **Retired nodes are not lost.** A backup names nodes that were emptied since. Counting them would demand `--accept-data-loss` for no reason, and weaken
+  the count of three. Inferring them from their absence in the list would hide a dead node that the operator left out. Hence `--retired`.
+- **Three lost hosts void the argument**, so they then earn no credit in the count of three, and "no replica" is undecided.
+- **A failed disk need not count as a silent node.** A large cluster always has one. It has the effect of three lost hosts: a seal or three replicas still decide.
+- **Damage can shorten every replica.** A replica whose log has lost bytes cannot be the deciding one.
+- **Recording each node's directories** at the restore would accept a bare mount point. A node that differs from the backup waits for `accept-directories`.
+- **A recovery that 0.4.0 left pending** has blocks with their old IDs. The replacement therefore happens when a recovery attempt starts at level 5, for any
+  file whose stamps are below the floor. A restore only starts those attempts, and such a file waits for the finalization.
+
+## Results
+
+The five expected failures pass. One seed in seven of the simulator restores from the latest member around its bursts of faults: 3,500 seeds had
+1,268 restores, after which the operator was asked for a length 133 times, and no promise was broken. Three seeds did not finish at first, all through
+the simulated operator: it did not decommission a dead copy of a node, kept a returned node decommissioned, and could not name a file in the trash.
+`RestoreRunTest` restores outdated backups after chain changes, fences, power losses and up to two lost hosts. Nothing was measured at scale.
+
+## Limits
+
+- With three lost hosts no rule can work: a head with 2,000 bytes looks the same whether 2,000 or 1,000 were flushed.
+- Three running nodes that neither the list nor the source names are indistinguishable from none, and can acknowledge flushes.
+- A backup lacks later names and modes. Only a member's directory has them.
+- A restored open file is unreadable until three nodes hold its copy. 0.4.0 could read it from two.
+- The seals that a wrong restore by 0.4.0 made are trusted like any other.
+
+## Reproductions
+
+The scripts' harness now passes `--storage-nodes`. `restore-loses-blocks-of-retired-nodes` names its stopped nodes with `--retired`.
