@@ -71,10 +71,7 @@ public final class ChainFsAdmin {
     }
   }
 
-  /**
-   * Describes a block that becomes unreadable if this node and all nodes in maintenance stop. A
-   * leader of 0.3.0 reports none.
-   */
+  /** Describes a block that becomes unreadable if this node and all nodes in maintenance stop. */
   public Optional<String> findStopConflict(long storageId) throws IOException {
     ListNodesRequest request = ListNodesRequest.newBuilder().setCheckedStorageId(storageId).build();
     return Optional.of(callLeader(AdminMethods.LIST_NODES, request).getStopConflict())

@@ -207,8 +207,8 @@ public final class ChainFsClient implements Closeable {
 
   /**
    * Continues a file of {@link #openResumable} at its end, and fences that writer's earlier stream.
-   * Fails with {@code LEASE_LOST} if any other recovery, writer or edit has intervened, and with
-   * {@code UNSUPPORTED_VERSION} below feature level 3. A refused call fences nobody.
+   * Fails with {@code LEASE_LOST} if any other recovery, writer or edit has intervened. A refused
+   * call fences nobody.
    *
    * @param offset a length that a flush of this writer has returned, or at which it started
    */
@@ -309,9 +309,7 @@ public final class ChainFsClient implements Closeable {
   public DirectoryPage listNextPage(String path, DirectoryPage previous, LengthMode lengthMode)
       throws IOException {
     DirectoryPage page = listDirectory(path, previous.nextStartAfter(), 0, lengthMode);
-    if (previous.directoryId() != 0
-        && page.directoryId() != 0
-        && page.directoryId() != previous.directoryId()) {
+    if (page.directoryId() != previous.directoryId()) {
       throw Errors.createTypedException(
           new ChainFsException(
               ErrorCode.FILE_NOT_FOUND, path + " was replaced during its listing"));
@@ -329,10 +327,7 @@ public final class ChainFsClient implements Closeable {
     LoopCalls.callCancelable(client, scope -> scope.createDirectories(path, mode));
   }
 
-  /**
-   * Creates a directory whose parent exists, and refuses an existing path. Below feature level 4,
-   * it equals {@link #createDirectories}.
-   */
+  /** Creates a directory whose parent exists, and refuses an existing path. */
   public void createDirectory(String path, int mode) throws IOException {
     PathArguments.checkNewPath(path);
     LoopCalls.callCancelable(
@@ -408,7 +403,7 @@ public final class ChainFsClient implements Closeable {
   /**
    * Returns the totals with the flushed bytes of open files, at a cost that depends only on the
    * number of those files. The result is empty if a listing is needed instead: a length is not
-   * available at once, there are over 16,384 open files, or the server is of release 0.2.0.
+   * available at once, or there are over 16,384 open files.
    */
   public Optional<DirectoryUsage> findFlushedUsage(String path) throws IOException {
     return findFlushedUsage(path, /* awaitLengths= */ false);

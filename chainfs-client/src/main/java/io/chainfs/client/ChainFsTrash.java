@@ -21,9 +21,6 @@ public final class ChainFsTrash {
   /** The trash directory that Hadoop and WebHDFS clients are given. It stores no entries. */
   public static final String ROOT_PATH = "/.chainfs-trash";
 
-  /** Assumed for a server of 0.2.0, which does not report its setting. */
-  private static final Duration DEFAULT_RETENTION = Duration.ofHours(24);
-
   private static final Pattern RESERVED_PREFIX =
       Pattern.compile("/+" + Pattern.quote(ROOT_PATH.substring(1)) + "(/|\\z)");
 
@@ -57,10 +54,7 @@ public final class ChainFsTrash {
   /** Returns {@code trash.retention}, rounded up. It is 0 if the trash is disabled. */
   public long getRetentionMinutes() throws IOException {
     ClusterSummary summary = new ChainFsAdmin(loop, client).getClusterSummary();
-    Duration retention =
-        summary.hasTrashRetentionMillis()
-            ? Duration.ofMillis(summary.getTrashRetentionMillis())
-            : DEFAULT_RETENTION;
+    Duration retention = Duration.ofMillis(summary.getTrashRetentionMillis());
     return retention.plusMinutes(1).minusMillis(1).toMinutes();
   }
 

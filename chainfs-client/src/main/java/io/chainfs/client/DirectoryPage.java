@@ -6,7 +6,7 @@ import java.util.List;
  * Consecutive entries of a directory, in the order of their names' UTF-8 bytes.
  *
  * @param nextStartAfter the {@code startAfter} argument that selects the next page
- * @param directoryId the file ID of the directory, or 0 from a server before release 0.4.0
+ * @param directoryId the file ID of the directory
  * @param lastFileId no file of the cluster had a higher ID when the page was read
  */
 public record DirectoryPage(

@@ -55,8 +55,8 @@ record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
   }
 
   /**
-   * Fails with LEASE_LOST unless the writer may resume. It recovers no lease, and from feature
-   * level 4 an excessive {@code offset} does not open the file.
+   * Fails with LEASE_LOST unless the writer may resume. It recovers no lease, and an excessive
+   * {@code offset} does not open the file.
    */
   private CompletableFuture<?> checkWriterId(String path, String writerId, long offset) {
     return handleError(

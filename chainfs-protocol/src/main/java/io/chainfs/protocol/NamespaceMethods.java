@@ -45,7 +45,7 @@ public final class NamespaceMethods {
       new RpcMethod<>(
           100, "Create", Role.USER, CreateRequest.parser(), OpenWriterResponse.parser());
 
-  /** Creates a file that has no name until {@link #PUBLISH}. Needs feature level 3. */
+  /** Creates a file that has no name until {@link #PUBLISH}. */
   public static final RpcMethod<CreateRequest, OpenWriterResponse> CREATE_STAGED =
       new RpcMethod<>(
           140, "CreateStaged", Role.USER, CreateRequest.parser(), OpenWriterResponse.parser());
@@ -71,7 +71,7 @@ public final class NamespaceMethods {
 
   /**
    * An append that fails with {@code LEASE_LOST} unless {@code writer_id} names the file's last
-   * writer, and only its own resumes have recovered the lease. Needs feature level 3.
+   * writer, and only its own resumes have recovered the lease.
    */
   public static final RpcMethod<AppendRequest, OpenWriterResponse> RESUME =
       new RpcMethod<>(

@@ -19,7 +19,7 @@ public final class Shards {
     return shardIndex == 0 ? replica.getAddress() : replica.getAddress() + SEPARATOR + shardIndex;
   }
 
-  /** Returns the address of the node's probe loop. On release 0.2.0 it selects shard 0. */
+  /** Returns the address of the node's probe loop. */
   public static String getProbeAddress(String nodeAddress, int shardCount) {
     return nodeAddress + SEPARATOR + shardCount;
   }

@@ -98,6 +98,7 @@ final class ServiceHost implements GroupMember.Service {
         (peer, request) ->
             CompletableFuture.completedFuture(
                 member.getStatus().toBuilder()
+                    .setVoting(member.getStatus().getVoting() && !newService.isMigrating())
                     .setClusterId(clusterId)
                     .setStatusUrl(statusUrl)
                     .setClusterUuid(newService.getClusterUuid())

@@ -20,7 +20,7 @@ final class ReplacementSelector {
   /**
    * What a writer has prepared.
    *
-   * @param spares best first; empty for lease recovery and for the pipelines of older releases
+   * @param spares best first; empty for lease recovery
    */
   record Preference(List<Node> spares, boolean bulk) {
     static final Preference NONE = new Preference(List.of(), false);

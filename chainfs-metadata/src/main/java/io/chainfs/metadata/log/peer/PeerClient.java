@@ -79,8 +79,8 @@ public final class PeerClient {
       }
       return true;
     } catch (ChainFsException e) {
-      // A member of 0.3.0 lacks the method. Waiting for it would hide the refusal of
-      // LevelMigration.
+      // A member of 0.3.0 lacks the method. Waiting for it would keep LevelMigration from naming
+      // it.
       return e.getCode() == ErrorCode.UNSUPPORTED_VERSION;
     }
   }

@@ -210,12 +210,10 @@ public final class ProposalBatcher {
             .setProposalId(eventLoop.getRandom().nextLong())
             .setTimeMillis(eventLoop.currentTimeMillis())
             .setElapsedMillis(Math.min(elapsedMillis, MAX_ELAPSED_TIME.toMillis()));
-    if (FeatureLevel.forNumber(featureLevel).recordsHistoryIds()) {
-      if (historyId == 0) {
-        historyId = 1 + Math.floorMod(entry.getProposalId(), Integer.MAX_VALUE);
-      }
-      entry.setHistoryId(historyId);
+    if (historyId == 0) {
+      historyId = 1 + Math.floorMod(entry.getProposalId(), Integer.MAX_VALUE);
     }
+    entry.setHistoryId(historyId);
     if (tokenKeyRequired) {
       entry.setTokenKey(dependencies.generateTokenKey());
       tokenKeyRequired = false;

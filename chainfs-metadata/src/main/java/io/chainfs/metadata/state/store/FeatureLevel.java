@@ -177,10 +177,6 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_5);
   }
 
-  public boolean recordsHistoryIds() {
-    return isAtLeast(LEVEL_4);
-  }
-
   /** A rename or a staged file can move the entry that it replaces to the trash. */
   public boolean trashesReplacedEntries() {
     return isAtLeast(LEVEL_5);

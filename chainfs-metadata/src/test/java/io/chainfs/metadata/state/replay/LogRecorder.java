@@ -9,6 +9,7 @@ import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.RestorePreparation;
 import io.chainfs.metadata.state.StateListener;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -123,6 +124,9 @@ public final class LogRecorder {
 
   /** Tries the command on a copy, so that rare outcomes, not frequent ones, fill the fixture. */
   private boolean isWorthRecording(int level, Command command) {
+    if (FeatureLevel.getRequiredLevel(command).getNumber() > level) {
+      return false;
+    }
     InMemoryKeyValueStore copy = new InMemoryKeyValueStore();
     copy.installSnapshot(store);
     LogEntry entry =
