@@ -82,7 +82,7 @@ final class VoteCount {
     }
     if (!timedOut) {
       // After a split vote, only the random timeouts of the rounds separate the candidates.
-      return voters.stream().allMatch(voter -> voter.reply.isDone())
+      return voters.stream().allMatch(voter -> voter.requestEnded)
               || !hasMajority(voter -> voter.state != VoterState.REFUSED)
           ? Outcome.LOST
           : Outcome.PENDING;
@@ -128,6 +128,10 @@ final class VoteCount {
     final RaftPeerId id;
     volatile VoterState state = VoterState.PENDING;
     boolean fromCopy;
+
+    /** As of {@link #updateState}. The future may since hold a vote that is not counted yet. */
+    boolean requestEnded;
+
     CompletableFuture<RaftTransport.VoteReply> reply = new CompletableFuture<>();
     CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
 
@@ -142,7 +146,8 @@ final class VoteCount {
     }
 
     void updateState(boolean repeatRequest) {
-      if (!reply.isDone()) {
+      requestEnded = reply.isDone();
+      if (!requestEnded) {
         sendProbe();
       } else if (!reply.isCompletedExceptionally()) {
         RequestVoteReplyProto vote = reply.join().vote();
