@@ -37,3 +37,9 @@ test compares both on 19 patterns. `FileContext` offers no method to override.
 
 Always refusing `doAs` would exclude servers that impersonate, such as HiveServer2. Always ignoring it let one user
 read another's files. An admin certificate now delegates, as it does in the gateway, and a user's certificate is refused.
+
+## Defects of clients
+
+- DistCp misnames the copy of a growing file between two local paths too. The gateway gives it two correct lengths, and a stale one would break P2. `GrowingSourceIT` requires the same result from both sources.
+- `fsspec.mv` onto an existing file returns normally and changes nothing. HDFS 3.5.0 answers that `RENAME` with 200 and `false`, as the gateway does (`WebHdfsComparisonIT`), and fsspec 2026.9.0 does not read the answer.
+  An error status would break Hadoop's `rename`, which must return `false`.

@@ -43,7 +43,7 @@ U+FFFD, `#` and `%` must be escaped in a target.
 **Cause.** Like HDFS, the gateway ignored unknown names, and the default is 0755.
 
 **Fix.** `ParameterNames` refuses an unknown name if the request lacks a parameter whose absence exposes, duplicates or mixes data. That also covers `offset` of an append, and `file_id` for `fileid` in
-`FOLLOW`. An empty `permission`, `offset` or `fileid` in those requests is refused too. Refusing every unknown name would break working clients. Even this rule would have broken fsspec, whose source shows
+`FOLLOW`. An empty value is refused too in `SETPERMISSION` and the WebHDFS `APPEND`. Refusing it in streams was a mistake: a load test's followers send `fileid=` until they know the ID, and none could connect. Refusing every unknown name would break working clients. Even this rule would have broken fsspec, whose source shows
 that it sends its option `tempdir` with every upload, so that name is known. Its option `permissions` is now refused; it never had an effect.
 
 **Test.** The rows with misspelled names in `WebHdfsIT`, and `StreamEndpointIT.misspelledParameterIsRefused`.

@@ -293,6 +293,17 @@ class StreamEndpointIT extends GatewayTestBase {
         .contains(" 400 ", "is unknown");
   }
 
+  /** A client may use one template for its first connection and for the later ones. */
+  @Test
+  void emptyParameterCountsAsAbsent() throws Exception {
+    try (StreamClient writer = connectStream("/template?op=APPEND&offset=")) {
+      writer.awaitAck(0);
+      try (StreamClient follower = connectStream("/template?op=FOLLOW&events=true&fileid=")) {
+        assertThat(follower.receiveMessage().has("file_id")).isTrue();
+      }
+    }
+  }
+
   @Test
   void reconnectingFollowerNoticesTruncate() throws Exception {
     writeText("/rewritten", "first,last");

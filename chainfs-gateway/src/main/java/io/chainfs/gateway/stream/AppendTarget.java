@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** The parameters of {@code op=APPEND}, which select a new writer, a takeover or a resume. */
 record AppendTarget(String path, @Nullable UUID writerId, @Nullable Long offset, boolean recover) {
   static AppendTarget parseRequest(Exchange exchange) {
-    exchange.checkNotEmpty("offset");
     return new AppendTarget(
         exchange.getPath(),
         exchange

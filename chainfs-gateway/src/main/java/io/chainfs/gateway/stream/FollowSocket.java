@@ -38,7 +38,6 @@ public final class FollowSocket extends StreamSocket {
     super(request, Admission.Kind.FOLLOWER);
     socket = exchange.getSocket();
     path = exchange.getPath();
-    exchange.checkNotEmpty("fileid");
     offset = exchange.findLong("offset").orElse(0L);
     expectedFileId = exchange.findLong("fileid");
     expectedTruncationCount = exchange.findLong("truncationcount");
