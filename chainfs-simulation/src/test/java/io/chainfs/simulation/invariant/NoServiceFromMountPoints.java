@@ -5,16 +5,37 @@ import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.transport.simulation.SimulatedFrame;
+import java.util.HashMap;
+import java.util.Map;
 
 /** A node that has started without one of its disks serves only if an operator accepts that. */
-public record NoServiceFromMountPoints(SimulatedCluster cluster) implements HistoryListener {
-  /** A node sends a heartbeat as soon as it serves. */
+public final class NoServiceFromMountPoints implements HistoryListener {
+  private final SimulatedCluster cluster;
+
+  /** By the name of the original's host. */
+  private final Map<String, Long> movedStorageIds = new HashMap<>();
+
+  public NoServiceFromMountPoints(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
   @Override
   public void onFrameSent(SimulatedFrame frame) {
-    if (frame.isRequest(MembershipMethods.HEARTBEAT)
-        && cluster.getHost(frame.getSource()) instanceof StorageHost host
-        && host.hasUnmountedDisk()
-        && !host.areMountPointsAccepted()) {
+    if (frame.isRequest(MembershipMethods.REGISTER_NODE)) {
+      StorageHost host = cluster.getStorageHost(frame.getSource());
+      if (!cluster.getStorageHosts().contains(host)) {
+        movedStorageIds.put(host.getMachineName(), host.getStore().getStorageId());
+      }
+    } else if (frame.isRequest(MembershipMethods.HEARTBEAT)) {
+      checkServingHost(cluster.getStorageHost(frame.getSource()));
+    }
+  }
+
+  /** Once the real disks have moved to another address, a new node may use the one they left. */
+  private void checkServingHost(StorageHost host) {
+    long storageId = host.getStore().getStorageId();
+    boolean isNewNode = movedStorageIds.getOrDefault(host.getName(), storageId) != storageId;
+    if (host.hasUnmountedDisk() && !host.areMountPointsAccepted() && !isNewNode) {
       throw new Violation(this, host + " serves from a bare mount point");
     }
   }

@@ -47,6 +47,10 @@ public final class NoUnrequestedDeletions implements HistoryListener {
   }
 
   private void checkReplicas(StorageHost host) {
+    if (host.hasUnmountedDisk()) {
+      return; // The store lacks the disk's replicas, which must be back at the start after its
+      // mount.
+    }
     for (long replicaId : sealedReplicaIdsByHost.getOrDefault(host, List.of())) {
       if (host.getReplica(replicaId) == null && !deletedReplicaIds.contains(replicaId)) {
         throw new Violation(
