@@ -35,3 +35,5 @@ At level 4, `Level4BlockUpdates` translates the same decision into the old comma
 
 An adoption used to forge an inventory report that called the replicas of dead nodes absent, only to satisfy the state machine's own rule. By the code, such a report also withdraws that node's `declare-lost`.
 No new command was needed: at level 5 the state machine checks only that the adopted copy is complete, and at level 4 the leader uses the existing `InvalidateReplicasCommand`. Until the finalization, `fsck` therefore calls those replicas corrupt.
+
+The regression script `operator/restarting-old-node-prevents-repair` rolls from 0.2.0, which is now refused. It holds unchanged with 0.4.0 as `OLD_CHAINFS_HOME`.
