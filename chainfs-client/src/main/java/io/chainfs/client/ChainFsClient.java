@@ -309,7 +309,8 @@ public final class ChainFsClient implements Closeable {
   public DirectoryPage listNextPage(String path, DirectoryPage previous, LengthMode lengthMode)
       throws IOException {
     DirectoryPage page = listDirectory(path, previous.nextStartAfter(), 0, lengthMode);
-    if (page.directoryId() != previous.directoryId()) {
+    // A new cursor belongs to no directory yet.
+    if (previous.directoryId() != 0 && page.directoryId() != previous.directoryId()) {
       throw Errors.createTypedException(
           new ChainFsException(
               ErrorCode.FILE_NOT_FOUND, path + " was replaced during its listing"));
