@@ -64,10 +64,39 @@ is the input that tells them apart. So a restored log accepts that command witho
 **Cost.** A restored group serves no namespace until one node runs, or all are decommissioned. If every node has lost its journal and the leader has restarted, the cluster needs a restore.
 If all nodes run 0.3.0, a member's first leadership waits for the first heartbeat or registration instead of one round trip.
 
-## Open: a node that has been down since the copy
+## A node that has been down since the copy
 
-Such a node confirms the copy, and below level 4 clients' mutations can then carry the log past the other nodes' index.
-`groupOnOldCopiesThatReachesOnlyAStaleStorageNodeServesNoOldNamespace` is an expected failure.
+Such a node confirmed the copy, which then served the old namespace until another node called.
+
+**Wrong guess.** This was judged impossible, by the argument under [Limits](#limits). It assumes that a copy equals its original, which is false for `cp`, `rsync` and `tar`: none can set a change time.
+
+**Fix.** `CopyMarker` records the change time of the lock file. A log from a copy needs the answer of every node that is not decommissioned. Up to two silent hosts can be decommissioned meanwhile.
+Release 0.4.0 ignores the new file and the new field of the Raft messages.
+
+The first design had three counter-examples, found by reasoning:
+
+| Design | Counter-example | Instead |
+|---|---|---|
+| Compare the time of one file that never changes | `rsync -a` onto the existing directory skips that file. | `acknowledged` must also have equal change and modification times, as the member's own writes leave it. |
+| Only the leader's own directory counts | A copy elects an original that has been down since. | Each vote says whether it comes from a copy. The winner is a copy unless a majority of originals voted for it, and it waits one timeout for those. |
+| A new, empty member is an original | Empty members replace the copies, and inherit their log. | A follower adopts its leader's state. It stops being a copy only once it has caught up. |
+
+Doing the check before the member joins Raft would need none of these messages. It was rejected because the group would have no leader, so no `admin decommission`, no node at a new address and no error for clients.
+
+**Tests.** `groupOnOldCopiesThatReachesOnlyAStaleStorageNodeServesNoOldNamespace` was an expected failure. `CopiedDirectoryTest` and `CopyMarkerTest` cover the counter-examples.
+
+**Cost.** `chown -R` and `chmod -R` also change the times, so the next start of a whole group needs all nodes once. Each start has two more syncs.
+
+## Limits
+
+These remain undetected. No documented procedure puts an old directory in place: the manual gives it to `--restore`, which asks every node.
+
+- A disk snapshot, or an original that was set aside, of a majority, while only stale nodes run. The same holds for a copy that keeps no times, of a directory that only 0.4.0 has opened,
+  and for `rsync --checksum` without `--times`. This equals a majority of disks that lose synced writes, which Raft does not tolerate.
+- Mutations that no running node of the copy has witnessed: those of the last heartbeat interval, and all of them if the copy knows none of today's nodes.
+  Every machine that the copy can ask then has the same bytes as in a run without those mutations, and that run must serve.
+
+The argument for the first case follows, with "copy" meaning an exact one.
 
 Take three nodes. In run 1, node A stops, the members' directories are copied, and a `mkdir` is acknowledged while B and C run. Then B and C stop, and A and the copies start.
 In run 2, the members stop at the time of the copy, B and C are lost, and A and the members start. The running machines have equal disks and get equal messages.

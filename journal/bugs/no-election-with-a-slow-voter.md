@@ -18,7 +18,7 @@ In the tester's case, `mkdir` took 12 s. With one survivor on 0.3.0, it took 16 
 
 **Cost.** An extended election costs each voter one more sync. An election whose reachable voters answer within half a timeout is not extended.
 
-## Open: a vote that takes over 30 s
+## A vote that takes over 30 s
 
 **Found by** an independent model tester. Each sync of one follower of three took 8 s, and the leader was killed. No leader was elected in 120 s, and the group recovered when the delay ended.
 In mostly single runs on a busy machine, the first mutation took 18 s at 1.5 s per sync, 39 s at 3 s and 57 s at 4 s. With synchronous writes delayed too, it took 74 s at 4 s.
@@ -26,6 +26,6 @@ In mostly single runs on a busy machine, the first mutation took 18 s at 1.5 s p
 **Cause,** from reading. The vote exceeds `RaftTransport.VOTE_TIMEOUT`, and the next term starts afresh. `ElectionExtender.countVotes` discards the request that Ratis has pending and sends a second one.
 That one queues behind the first, and the voter repeats its syncs.
 
-**No fix was attempted,** because too little time remained to test a change to elections. Reusing the pending reply would shorten each such election, but leave the limit.
+**Fix.** [One election](../elections.md) replaces `ElectionExtender`. It repeats a request in the same term for as long as the voter answers probes, and the voter syncs only once.
 
-**Test.** `SlowVoterTest.candidateIsElectedAlthoughAVoteExceedsTheVoteTimeout` is an expected failure. It delays only the directory's sync, by 35 s, so that no single vote can arrive in time.
+**Test.** `SlowVoterTest.candidateIsElectedAlthoughAVoteExceedsTheVoteTimeout` was an expected failure. It delays only the directory's sync, by 35 s, so that no single vote can arrive in time.

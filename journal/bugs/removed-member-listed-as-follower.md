@@ -5,9 +5,9 @@
 **Cause.** The member never received the change, and the command printed each server's own view of its role.
 
 **Fix.** If a leader answers and no answer has a higher term, its member list decides. `MembersCommand` omits every other server that is silent, or that reports itself as a voter or leader.
-A non-voter is still listed, because it may be waiting to be added. Without such a leader, all answers are listed as before, so the removed member can appear during an election.
-That stays open: `removedMemberIsNoFollowerDuringAnElection` is an expected failure, and no fix was tried.
+A non-voter is still listed, because it may be waiting to be added. Without such a leader, every voter is listed as `unconfirmed`, also one that claims to lead in an old term.
+The first fix printed each server's own role in that case, so the removed member was a follower during an election.
 
-**Test.** Both cases of `MembersCommandTest.removedMemberIsOmitted` failed without the fix. One has a removed leader.
+**Test.** Both cases of `MembersCommandTest.removedMemberIsOmitted` failed without the fix. One has a removed leader. `removedMemberIsNoFollowerDuringAnElection` failed with the first fix.
 
 **Cost.** The listing does not show that the removed server still runs.

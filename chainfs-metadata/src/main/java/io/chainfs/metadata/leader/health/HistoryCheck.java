@@ -206,12 +206,12 @@ public final class HistoryCheck {
     }
     return new ChainFsException(
         ErrorCode.UNAVAILABLE,
-        "the metadata may be an old copy, because none of nodeCount=%d storage nodes has confirmed its log since this member started; start one, such as %s, or if all are gone, run %s'chainfs admin decommission' for each"
+        "the metadata may be an old copy, because none of nodeCount=%d storage nodes has confirmed its log since this member started; start one, such as %s, or if all are gone, run %s for each"
             .formatted(
                 registry.getNodes().size(),
                 registry.getNodes().iterator().next().getAddress(),
                 awaitsFirstRegistration()
-                    ? ""
-                    : "'chainfs metadata --restore' on a member's directory and then "));
+                    ? "'chainfs admin decommission'"
+                    : "'chainfs metadata --restore' on a member's directory, with --lost"));
   }
 }
