@@ -38,6 +38,7 @@ Real processes on four cores and loopback, one run each:
 
 Members of 0.5.0 with storage nodes of 0.4.0 and clients of both releases wrote under TLS with hints. `NameServiceIT` gives writers and storage nodes no name service at all.
 Its two tests fail without the hints and without the probe.
+The tester's script for an address change now sets `node.host`, which nodes of one machine need. Its trigger and check are unchanged.
 
 ## Limits
 
