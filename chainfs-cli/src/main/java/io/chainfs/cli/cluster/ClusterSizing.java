@@ -1,8 +1,8 @@
 package io.chainfs.cli.cluster;
 
 import static io.chainfs.config.Units.formatSize;
-import static io.chainfs.metadata.leader.LeaderSettings.HEARTBEAT_INTERVAL;
-import static io.chainfs.metadata.leader.LeaderSettings.SLOW_NODE_FLOOR;
+import static io.chainfs.metadata.leader.runtime.LeaderSettings.HEARTBEAT_INTERVAL;
+import static io.chainfs.metadata.leader.runtime.LeaderSettings.SLOW_NODE_FLOOR;
 import static io.chainfs.metadata.log.GroupSettings.CACHE_SIZE;
 import static io.chainfs.storage.control.NodeSettings.TRANSFER_BUFFER_SIZE;
 import static io.chainfs.storage.store.StoreSettings.BUFFER_SIZE;

@@ -6,7 +6,7 @@ import io.chainfs.config.Setting;
 import io.chainfs.config.Settings;
 import io.chainfs.http.HttpEndpoint;
 import io.chainfs.metadata.audit.AuditLog;
-import io.chainfs.metadata.leader.LeaderSettings;
+import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.directory.MemberFormatter;

@@ -3,7 +3,6 @@ package io.chainfs.metadata.server;
 import io.chainfs.metadata.message.NodeAbsence;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.StateSummary;
-import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.protocol.ChainFsException;
@@ -139,7 +138,7 @@ public final class RestoreSurvey {
     long storageId = history.getStorageId();
     // A node of format version 1 has no UUID.
     boolean ownNode =
-        ClusterIdentity.isOwnNode(source, storageId, history.getClusterUuid())
+        source.isOwnNode(storageId, history.getClusterUuid())
             || (history.getClusterUuid().isEmpty()
                 && history.getClusterId().equals(clusterId)
                 && nodeList.addresses().contains(address));

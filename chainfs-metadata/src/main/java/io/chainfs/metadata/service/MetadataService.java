@@ -20,9 +20,9 @@ import io.chainfs.metadata.service.group.StorageCallRelay;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.service.runtime.ServiceMetrics;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
-import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.MetadataState;
-import io.chainfs.metadata.state.StateListener;
+import io.chainfs.metadata.state.store.ClusterIdentity;
+import io.chainfs.metadata.state.store.StateListener;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.VersionRange;
@@ -214,7 +214,7 @@ public final class MetadataService {
 
   /** Returns whether the storage node that reported {@code history} belongs to this cluster. */
   public boolean isOwnNode(Authority history) {
-    return ClusterIdentity.isOwnNode(getState(), history.getStorageId(), history.getClusterUuid());
+    return getState().isOwnNode(history.getStorageId(), history.getClusterUuid());
   }
 
   /** Completes if this member leads and a storage node has confirmed its log. */

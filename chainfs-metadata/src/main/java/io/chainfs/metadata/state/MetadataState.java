@@ -15,17 +15,23 @@ import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.block.Blocks;
-import io.chainfs.metadata.state.deletion.Reclaimer;
+import io.chainfs.metadata.state.block.Quarantine;
+import io.chainfs.metadata.state.command.CommandDispatcher;
+import io.chainfs.metadata.state.command.OpenBlocks;
+import io.chainfs.metadata.state.command.Reclaimer;
+import io.chainfs.metadata.state.command.Tables;
 import io.chainfs.metadata.state.deletion.UnfencedDeletions;
-import io.chainfs.metadata.state.lease.OpenBlocks;
 import io.chainfs.metadata.state.lease.OpenFileTree;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.FilePath;
-import io.chainfs.metadata.state.namespace.NamespaceReader;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
-import io.chainfs.metadata.state.replica.Quarantine;
+import io.chainfs.metadata.state.query.NamespaceReader;
+import io.chainfs.metadata.state.query.Prefetcher;
+import io.chainfs.metadata.state.replica.ReplicaIndex.DeletionBatch;
+import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.metadata.state.store.HistoryTable;
+import io.chainfs.metadata.state.store.StateListener;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
@@ -322,8 +328,7 @@ public final class MetadataState implements StateView {
   }
 
   @Override
-  public List<ReplicaView.IndexedReplica> listReplicas(
-      long storageId, long startAfterReplicaId, int limit) {
+  public List<IndexedReplica> listReplicas(long storageId, long startAfterReplicaId, int limit) {
     return tables.replicas.listReplicas(storageId, startAfterReplicaId, limit);
   }
 
@@ -348,7 +353,7 @@ public final class MetadataState implements StateView {
   }
 
   @Override
-  public ReplicaView.DeletionBatch listDeletions(long storageId, int limit) {
+  public DeletionBatch listDeletions(long storageId, int limit) {
     return tables.replicas.listDeletions(storageId, limit);
   }
 

@@ -5,6 +5,8 @@ import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.metadata.state.replica.ReplicaIndex.DeletionBatch;
+import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.util.Collection;
 import java.util.List;
@@ -13,11 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Read access to the nodes, blocks and replicas of one state. */
 public interface ReplicaView {
-  /** An entry of the replica index. */
-  record IndexedReplica(long replicaId, long blockId) {}
-
-  /** The head of a deletion queue. {@code endPosition} acknowledges it. */
-  record DeletionBatch(List<Long> replicaIds, long endPosition) {}
 
   /** Returns the counts, the token key and the last issued identifiers. */
   StateSummary getSummary();

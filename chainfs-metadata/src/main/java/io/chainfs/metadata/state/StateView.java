@@ -3,6 +3,7 @@ package io.chainfs.metadata.state;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.state.store.ClusterIdentity;
 import io.chainfs.protocol.ChainFsException;
 import java.util.List;
 import java.util.NavigableMap;
@@ -11,10 +12,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Read access to the applied state, on the event loop. A read is linearizable after a barrier. */
 public interface StateView extends ReplicaView {
-  /** The most block updates, invalidated replicas or acknowledged deletions in one command. */
-  int MAX_BATCH_SIZE = 4096;
 
   long getAppliedIndex();
+
+  /**
+   * Returns whether the storage node belongs to this cluster. A node of format version 1 has no
+   * {@code clusterUuid}, and is recognized by its random storage ID.
+   */
+  default boolean isOwnNode(long storageId, String clusterUuid) {
+    return clusterUuid.isEmpty()
+        ? getNode(storageId) != null
+        : clusterUuid.equals(ClusterIdentity.getUuid(getSummary()));
+  }
 
   /** Returns whether the entry that a storage node has witnessed is one of the applied ones. */
   boolean containsEntry(long logIndex, long logTerm);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.BlockCommit;

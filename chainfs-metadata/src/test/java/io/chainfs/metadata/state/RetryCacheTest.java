@@ -5,6 +5,7 @@ import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.state.store.RetryCache;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.ErrorCode;

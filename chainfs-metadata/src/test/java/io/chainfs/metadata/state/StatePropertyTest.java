@@ -18,6 +18,7 @@ import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.message.UsageRecord;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.namespace.UsageTable;
+import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.Empty;
@@ -271,11 +272,11 @@ class StatePropertyTest {
 
   private void changeReplicas() {
     long storageId = chooseStorageId();
-    List<ReplicaView.IndexedReplica> replicas = fixture.state.listReplicas(storageId, 0, 1000);
+    List<IndexedReplica> replicas = fixture.state.listReplicas(storageId, 0, 1000);
     if (replicas.isEmpty()) {
       return;
     }
-    ReplicaView.IndexedReplica replica = chooseElement(replicas);
+    IndexedReplica replica = chooseElement(replicas);
     BlockUpdate.Builder update = BlockUpdate.newBuilder().setBlockId(replica.blockId());
     fixture.applyCommand(
         switch (random.nextInt(6)) {
@@ -319,7 +320,7 @@ class StatePropertyTest {
     assertThat(state.getSummary().getBlockCount()).isEqualTo(blocks.size());
     for (NodeRecord node : state.getNodes()) {
       long storageId = node.getStorageId();
-      List<ReplicaView.IndexedReplica> expected =
+      List<IndexedReplica> expected =
           blocks.stream()
               .flatMap(
                   block ->
@@ -327,8 +328,7 @@ class StatePropertyTest {
                           .filter(replica -> replica.getStorageId() == storageId)
                           .map(
                               replica ->
-                                  new ReplicaView.IndexedReplica(
-                                      replica.getReplicaId(), block.getBlockId())))
+                                  new IndexedReplica(replica.getReplicaId(), block.getBlockId())))
               .toList();
       List<Long> deletedIds = fixture.listDeletions(storageId);
       assertThat(state.listReplicas(storageId, 0, Integer.MAX_VALUE))

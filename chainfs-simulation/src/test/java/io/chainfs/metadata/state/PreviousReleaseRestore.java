@@ -3,7 +3,9 @@ package io.chainfs.metadata.state;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.OpenFile;
-import io.chainfs.metadata.state.deletion.Reclaimer;
+import io.chainfs.metadata.state.command.CommandDispatcher;
+import io.chainfs.metadata.state.command.Reclaimer;
+import io.chainfs.metadata.state.command.Tables;
 import java.util.List;
 
 /** Records a restore as earlier releases do, which keep the IDs of open blocks. */

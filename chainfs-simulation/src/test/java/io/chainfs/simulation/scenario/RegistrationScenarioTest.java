@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.client.AsyncClient;
 import io.chainfs.client.PipelineRecovery;
 import io.chainfs.metadata.message.StateSummary;
-import io.chainfs.metadata.state.ClusterIdentity;
+import io.chainfs.metadata.state.store.ClusterIdentity;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Role;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.message.StateSummary;
-import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.store.ClusterIdentity;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;

@@ -2,10 +2,10 @@ package io.chainfs.metadata.leader.admin;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.leader.call.NodeClient;
 import io.chainfs.metadata.leader.health.HistoryCheck;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
 import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.restore.RestoreGate;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;

@@ -1,6 +1,6 @@
 package io.chainfs.metadata.leader.admin;
 
-import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.call.NodeClient;
 import io.chainfs.metadata.leader.node.NodeSet;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;

@@ -2,16 +2,16 @@ package io.chainfs.metadata.leader.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.chainfs.metadata.leader.call.NodeClient;
+import io.chainfs.metadata.leader.call.ReplicaQuery;
 import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
-import io.chainfs.metadata.leader.health.ReplicaQuery;
 import io.chainfs.metadata.leader.replica.BlockAssessment;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
-import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.util.ArrayList;
@@ -63,7 +63,7 @@ final class StopConflictFinder {
         : runtime.searchReplicas(
             node.getStorageId(),
             0,
-            page -> checkBlocks(page.stream().map(ReplicaView.IndexedReplica::blockId).toList()));
+            page -> checkBlocks(page.stream().map(IndexedReplica::blockId).toList()));
   }
 
   /** The repair index has no open blocks. */

@@ -1,11 +1,11 @@
 package io.chainfs.metadata.leader.health;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.Exclusions.Exclusion;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.protocol.message.HeartbeatResponse;
 import io.chainfs.protocol.message.NodeLoad;
 import java.util.HashMap;

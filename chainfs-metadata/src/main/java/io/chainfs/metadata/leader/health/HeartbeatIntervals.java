@@ -1,7 +1,7 @@
 package io.chainfs.metadata.leader.health;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.LeaderSettings;
+import io.chainfs.metadata.leader.runtime.LeaderSettings;
 
 /** Heartbeat intervals, which grow with the cluster so that the leader's load is bounded. */
 final class HeartbeatIntervals {

@@ -3,7 +3,6 @@ package io.chainfs.metadata.leader.health;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.service.context.LeaderContext;
-import io.chainfs.metadata.state.ClusterIdentity;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -174,8 +173,7 @@ public final class HistoryCheck {
   }
 
   private void checkAnswer(Authority history) {
-    if (ClusterIdentity.isOwnNode(
-        runtime.getView(), history.getStorageId(), history.getClusterUuid())) {
+    if (runtime.getView().isOwnNode(history.getStorageId(), history.getClusterUuid())) {
       try {
         checkWitness(
             history.getStorageId(),

@@ -3,11 +3,11 @@ package io.chainfs.metadata.leader.health;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.node.NodeView.Liveness;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.RecordLivenessCommand;
@@ -133,7 +133,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
   }
 
   /** Unlike {@link #checkReady}, does not wait behind the data of a saturated shard. */
-  CompletableFuture<Empty> checkRunning(Node node) {
+  public CompletableFuture<Empty> checkRunning(Node node) {
     return checkReady(node, Shards.getProbeAddress(node.getAddress(), node.record.getShardCount()));
   }
 

@@ -1,19 +1,18 @@
 package io.chainfs.metadata.leader.health;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.RecordInventoryCommand;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
-import io.chainfs.metadata.state.Arguments;
-import io.chainfs.metadata.state.ClusterIdentity;
-import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.store.Arguments;
+import io.chainfs.metadata.state.store.ClusterIdentity;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.message.ErrorCode;
@@ -163,7 +162,7 @@ public final class MembershipService {
       return CompletableFuture.completedFuture(null);
     }
     Arguments.checkLimit(
-        "replica count", request.getDamagedReplicaIdsCount(), StateView.MAX_BATCH_SIZE);
+        "replica count", request.getDamagedReplicaIdsCount(), Arguments.MAX_BATCH_SIZE);
     // A delayed request for a replica that was removed makes its node report it too.
     List<Long> referencedIds =
         request.getDamagedReplicaIdsList().stream()
@@ -222,7 +221,7 @@ public final class MembershipService {
 
   private boolean isOwnNode(long storageId, String clusterId, String clusterUuid) {
     return clusterId.equals(context.getClusterId())
-        && ClusterIdentity.isOwnNode(runtime.getView(), storageId, clusterUuid);
+        && runtime.getView().isOwnNode(storageId, clusterUuid);
   }
 
   /** The refusal stops the node, so a deposed leader with an outdated state must not send it. */

@@ -1,7 +1,7 @@
 package io.chainfs.metadata.leader.lease;
 
+import io.chainfs.metadata.leader.call.NodeClient;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
-import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;

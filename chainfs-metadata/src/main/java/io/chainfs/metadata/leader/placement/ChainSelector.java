@@ -1,11 +1,11 @@
 package io.chainfs.metadata.leader.placement;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.LinkGraph;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.placement.ReplacementSelector.Preference;
+import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import java.util.ArrayList;

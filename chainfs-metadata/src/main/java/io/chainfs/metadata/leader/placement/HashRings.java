@@ -1,9 +1,9 @@
 package io.chainfs.metadata.leader.placement;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package io.chainfs.metadata.leader.registration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.metadata.message.NodeRecord;
-import io.chainfs.metadata.state.node.NodeSuccession;
+import io.chainfs.metadata.state.command.NodeSuccession;
 import io.chainfs.protocol.DirectorySets;
 import io.chainfs.protocol.message.DirectorySet;
 import io.chainfs.protocol.message.RegisterNodeRequest;

@@ -3,15 +3,15 @@ package io.chainfs.metadata.leader.registration;
 import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.chainfs.metadata.leader.call.ReplicaQuery;
 import io.chainfs.metadata.leader.health.NodeRegistry;
-import io.chainfs.metadata.leader.health.ReplicaQuery;
 import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.state.ReplicaView.IndexedReplica;
 import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;

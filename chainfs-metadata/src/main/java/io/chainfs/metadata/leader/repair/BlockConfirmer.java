@@ -1,7 +1,7 @@
 package io.chainfs.metadata.leader.repair;
 
-import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.ReplicaQuery;
+import io.chainfs.metadata.leader.call.NodeClient;
+import io.chainfs.metadata.leader.call.ReplicaQuery;
 import io.chainfs.metadata.leader.node.NodeStatus;
 import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.replica.BlockAssessment;
@@ -11,7 +11,7 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.service.runtime.RequestClass;
-import io.chainfs.metadata.state.replica.ReplicaCommands;
+import io.chainfs.metadata.state.command.ReplicaCommands;
 import io.chainfs.protocol.Limits;
 import java.util.HashMap;
 import java.util.HashSet;

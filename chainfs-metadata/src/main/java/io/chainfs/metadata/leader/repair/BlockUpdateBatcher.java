@@ -8,7 +8,7 @@ import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.UpdateReplicationCommand;
 import io.chainfs.metadata.service.runtime.RequestClass;
-import io.chainfs.metadata.state.replica.ReplicaCommands;
+import io.chainfs.metadata.state.command.ReplicaCommands;
 import io.chainfs.metadata.state.store.FeatureLevel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.chainfs.metadata.leader.repair;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.call.NodeClient;
 import io.chainfs.metadata.leader.node.NodeStatus;
 import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
@@ -17,6 +17,7 @@ import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
 import io.chainfs.protocol.message.ReplicaReport;
@@ -95,13 +96,10 @@ final class InventoryComparison {
     return listReplicas()
         .thenCompose(
             listing -> {
-              List<ReplicaView.IndexedReplica> sealedReplicas =
+              List<IndexedReplica> sealedReplicas =
                   listing.getReplicasList().stream()
                       .filter(report -> report.getSealed() && !report.getDamaged())
-                      .map(
-                          report ->
-                              new ReplicaView.IndexedReplica(
-                                  report.getReplicaId(), report.getBlockId()))
+                      .map(report -> new IndexedReplica(report.getReplicaId(), report.getBlockId()))
                       .toList();
               if (!listing.getHasMore()
                   || sealedReplicas.size() < PAGE_SIZE
@@ -114,8 +112,7 @@ final class InventoryComparison {
   }
 
   private CompletableFuture<Page> comparePage() {
-    List<ReplicaView.IndexedReplica> indexPage =
-        view.listReplicas(node.getStorageId(), cursor, PAGE_SIZE);
+    List<IndexedReplica> indexPage = view.listReplicas(node.getStorageId(), cursor, PAGE_SIZE);
 
     NavigableMap<Long, BlockRecord> blocks = new TreeMap<>();
     indexPage.forEach(

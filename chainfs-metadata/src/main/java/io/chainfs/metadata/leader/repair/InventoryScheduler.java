@@ -3,13 +3,13 @@ package io.chainfs.metadata.leader.repair;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.LeaderSettings;
-import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.call.NodeClient;
 import io.chainfs.metadata.leader.node.NodeListener;
 import io.chainfs.metadata.leader.node.NodeStatus;
 import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.metadata.state.ReplicaView;
 import java.time.Duration;
 import java.util.Iterator;

@@ -8,7 +8,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.UpdateBlocksCommand;
 import io.chainfs.metadata.state.ReplicaView;
-import io.chainfs.metadata.state.replica.ReplicaCommands;
+import io.chainfs.metadata.state.command.ReplicaCommands;
 import io.chainfs.protocol.Limits;
 import java.util.LinkedHashMap;
 import java.util.List;

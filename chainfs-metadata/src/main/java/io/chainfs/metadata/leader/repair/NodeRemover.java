@@ -9,7 +9,7 @@ import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.RemoveNodeCommand;
 import io.chainfs.metadata.service.runtime.RequestClass;
-import io.chainfs.metadata.state.ReplicaView;
+import io.chainfs.metadata.state.replica.ReplicaIndex.DeletionBatch;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -57,8 +57,7 @@ final class NodeRemover {
 
   private void advanceRemoval(NodeStatus node) {
     long storageId = node.getStorageId();
-    ReplicaView.DeletionBatch deletions =
-        runtime.getView().listDeletions(storageId, MAX_DELETIONS_PER_COMMAND);
+    DeletionBatch deletions = runtime.getView().listDeletions(storageId, MAX_DELETIONS_PER_COMMAND);
     proposing = true;
     runtime.runAfter(
         deletions.replicaIds().isEmpty()

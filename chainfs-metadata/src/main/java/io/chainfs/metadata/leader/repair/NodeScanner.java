@@ -16,6 +16,7 @@ import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
 import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -147,10 +148,10 @@ final class NodeScanner implements NodeListener<NodeStatus> {
   private void scanPage(long storageId) {
     ReplicaView view = runtime.getView();
     long cursor = requireNonNull(cursors.remove(storageId));
-    List<ReplicaView.IndexedReplica> page = view.listReplicas(storageId, cursor, REPLICAS_PER_STEP);
+    List<IndexedReplica> page = view.listReplicas(storageId, cursor, REPLICAS_PER_STEP);
 
     List<CompletableFuture<?>> updates = new ArrayList<>();
-    for (ReplicaView.IndexedReplica replica : page) {
+    for (IndexedReplica replica : page) {
       updates.add(queueIfUnderReplicated(replica.blockId()));
       if (requireNonNull(view.getNode(storageId)).getDecommissioning()) {
         updates.add(dropUnusedPipeline(replica));
@@ -192,7 +193,7 @@ final class NodeScanner implements NodeListener<NodeStatus> {
   /**
    * No stream can ask a writer to leave a pipeline that it has not opened. It allocates another.
    */
-  private CompletableFuture<?> dropUnusedPipeline(ReplicaView.IndexedReplica replica) {
+  private CompletableFuture<?> dropUnusedPipeline(IndexedReplica replica) {
     if (!isUncommitted(replica)) {
       return CompletableFuture.completedFuture(null);
     }
@@ -210,7 +211,7 @@ final class NodeScanner implements NodeListener<NodeStatus> {
         .thenCompose(elapsed -> runtime.propose(command, RequestClass.BACKGROUND));
   }
 
-  private boolean isUncommitted(ReplicaView.IndexedReplica replica) {
+  private boolean isUncommitted(IndexedReplica replica) {
     BlockRecord block = requireNonNull(runtime.getView().getBlock(replica.blockId()));
     return block.getPendingReplicaIdsList().contains(replica.replicaId())
         && Blocks.getReplica(block, replica.replicaId()).getState() != ReplicaState.REPLICA_VALID;

@@ -8,6 +8,7 @@ import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.ReplicaView;
+import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -104,8 +105,8 @@ final class PlacementScanner {
       runtime.schedule(CHECK_INTERVAL, () -> schedulePage(storageId, cursor, endReplicaId));
       return;
     }
-    List<ReplicaView.IndexedReplica> page = view.listReplicas(storageId, cursor, REPLICAS_PER_STEP);
-    for (ReplicaView.IndexedReplica replica : page) {
+    List<IndexedReplica> page = view.listReplicas(storageId, cursor, REPLICAS_PER_STEP);
+    for (IndexedReplica replica : page) {
       BlockRecord block = view.getBlock(replica.blockId());
       if (block != null
           && block.getSealed()

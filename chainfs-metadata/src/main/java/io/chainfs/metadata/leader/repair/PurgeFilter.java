@@ -1,7 +1,7 @@
 package io.chainfs.metadata.leader.repair;
 
-import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.ReplicaQuery;
+import io.chainfs.metadata.leader.call.NodeClient;
+import io.chainfs.metadata.leader.call.ReplicaQuery;
 import io.chainfs.metadata.leader.node.NodeSet;
 import io.chainfs.metadata.leader.replica.BlockAssessment;
 import io.chainfs.metadata.message.BlockRecord;

@@ -1,18 +1,18 @@
 package io.chainfs.metadata.leader.repair;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.LeaderSettings;
-import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.call.NodeClient;
 import io.chainfs.metadata.leader.node.NodeStatus;
 import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
-import io.chainfs.metadata.state.replica.Quarantine;
+import io.chainfs.metadata.state.block.Quarantine;
 import io.chainfs.protocol.message.ReplicaReport;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -3,7 +3,6 @@ package io.chainfs.metadata.leader.repair;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.node.NodeStatus;
 import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.node.NodeView;
@@ -12,8 +11,9 @@ import io.chainfs.metadata.leader.replica.BlockAssessment;
 import io.chainfs.metadata.leader.replica.BlockAssessment.Holder;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.metadata.message.BlockRecord;
-import io.chainfs.metadata.state.ReplicaView;
+import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.protocol.Limits;
 import java.time.Duration;
 import java.util.Comparator;
@@ -125,13 +125,13 @@ final class Rebalancer {
     if (source == null || !candidates.contains(source)) {
       return;
     }
-    List<ReplicaView.IndexedReplica> page =
+    List<IndexedReplica> page =
         runtime.getView().listReplicas(storageId, getCursor(storageId), REPLICAS_PER_SOURCE);
     if (page.isEmpty()) {
       cursors.remove(storageId);
     }
     boolean moved = false;
-    for (ReplicaView.IndexedReplica replica : page) {
+    for (IndexedReplica replica : page) {
       List<NodeStatus> targets =
           candidates.stream()
               .takeWhile(target -> isImbalanced(source, target))

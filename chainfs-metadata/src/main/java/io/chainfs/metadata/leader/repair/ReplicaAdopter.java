@@ -2,8 +2,8 @@ package io.chainfs.metadata.leader.repair;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.metadata.leader.health.NodeClient;
-import io.chainfs.metadata.leader.health.ReplicaQuery;
+import io.chainfs.metadata.leader.call.NodeClient;
+import io.chainfs.metadata.leader.call.ReplicaQuery;
 import io.chainfs.metadata.leader.node.NodeStatus;
 import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.replica.BlockAssessment;
@@ -16,7 +16,7 @@ import io.chainfs.metadata.message.InvalidateReplicasCommand;
 import io.chainfs.metadata.message.ReleaseQuarantineCommand;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.block.Blocks;
-import io.chainfs.metadata.state.replica.Quarantine;
+import io.chainfs.metadata.state.block.Quarantine;
 import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ReplicaReport;

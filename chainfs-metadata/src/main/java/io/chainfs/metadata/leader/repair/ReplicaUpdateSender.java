@@ -3,7 +3,7 @@ package io.chainfs.metadata.leader.repair;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.call.NodeClient;
 import io.chainfs.metadata.leader.node.NodeListener;
 import io.chainfs.metadata.leader.node.NodeStatus;
 import io.chainfs.metadata.leader.node.NodeStatusTable;
@@ -16,7 +16,7 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.runtime.RequestClass;
-import io.chainfs.metadata.state.ReplicaView;
+import io.chainfs.metadata.state.replica.ReplicaIndex.DeletionBatch;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaSeal;
@@ -198,7 +198,7 @@ final class ReplicaUpdateSender implements NodeListener<NodeStatus> {
     int unconfirmedCount = requireNonNullElse(unconfirmedCounts.remove(storageId), 0);
     int skippedCount =
         unconfirmedCount < runtime.getView().getDeletionBacklog(storageId) ? unconfirmedCount : 0;
-    ReplicaView.DeletionBatch deletions =
+    DeletionBatch deletions =
         runtime.getView().listDeletions(storageId, skippedCount + MAX_DELETIONS_PER_BATCH);
     UpdateReplicasRequest.Builder request =
         volatileUpdates.toBuilder()
@@ -230,8 +230,7 @@ final class ReplicaUpdateSender implements NodeListener<NodeStatus> {
   }
 
   /** Removes the batch from the node's durable deletion queue. */
-  CompletableFuture<CommandResult> acknowledgeDeletions(
-      long storageId, ReplicaView.DeletionBatch deletions) {
+  CompletableFuture<CommandResult> acknowledgeDeletions(long storageId, DeletionBatch deletions) {
     if (deletions.replicaIds().isEmpty()) {
       return CompletableFuture.completedFuture(CommandResult.getDefaultInstance());
     }

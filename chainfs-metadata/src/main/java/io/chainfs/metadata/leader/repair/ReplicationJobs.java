@@ -1,7 +1,7 @@
 package io.chainfs.metadata.leader.repair;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.health.NodeClient;
+import io.chainfs.metadata.leader.call.NodeClient;
 import io.chainfs.metadata.leader.health.NodeMirror;
 import io.chainfs.metadata.leader.node.NodeStatus;
 import io.chainfs.metadata.leader.node.NodeStatusTable;

@@ -1,11 +1,11 @@
 package io.chainfs.metadata.leader.repair;
 
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.LeaderSettings;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeMirror;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.Empty;

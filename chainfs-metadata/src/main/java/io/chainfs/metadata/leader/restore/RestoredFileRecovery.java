@@ -2,8 +2,8 @@ package io.chainfs.metadata.leader.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.metadata.leader.call.NodeClient;
 import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
 import io.chainfs.metadata.leader.placement.Constraints;

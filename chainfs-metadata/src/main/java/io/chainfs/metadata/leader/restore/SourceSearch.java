@@ -1,11 +1,11 @@
 package io.chainfs.metadata.leader.restore;
 
+import io.chainfs.metadata.leader.call.NodeClient;
 import io.chainfs.metadata.leader.health.Node;
-import io.chainfs.metadata.leader.health.NodeClient;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.state.block.Quarantine;
 import io.chainfs.metadata.state.node.NodeTable;
-import io.chainfs.metadata.state.replica.Quarantine;
 import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.SurveyNodeRequest;
 import io.chainfs.protocol.message.SurveyNodeResponse;

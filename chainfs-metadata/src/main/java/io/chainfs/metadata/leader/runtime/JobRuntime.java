@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.service.context.JobContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.ReplicaView;
+import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.HostCache;
@@ -118,7 +119,7 @@ public class JobRuntime {
       long storageId, long startAfterReplicaId, int limit) {
     return loadBlocks(
         getView().listReplicas(storageId, startAfterReplicaId, limit).stream()
-            .map(ReplicaView.IndexedReplica::blockId)
+            .map(IndexedReplica::blockId)
             .toList());
   }
 
@@ -126,11 +127,11 @@ public class JobRuntime {
   public <T> CompletableFuture<Optional<T>> searchReplicas(
       long storageId,
       long startAfterReplicaId,
-      Function<List<ReplicaView.IndexedReplica>, CompletableFuture<Optional<T>>> search) {
+      Function<List<IndexedReplica>, CompletableFuture<Optional<T>>> search) {
     return loadBlocksOfNode(storageId, startAfterReplicaId, REPLICAS_PER_SEARCH_PAGE)
         .thenCompose(
             loaded -> {
-              List<ReplicaView.IndexedReplica> page =
+              List<IndexedReplica> page =
                   getView().listReplicas(storageId, startAfterReplicaId, REPLICAS_PER_SEARCH_PAGE);
               return search
                   .apply(page)

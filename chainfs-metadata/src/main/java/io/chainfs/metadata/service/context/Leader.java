@@ -3,7 +3,7 @@ package io.chainfs.metadata.service.context;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.state.StateListener;
+import io.chainfs.metadata.state.store.StateListener;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.Pipeline;

@@ -11,7 +11,7 @@ import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.block.Blocks;
-import io.chainfs.metadata.state.lease.OpenBlocks;
+import io.chainfs.metadata.state.command.OpenBlocks;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.StorageMethods;

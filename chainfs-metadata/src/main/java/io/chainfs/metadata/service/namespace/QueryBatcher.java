@@ -2,7 +2,7 @@ package io.chainfs.metadata.service.namespace;
 
 import io.chainfs.metadata.service.context.LeadershipContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
-import io.chainfs.metadata.state.Prefetcher;
+import io.chainfs.metadata.state.query.Prefetcher;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.time.Duration;

@@ -9,7 +9,7 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.StateSummary;
-import io.chainfs.metadata.state.Arguments;
+import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;

@@ -3,7 +3,7 @@ package io.chainfs.metadata.state.block;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ExtentRecord;
 import io.chainfs.metadata.message.Inode;
-import io.chainfs.metadata.state.Arguments;
+import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.metadata.state.store.Key;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
@@ -59,7 +59,7 @@ public final class FileBlockIndex {
   }
 
   /** Moves all extents of {@code source} to the end of {@code target}, and returns the target. */
-  Inode moveExtents(Inode source, Inode target) {
+  public Inode moveExtents(Inode source, Inode target) {
     Inode updated = target;
     for (Extent extent : listExtents(source, 0, source.getSealedBlockCount())) {
       deleteRows(extent);
@@ -75,7 +75,7 @@ public final class FileBlockIndex {
   }
 
   /** Cuts the file at a {@code length} below its own, and frees the blocks that keep no byte. */
-  Inode truncateExtents(Inode file, long length) throws ChainFsException {
+  public Inode truncateExtents(Inode file, long length) throws ChainFsException {
     Extent boundary = listExtents(file, length, 1).get(0);
     int blockIndex = boundary.block().getBlockIndex();
     Arguments.checkLimit(

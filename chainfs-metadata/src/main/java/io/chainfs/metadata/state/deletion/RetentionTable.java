@@ -19,13 +19,13 @@ public final class RetentionTable {
     this.records = records;
   }
 
-  static boolean isExpired(Inode inode, RetentionRule rule, long timeMillis) {
+  public static boolean isExpired(Inode inode, RetentionRule rule, long timeMillis) {
     return !inode.getDirectory()
         && inode.getModificationTimeMillis() <= timeMillis - rule.getMaxAgeMillis();
   }
 
   /** The modification time of a file from below feature level 4 may be from a wrong wall clock. */
-  static boolean mayBeTooYoung(Inode file, RetentionRule rule, long minUnrecordedAgeMillis) {
+  public static boolean mayBeTooYoung(Inode file, RetentionRule rule, long minUnrecordedAgeMillis) {
     return !file.hasModificationElapsedMillis()
         && !file.getExplicitModificationTime()
         && minUnrecordedAgeMillis < rule.getMaxAgeMillis();
@@ -70,7 +70,7 @@ public final class RetentionTable {
   }
 
   /** Returns the next directory that has a rule, or 0. */
-  long findNextDirectoryId(long startAfterId) {
+  public long findNextDirectoryId(long startAfterId) {
     Key prefix = Table.RETENTION_RULES.prefix();
     List<RecordStore.Row<RetentionRule>> rows =
         records.scan(
@@ -78,11 +78,11 @@ public final class RetentionTable {
     return rows.isEmpty() ? 0 : rows.get(0).key().getLongAfter(prefix);
   }
 
-  void storeRule(long directoryId, RetentionRule rule) {
+  public void storeRule(long directoryId, RetentionRule rule) {
     records.put(Table.RETENTION_RULES, Table.RETENTION_RULES.createKey(directoryId), rule);
   }
 
-  void removeRule(long directoryId) {
+  public void removeRule(long directoryId) {
     // Needless tombstones would slow down findNextDirectoryId.
     if (findRule(directoryId) != null) {
       records.delete(Table.RETENTION_RULES.createKey(directoryId));

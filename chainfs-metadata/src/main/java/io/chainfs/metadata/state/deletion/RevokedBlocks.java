@@ -2,11 +2,11 @@ package io.chainfs.metadata.state.deletion;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Revocation;
-import io.chainfs.metadata.state.RetryCache;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.DurableQueue;
 import io.chainfs.metadata.state.store.Key;
 import io.chainfs.metadata.state.store.RecordStore;
+import io.chainfs.metadata.state.store.RetryCache;
 import io.chainfs.metadata.state.store.Table;
 import java.util.List;
 
@@ -28,7 +28,7 @@ public final class RevokedBlocks {
     revocations = new DurableQueue<>(records, Table.REVOCATIONS, 0);
   }
 
-  void addBlocks(long deletedFileId, List<BlockRecord> blocks) {
+  public void addBlocks(long deletedFileId, List<BlockRecord> blocks) {
     if (blocks.isEmpty()) {
       return;
     }

@@ -43,7 +43,7 @@ public final class TrashTable {
     return expiryQueue.getSize() > 0;
   }
 
-  void addEntry(TrashRecord entry) {
+  public void addEntry(TrashRecord entry) {
     createKeys(entry).forEach(key -> records.put(Table.TRASH_INDEX, key, entry));
     expiryQueue.add(entry);
   }
@@ -54,7 +54,7 @@ public final class TrashTable {
   }
 
   /** Dequeues up to a page of the entries that were deleted by {@code elapsedMillis}. */
-  List<TrashRecord> dequeueEntries(long elapsedMillis) {
+  public List<TrashRecord> dequeueEntries(long elapsedMillis) {
     List<TrashRecord> entries = new ArrayList<>();
     for (TrashRecord entry : expiryQueue.listFirst(PAGE_SIZE)) {
       if (records.get(Table.TRASH_INDEX, createKeys(entry).get(0)) != null) {

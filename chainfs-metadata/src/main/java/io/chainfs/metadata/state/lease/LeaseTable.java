@@ -10,13 +10,13 @@ import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.Staging;
-import io.chainfs.metadata.state.Arguments;
-import io.chainfs.metadata.state.Notifications;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.store.Arguments;
+import io.chainfs.metadata.state.store.Notifications;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
@@ -92,7 +92,7 @@ public final class LeaseTable {
     return files.get(appendIds == null ? fileId : appendIds.iterator().next());
   }
 
-  OpenFile requireOpenFile(long fileId) throws ChainFsException {
+  public OpenFile requireOpenFile(long fileId) throws ChainFsException {
     OpenFile file = files.get(fileId);
     if (file == null || tree.isDeleted(fileId)) {
       throw new ChainFsException(
@@ -104,7 +104,7 @@ public final class LeaseTable {
   }
 
   /** Returns the file that is open, or under recovery, with the handle's epoch. */
-  OpenFile requireEpoch(WriterHandle handle) throws ChainFsException {
+  public OpenFile requireEpoch(WriterHandle handle) throws ChainFsException {
     OpenFile file = requireOpenFile(handle.getFileId());
     if (file.getLeaseEpoch() != handle.getLeaseEpoch()) {
       throw new ChainFsException(
@@ -279,13 +279,13 @@ public final class LeaseTable {
     Arguments.checkLimit("open file count", files.size() + 1L, MAX_OPEN_FILES);
   }
 
-  void addFile(OpenFile file) {
+  public void addFile(OpenFile file) {
     updateFile(file);
     indexFile(file);
     notifications.add(listener -> listener.onFileOpened(file));
   }
 
-  void updateFile(OpenFile file) {
+  public void updateFile(OpenFile file) {
     files.put(file.getFileId(), file);
     records.put(Table.OPEN_FILES, Table.OPEN_FILES.createKey(file.getFileId()), file);
   }

@@ -4,10 +4,10 @@ import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
 
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.WriterOrigin;
-import io.chainfs.metadata.state.Arguments;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;

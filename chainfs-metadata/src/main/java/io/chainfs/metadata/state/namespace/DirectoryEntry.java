@@ -6,7 +6,7 @@ import io.chainfs.metadata.state.store.Table;
 
 /** An inode with the parent and name under which it is stored. */
 public record DirectoryEntry(long parentId, String name, Inode inode) {
-  static DirectoryEntry createStaged(Inode file) {
+  public static DirectoryEntry createStaged(Inode file) {
     return new DirectoryEntry(Namespace.NO_PARENT_ID, ".staged-" + file.getFileId(), file);
   }
 

@@ -3,7 +3,7 @@ package io.chainfs.metadata.state.namespace;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.chainfs.metadata.state.Arguments;
+import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import java.util.ArrayList;
@@ -53,7 +53,7 @@ public record FilePath(List<String> names) {
     return names.get(names.size() - 1);
   }
 
-  boolean startsWith(FilePath prefix) {
+  public boolean startsWith(FilePath prefix) {
     return getDepth() >= prefix.getDepth()
         && names.subList(0, prefix.getDepth()).equals(prefix.names);
   }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.InodeLink;
+import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.Key;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The directory tree. An inode is stored in its directory entry, so a listing is one scan. */
 public final class Namespace {
-  public static final long ROOT_ID = 1;
-  static final int DEFAULT_DIRECTORY_MODE = 0755;
+  public static final long ROOT_ID = Counters.ROOT_ID;
+  public static final int DEFAULT_DIRECTORY_MODE = 0755;
 
   /** The parent ID of the root, of the inodes in the trash and of staged files. */
   public static final long NO_PARENT_ID = 0;
@@ -72,7 +73,7 @@ public final class Namespace {
   }
 
   /** Looks up {@code path} relative to {@code root}. */
-  ResolvedPath resolvePath(Caller caller, DirectoryEntry root, FilePath path)
+  public ResolvedPath resolvePath(Caller caller, DirectoryEntry root, FilePath path)
       throws ChainFsException {
     List<DirectoryEntry> entries = new ArrayList<>(path.getDepth() + 1);
     DirectoryEntry entry = root;
@@ -93,7 +94,7 @@ public final class Namespace {
   }
 
   /** Applies the same checks as a lookup by path, because file IDs are guessable. */
-  ResolvedPath resolveFileId(Caller caller, long fileId) throws ChainFsException {
+  public ResolvedPath resolveFileId(Caller caller, long fileId) throws ChainFsException {
     ResolvedPath resolved = findPath(fileId);
     String subject = "fileId=" + fileId;
     if (resolved == null || resolved.isInTrash()) {
@@ -144,7 +145,7 @@ public final class Namespace {
     return records.get(Table.INODE_LINKS, Table.INODE_LINKS.createKey(fileId));
   }
 
-  long getParentId(long fileId) {
+  public long getParentId(long fileId) {
     InodeLink link = fileId == ROOT_ID ? null : findLink(fileId);
     return link == null ? NO_PARENT_ID : link.getParentId();
   }
@@ -167,7 +168,8 @@ public final class Namespace {
         .toList();
   }
 
-  DirectoryEntry linkChild(DirectoryEntry parent, String name, Inode inode, long timeMillis) {
+  public DirectoryEntry linkChild(
+      DirectoryEntry parent, String name, Inode inode, long timeMillis) {
     DirectoryEntry child = new DirectoryEntry(parent.getFileId(), name, inode);
     addEntry(child);
     usage.addEntry(child);
@@ -220,7 +222,7 @@ public final class Namespace {
             .build());
   }
 
-  DirectoryEntry getRoot() {
+  public DirectoryEntry getRoot() {
     return new DirectoryEntry(
         NO_PARENT_ID,
         "",

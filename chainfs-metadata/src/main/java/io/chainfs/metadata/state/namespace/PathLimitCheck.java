@@ -12,7 +12,7 @@ import java.util.Locale;
  * Checks that a directory can move without taking an entry beyond the path limits. The bounds in
  * the usage records usually prove it, and only the directories for which they do not are listed.
  */
-final class PathLimitCheck {
+public final class PathLimitCheck {
   private static final int MAX_LISTED_ENTRIES = 65_536;
 
   private final Namespace namespace;
@@ -20,14 +20,14 @@ final class PathLimitCheck {
   private final FilePath destination;
   private int remainingEntryCount = MAX_LISTED_ENTRIES;
 
-  PathLimitCheck(Namespace namespace, UsageTable usageTable, FilePath destination) {
+  public PathLimitCheck(Namespace namespace, UsageTable usageTable, FilePath destination) {
     this.namespace = namespace;
     this.usageTable = usageTable;
     this.destination = destination;
   }
 
   /** A move that lengthens no path is accepted, also for a subtree that is already too deep. */
-  void checkMove(Inode inode, FilePath source) throws ChainFsException {
+  public void checkMove(Inode inode, FilePath source) throws ChainFsException {
     if (destination.getDepth() > source.getDepth()
         || destination.getByteCount() > source.getByteCount()) {
       checkSubtree(

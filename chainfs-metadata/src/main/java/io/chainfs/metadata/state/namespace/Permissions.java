@@ -15,7 +15,7 @@ import java.util.Locale;
 public final class Permissions {
   public static final int READ = 4;
   public static final int WRITE = 2;
-  static final int EXECUTE = 1;
+  public static final int EXECUTE = 1;
 
   private static final int STICKY_BIT = 01000;
 
@@ -39,7 +39,7 @@ public final class Permissions {
    * without the classes that {@code fileMode} excludes. A shared ancestor such as /tmp does not
    * pass on its write access.
    */
-  static int deriveParentMode(int ancestorMode, int fileMode) {
+  public static int deriveParentMode(int ancestorMode, int fileMode) {
     int classMask = ((fileMode & 0070) == 0 ? 0 : 0070) | ((fileMode & 0007) == 0 ? 0 : 0007);
     boolean shared = (ancestorMode & (STICKY_BIT | WRITE)) != 0;
     int deniedWriteBits = shared ? 0022 & ~fileMode : 0;
@@ -67,7 +67,7 @@ public final class Permissions {
   }
 
   /** Returns the bits of {@code access} that the caller lacks. */
-  static int getMissingAccess(Caller caller, Inode inode, int access) {
+  public static int getMissingAccess(Caller caller, Inode inode, int access) {
     if (!caller.getRestricted()) {
       return 0;
     }
@@ -87,7 +87,7 @@ public final class Permissions {
     }
   }
 
-  static void checkSetAttributes(
+  public static void checkSetAttributes(
       Caller caller, Inode inode, SetAttributesRequest request, FilePath path)
       throws ChainFsException {
     if (!caller.getRestricted()) {

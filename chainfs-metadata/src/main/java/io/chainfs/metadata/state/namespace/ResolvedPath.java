@@ -34,7 +34,7 @@ public record ResolvedPath(FilePath path, List<DirectoryEntry> entries) {
     return entries.get(entries.size() - 1);
   }
 
-  DirectoryEntry requireEntry() throws ChainFsException {
+  public DirectoryEntry requireEntry() throws ChainFsException {
     if (!exists()) {
       throw new ChainFsException(FILE_NOT_FOUND, "no such file or directory: " + path);
     }
@@ -56,7 +56,7 @@ public record ResolvedPath(FilePath path, List<DirectoryEntry> entries) {
   }
 
   /** Returns the deepest existing ancestor, which must be a directory. */
-  DirectoryEntry requireAncestor() throws ChainFsException {
+  public DirectoryEntry requireAncestor() throws ChainFsException {
     if (path.getDepth() == 0) {
       throw new ChainFsException(
           INVALID_ARGUMENT, "the root directory cannot be deleted, renamed or replaced");
@@ -86,13 +86,13 @@ public record ResolvedPath(FilePath path, List<DirectoryEntry> entries) {
     return parent;
   }
 
-  void checkAbsent() throws ChainFsException {
+  public void checkAbsent() throws ChainFsException {
     if (exists()) {
       throw new ChainFsException(FILE_ALREADY_EXISTS, "path already exists: " + path);
     }
   }
 
-  void checkNoChildren() throws ChainFsException {
+  public void checkNoChildren() throws ChainFsException {
     if (requireEntry().inode().getChildCount() > 0) {
       throw new ChainFsException(DIRECTORY_NOT_EMPTY, "directory is not empty: " + path);
     }

@@ -14,7 +14,7 @@ public final class SubtreeCheck {
   private final SubtreeWalk walk;
   private @Nullable FilePath path;
 
-  SubtreeCheck(Namespace namespace, Caller caller, String pathText) {
+  public SubtreeCheck(Namespace namespace, Caller caller, String pathText) {
     this.namespace = namespace;
     this.caller = caller;
     this.walk = new SubtreeWalk(namespace);

@@ -39,11 +39,11 @@ public final class UsageTable {
             UsageScan.getDefaultInstance());
   }
 
-  boolean isComplete() {
+  public boolean isComplete() {
     return scan.getComplete();
   }
 
-  void checkComplete() throws ChainFsException {
+  public void checkComplete() throws ChainFsException {
     if (!isComplete()) {
       throw new ChainFsException(
           OVERLOADED,
@@ -79,7 +79,7 @@ public final class UsageTable {
     records.put(Table.USAGE_SCAN, Table.USAGE_SCAN.prefix(), scan);
   }
 
-  UsageRecord getUsageBelow(long directoryId) {
+  public UsageRecord getUsageBelow(long directoryId) {
     return requireNonNullElse(
         records.get(Table.USAGE, Table.USAGE.createKey(directoryId)),
         UsageRecord.getDefaultInstance());
@@ -112,7 +112,7 @@ public final class UsageTable {
   }
 
   /** Counts a rename or restore in each existing ancestor of {@code destination}. */
-  void countMove(ResolvedPath source, ResolvedPath destination) {
+  public void countMove(ResolvedPath source, ResolvedPath destination) {
     updateCounters(
         source,
         destination,
@@ -152,7 +152,7 @@ public final class UsageTable {
   }
 
   /** Makes an entry of the trash count toward the byte quotas of {@code directoryIds}. */
-  void chargeTrashBytes(DirectoryEntry entry, List<Long> directoryIds) {
+  public void chargeTrashBytes(DirectoryEntry entry, List<Long> directoryIds) {
     Key key = Table.INODE_LINKS.createKey(entry.getFileId());
     records.put(
         Table.INODE_LINKS,
@@ -168,7 +168,7 @@ public final class UsageTable {
   }
 
   /** Lists the directories whose quotas count an inode without a parent. */
-  List<Long> listChargedDirectoryIds(long fileId) {
+  public List<Long> listChargedDirectoryIds(long fileId) {
     return records
         .getExisting(Table.INODE_LINKS, Table.INODE_LINKS.createKey(fileId))
         .getQuotaDirectoryIdsList();
@@ -186,7 +186,7 @@ public final class UsageTable {
     }
   }
 
-  void storeUsage(long directoryId, UsageRecord usage) {
+  public void storeUsage(long directoryId, UsageRecord usage) {
     records.put(Table.USAGE, Table.USAGE.createKey(directoryId), usage);
   }
 

@@ -10,7 +10,7 @@ import io.chainfs.metadata.message.NodeSequence;
 import io.chainfs.metadata.message.RecordLivenessCommand;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.SetMaintenanceCommand;
-import io.chainfs.metadata.state.Notifications;
+import io.chainfs.metadata.state.store.Notifications;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
@@ -110,12 +110,12 @@ public final class NodeTable {
     return hosts.size() == Limits.REPLICA_COUNT;
   }
 
-  void updateNode(NodeRecord node) {
+  public void updateNode(NodeRecord node) {
     storeNode(node);
     notifications.add(listener -> listener.onNodeChanged(node.getStorageId()));
   }
 
-  void removeNode(long storageId) {
+  public void removeNode(long storageId) {
     copy = null;
     nodes.remove(storageId);
     records.delete(Table.NODES.createKey(storageId));
@@ -123,7 +123,7 @@ public final class NodeTable {
   }
 
   /** Remembers that a node whose record is removed was decommissioned. */
-  void addTombstone(long storageId) {
+  public void addTombstone(long storageId) {
     records.put(
         Table.DECOMMISSIONED_NODES,
         Table.DECOMMISSIONED_NODES.createKey(storageId),
@@ -131,7 +131,7 @@ public final class NodeTable {
   }
 
   /** Returns whether {@code storageId} had a tombstone. */
-  boolean removeTombstone(long storageId) {
+  public boolean removeTombstone(long storageId) {
     var key = Table.DECOMMISSIONED_NODES.createKey(storageId);
     if (records.get(Table.DECOMMISSIONED_NODES, key) == null) {
       return false;

@@ -3,12 +3,10 @@ package io.chainfs.metadata.state.replica;
 import io.chainfs.metadata.message.AcknowledgeDeletionsCommand;
 import io.chainfs.metadata.message.Int64Record;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.state.Arguments;
-import io.chainfs.metadata.state.Notifications;
-import io.chainfs.metadata.state.ReplicaView;
-import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.metadata.state.store.DurableQueue;
 import io.chainfs.metadata.state.store.Key;
+import io.chainfs.metadata.state.store.Notifications;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
@@ -16,6 +14,11 @@ import java.util.List;
 
 /** Each node's referenced replicas, and its queue of replicas to delete. */
 public final class ReplicaIndex {
+  public record IndexedReplica(long replicaId, long blockId) {}
+
+  /** The head of a deletion queue. {@code endPosition} acknowledges it. */
+  public record DeletionBatch(List<Long> replicaIds, long endPosition) {}
+
   private final RecordStore records;
   private final Notifications notifications;
 
@@ -52,8 +55,7 @@ public final class ReplicaIndex {
     return records.getRowCount(Table.REPLICAS, storageId);
   }
 
-  public List<ReplicaView.IndexedReplica> listReplicas(
-      long storageId, long startAfterReplicaId, int limit) {
+  public List<IndexedReplica> listReplicas(long storageId, long startAfterReplicaId, int limit) {
     Key prefix = Table.REPLICAS.createKey(storageId);
     return records
         .scan(
@@ -62,10 +64,7 @@ public final class ReplicaIndex {
             prefix.getPrefixEnd(),
             limit)
         .stream()
-        .map(
-            row ->
-                new ReplicaView.IndexedReplica(
-                    row.key().getLongAfter(prefix), row.value().getValue()))
+        .map(row -> new IndexedReplica(row.key().getLongAfter(prefix), row.value().getValue()))
         .toList();
   }
 
@@ -73,11 +72,10 @@ public final class ReplicaIndex {
     return getDeletionQueue(storageId).getSize();
   }
 
-  public ReplicaView.DeletionBatch listDeletions(long storageId, int limit) {
+  public DeletionBatch listDeletions(long storageId, int limit) {
     DurableQueue<Int64Record> queue = getDeletionQueue(storageId);
     List<Long> replicaIds = queue.listFirst(limit).stream().map(Int64Record::getValue).toList();
-    return new ReplicaView.DeletionBatch(
-        replicaIds, queue.getBounds().getHead() + replicaIds.size());
+    return new DeletionBatch(replicaIds, queue.getBounds().getHead() + replicaIds.size());
   }
 
   public void acknowledgeDeletions(AcknowledgeDeletionsCommand command) throws ChainFsException {
@@ -85,7 +83,7 @@ public final class ReplicaIndex {
     Arguments.checkLimit(
         "acknowledged deletion count",
         command.getEndPosition() - queue.getBounds().getHead(),
-        StateView.MAX_BATCH_SIZE);
+        Arguments.MAX_BATCH_SIZE);
     queue.removeBefore(command.getEndPosition());
   }
 

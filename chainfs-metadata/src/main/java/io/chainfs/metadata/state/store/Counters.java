@@ -4,14 +4,14 @@ import com.google.protobuf.ByteString;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
-import io.chainfs.metadata.state.ClusterIdentity;
-import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaReport;
 
 /** The summary record: identifier counters, object counts, the token key and the state's clock. */
 public final class Counters {
+  /** The first file ID, which is that of the root directory. */
+  public static final long ROOT_ID = 1;
 
   /** Keeps the allowance for drift from accumulating until the wall clock jumps. */
   private static final long MAX_SLEW_INTERVAL_MILLIS = 60_000;
@@ -27,9 +27,7 @@ public final class Counters {
   }
 
   public long issueFileId() {
-    return summary
-        .setLastFileId(Math.max(Namespace.ROOT_ID, summary.getLastFileId()) + 1)
-        .getLastFileId();
+    return summary.setLastFileId(Math.max(ROOT_ID, summary.getLastFileId()) + 1).getLastFileId();
   }
 
   public long issueBlockId() {

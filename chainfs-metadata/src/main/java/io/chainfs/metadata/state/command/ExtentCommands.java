@@ -1,0 +1,86 @@
+package io.chainfs.metadata.state.command;
+
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.state.namespace.DirectoryEntry;
+import io.chainfs.metadata.state.namespace.Namespace;
+import io.chainfs.metadata.state.namespace.Permissions;
+import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.store.Arguments;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ConcatRequest;
+import io.chainfs.protocol.message.TruncateRequest;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Commands that edit the extents of closed files. They change no replica. */
+public final class ExtentCommands {
+  private final Tables tables;
+  private final Namespace namespace;
+
+  public ExtentCommands(Tables tables) {
+    this.tables = tables;
+    this.namespace = tables.namespace;
+  }
+
+  public void truncateFile(Caller caller, TruncateRequest request, long timeMillis)
+      throws ChainFsException {
+    ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
+    Inode file = tables.leases.requireClosedFile(caller, resolved, Permissions.WRITE);
+    Arguments.checkRange("length", request.getLength(), 0, file.getSealedLength());
+    if (request.getLength() < file.getSealedLength()) {
+      storeFile(resolved, tables.fileBlocks.truncateExtents(file, request.getLength()), timeMillis);
+    }
+  }
+
+  public void concatFiles(Caller caller, ConcatRequest request, long timeMillis)
+      throws ChainFsException {
+    Arguments.checkRange("sourceCount", request.getSourcesCount(), 1, Limits.MAX_CONCAT_SOURCES);
+    ResolvedPath target = namespace.resolvePath(caller, request.getTarget());
+    Inode file = tables.leases.requireClosedFile(caller, target, Permissions.WRITE);
+    Set<Long> fileIds = new HashSet<>(Set.of(file.getFileId()));
+    List<ResolvedPath> sources = new ArrayList<>();
+    long blockCount = 0;
+    for (String path : request.getSourcesList()) {
+      ResolvedPath source = namespace.resolvePath(caller, path);
+      Inode sourceFile = tables.leases.requireClosedFile(caller, source, Permissions.READ);
+      source.checkUnlink(caller);
+      if (!fileIds.add(sourceFile.getFileId())) {
+        throw new ChainFsException(INVALID_ARGUMENT, "concat names a file twice: " + source.path());
+      }
+      blockCount += sourceFile.getSealedBlockCount();
+      sources.add(source);
+    }
+    Arguments.checkLimit("the sources' block count", blockCount, Limits.MAX_EDITED_BLOCKS);
+    tables.quotas.checkGrowth(target, sources, 0, -sources.size());
+
+    for (ResolvedPath source : sources) {
+      DirectoryEntry entry = source.getLastEntry();
+      namespace.unlinkChild(source.requireParent(), entry, timeMillis);
+      tables.usage.countConcat(source, target);
+      tables.counters.addInodeCount(entry.inode(), -1);
+      file = tables.fileBlocks.moveExtents(entry.inode(), file);
+    }
+    storeFile(target, file, timeMillis);
+  }
+
+  /** Moves the extents of {@code source}, which has no entry anymore, to the end of a file. */
+  public void appendExtents(Inode source, ResolvedPath target, long timeMillis) {
+    storeFile(
+        target, tables.fileBlocks.moveExtents(source, target.getLastEntry().inode()), timeMillis);
+  }
+
+  private void storeFile(ResolvedPath resolved, Inode file, long timeMillis) {
+    namespace.updateInode(
+        resolved.getLastEntry(),
+        tables
+            .counters
+            .recordModification(file.toBuilder().clearWriterId().clearWriterOrigin(), timeMillis)
+            .build());
+  }
+}

@@ -1,0 +1,76 @@
+package io.chainfs.metadata.state.command;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.audit.AuditLog;
+import io.chainfs.metadata.kv.KeyValueStore;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.state.block.BlockTable;
+import io.chainfs.metadata.state.block.FileBlockIndex;
+import io.chainfs.metadata.state.block.Quarantine;
+import io.chainfs.metadata.state.deletion.RetentionTable;
+import io.chainfs.metadata.state.deletion.RevokedBlocks;
+import io.chainfs.metadata.state.deletion.TrashTable;
+import io.chainfs.metadata.state.deletion.UnfencedDeletions;
+import io.chainfs.metadata.state.lease.LeaseTable;
+import io.chainfs.metadata.state.lease.Quotas;
+import io.chainfs.metadata.state.lease.WriterRecords;
+import io.chainfs.metadata.state.namespace.DirectoryEntry;
+import io.chainfs.metadata.state.namespace.Namespace;
+import io.chainfs.metadata.state.namespace.UsageTable;
+import io.chainfs.metadata.state.node.NodeTable;
+import io.chainfs.metadata.state.replica.RepairIndex;
+import io.chainfs.metadata.state.replica.ReplicaIndex;
+import io.chainfs.metadata.state.store.Counters;
+import io.chainfs.metadata.state.store.Notifications;
+import io.chainfs.metadata.state.store.RecordStore;
+
+/** The components of one loaded state, shared by the command and query classes. */
+public final class Tables {
+  public final Notifications notifications = new Notifications();
+  public final AuditLog audit = new AuditLog();
+  public final RecordStore records;
+  public final Counters counters;
+  public final UsageTable usage;
+  public final Namespace namespace;
+  public final Quotas quotas;
+  public final RetentionTable retention;
+  public final TrashTable trash;
+  public final LeaseTable leases;
+  public final WriterRecords writerRecords;
+  public final NodeTable nodes;
+  public final ReplicaIndex replicas;
+  public final RepairIndex repairs;
+  public final Quarantine quarantine;
+  public final BlockTable blocks;
+  public final FileBlockIndex fileBlocks;
+  public final UnfencedDeletions unfencedDeletions;
+  public final RevokedBlocks revokedBlocks;
+
+  public Tables(KeyValueStore store, int cacheCapacity) {
+    records = new RecordStore(store, cacheCapacity);
+    counters = new Counters(records);
+    usage = new UsageTable(records, counters);
+    namespace = new Namespace(records, usage);
+
+    retention = new RetentionTable(records);
+    trash = new TrashTable(records);
+    leases = new LeaseTable(records, namespace, notifications);
+    writerRecords = new WriterRecords(counters, namespace);
+    quotas = new Quotas(namespace, usage, leases, counters);
+    nodes = new NodeTable(records, notifications);
+    replicas = new ReplicaIndex(records, notifications);
+    repairs = new RepairIndex(records);
+    quarantine = new Quarantine(records, counters, nodes);
+    blocks =
+        new BlockTable(records, counters, replicas, quarantine, repairs, leases, notifications);
+    fileBlocks = new FileBlockIndex(records, blocks);
+    unfencedDeletions = new UnfencedDeletions(records, counters);
+    revokedBlocks = new RevokedBlocks(records, counters, unfencedDeletions);
+  }
+
+  /** Returns the entry of an open file that is not deleted. */
+  public DirectoryEntry getEntry(OpenFile file) {
+    return requireNonNull(namespace.findEntry(file.getFileId()));
+  }
+}
