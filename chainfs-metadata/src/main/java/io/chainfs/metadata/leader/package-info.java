@@ -1,0 +1,2 @@
+/** Assembles the soft state and the jobs of one leadership. Runs on the serving loop. */
+package io.chainfs.metadata.leader;

@@ -1,0 +1,2 @@
+/** Relays calls between members, and finalizes upgrades. */
+package io.chainfs.metadata.service.group;

@@ -1,0 +1,2 @@
+/** The tables of blocks, extents and quarantined replicas. */
+package io.chainfs.metadata.state.block;

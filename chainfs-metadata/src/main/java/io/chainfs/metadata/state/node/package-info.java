@@ -1,0 +1,2 @@
+/** The table of storage nodes. */
+package io.chainfs.metadata.state.node;

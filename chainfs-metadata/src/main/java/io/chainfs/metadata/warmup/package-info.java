@@ -1,0 +1,2 @@
+/** Runs the service on temporary state at a start, so that the first calls run compiled code. */
+package io.chainfs.metadata.warmup;
