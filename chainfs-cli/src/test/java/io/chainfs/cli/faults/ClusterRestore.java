@@ -14,10 +14,8 @@ import java.util.Map;
 public final class ClusterRestore {
   private ClusterRestore() {}
 
-  /**
-   * Starts the storage nodes, restores the first member's empty directory, and returns the output.
-   */
-  public static String restoreFirstMember(LocalCluster cluster, Path source) throws IOException {
+  /** Returns the addresses of the nodes, which answer a restore but cannot register yet. */
+  static List<String> startStorageNodes(LocalCluster cluster) throws IOException {
     List<LocalNode> nodes = cluster.getNodes(ServerRole.STORAGE);
     for (LocalNode node : nodes) {
       cluster.startNode(node);
@@ -25,10 +23,13 @@ public final class ClusterRestore {
     for (LocalNode node : nodes) {
       cluster.awaitListening(node);
     }
+    return nodes.stream().map(LocalNode::getAddress).toList();
+  }
+
+  /** Restores the empty directory of a member that has run before, and returns the output. */
+  public static String restoreFirstMember(LocalCluster cluster, Path source) throws IOException {
     Path nodeListFile =
-        Files.write(
-            cluster.getDirectory().resolve("nodes.txt"),
-            nodes.stream().map(LocalNode::getAddress).toList());
+        Files.write(cluster.getDirectory().resolve("nodes.txt"), startStorageNodes(cluster));
     return new CommandRunner(Map.of())
         .expectSuccess(
             "metadata",

@@ -24,7 +24,9 @@ import io.chainfs.client.Quota;
 import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.LeaseHeldException;
 import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.metadata.server.MetadataRestore;
 import io.chainfs.metadata.server.MetadataServer;
+import io.chainfs.metadata.server.RestoreSurvey;
 import io.chainfs.transport.netty.PortReservations;
 import java.io.IOException;
 import java.io.InputStream;
@@ -171,7 +173,14 @@ class UpgradeIT {
     for (LocalNode member : members) {
       Directories.deleteRecursively(member.getDataDirectory());
     }
-    ClusterRestore.restoreFirstMember(cluster, directory.resolve("backup"));
+    MetadataRestore.restoreDirectory(
+        members.get(0).getSettings(),
+        directory.resolve("backup"),
+        new RestoreSurvey.NodeList(
+            ClusterRestore.startStorageNodes(cluster),
+            List.of(),
+            List.of(),
+            /* acceptDataLoss= */ false));
     for (LocalNode member : members.subList(1, members.size())) {
       MetadataServer.format(member.getSettings());
     }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -74,9 +75,11 @@ class WrongRestoreIT {
                     == 12L * content.length);
     assertThat(runner.expectError(1, "admin", "quarantine", "--purge")).contains("--confirm");
     ByteArrayOutputStream exported = new ByteArrayOutputStream();
+    List<Long> exportedBlockIds = new ArrayList<>();
     for (JsonNode block :
         runner.expectJson("admin", "quarantine", "--export", exportDirectory).get("blocks")) {
       Files.copy(Path.of(block.get("file").asText()), exported);
+      exportedBlockIds.add(block.get("block_id").asLong());
     }
     // The three blocks of /open are the newest, and the last of them is not sealed.
     assertThat(exported.toByteArray()).hasSize(4 * content.length).endsWith(content);
@@ -91,18 +94,11 @@ class WrongRestoreIT {
       }
     }
     await().atMost(TIMEOUT).until(() -> runner.runCommand("fsck").exitCode() == 0);
-    // What remains are the wrong history's copies, and the source of the open block of /open.
-    assertThat(listQuarantinedReplicaIds()).filteredOn(id -> id < 1L << 40).hasSize(3);
-  }
-
-  private List<Long> listQuarantinedReplicaIds() throws IOException {
-    return runner
-        .expectJson("admin", "quarantine")
-        .get("replicas")
-        .findValues("replica_id")
-        .stream()
-        .map(JsonNode::asLong)
-        .toList();
+    // Of the original replicas, only the sources of the recovery of /open remain.
+    assertThat(runner.expectJson("admin", "quarantine").get("replicas"))
+        .filteredOn(replica -> replica.get("replica_id").asLong() < 1L << 40)
+        .map(replica -> replica.get("block_id").asLong())
+        .isSubsetOf(exportedBlockIds.subList(exportedBlockIds.size() - 3, exportedBlockIds.size()));
   }
 
   private ChainFsOutputStream writeFile(ChainFsClient client, String path) throws IOException {
