@@ -1,5 +1,7 @@
 package io.chainfs.storage.chain;
 
+import static io.chainfs.storage.invariant.Invariants.requireAtMost;
+
 import io.chainfs.protocol.AckFrames;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
@@ -240,6 +242,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     if (length <= ackedLength) {
       return;
     }
+    checkAck(length);
     ackedLength = length;
     windowStart = length;
     stalledTickCount = 0;
@@ -255,6 +258,30 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     if (!ended) {
       window.recordAck(length);
     }
+  }
+
+  /** Compares an ack with the store itself, not with the appender's view of it. */
+  private void checkAck(long length) {
+    Replica replica = active.getReplica();
+    long replicaId = replica.getReplicaId();
+    requireAtMost(
+        context.loop(),
+        length,
+        replica.getDurableLength(),
+        "ackedLength=%d exceeds durableLength=%d of replicaId=%d",
+        replicaId);
+    requireAtMost(
+        context.loop(),
+        length,
+        capacity,
+        "ackedLength=%d exceeds capacity=%d of replicaId=%d",
+        replicaId);
+    requireAtMost(
+        context.loop(),
+        replica.getStamp(),
+        stamp,
+        "stamp=%d has fenced the acking stream with stamp=%d of replicaId=%d",
+        replicaId);
   }
 
   void requestAck() {

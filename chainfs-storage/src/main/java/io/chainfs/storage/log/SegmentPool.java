@@ -1,5 +1,7 @@
 package io.chainfs.storage.log;
 
+import static io.chainfs.storage.invariant.Invariants.requireAtMost;
+
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.DiskFile;
@@ -199,7 +201,14 @@ public final class SegmentPool {
   }
 
   void releaseSegment(int number) {
-    if (--getSegment(number).referenceCount == 0 && number < replayNumber) {
+    Segment segment = getSegment(number);
+    requireAtMost(
+        loop,
+        1,
+        segment.referenceCount,
+        "releaseCount=%d exceeds referenceCount=%d of segmentNumber=%d",
+        number);
+    if (--segment.referenceCount == 0 && number < replayNumber) {
       freeSegment(number);
     }
   }
@@ -230,7 +239,14 @@ public final class SegmentPool {
   }
 
   void freeSegment(int number) {
-    segments.remove(number);
+    Segment segment = segments.remove(number);
+    int referenceCount = segment == null ? 0 : segment.referenceCount;
+    requireAtMost(
+        loop,
+        referenceCount,
+        0,
+        "referenceCount=%d exceeds %d in the freed segmentNumber=%d",
+        number);
     freeSegments.addLast(new FreeSegment(number, loop.nanoTime()));
   }
 

@@ -1,5 +1,7 @@
 package io.chainfs.storage.log;
 
+import static io.chainfs.storage.invariant.Invariants.requireAtMost;
+
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.Stall;
@@ -418,6 +420,12 @@ public final class SegmentedLog {
   private void completeWrite(long endNanos) {
     Batch batch = closedBatches.remove();
     waiting = false;
+    requireAtMost(
+        loop,
+        durableSequence,
+        batch.getSequence(),
+        "durableSequence=%d would fall to %d in shardIndex=%d",
+        layout.shardIndex());
     durableSequence = batch.getSequence();
     stalls.recordStall(Stall.Cause.DISK, 0, waitStartNanos, endNanos);
     intervalSyncCount++;

@@ -1,6 +1,7 @@
 package io.chainfs.storage.replica;
 
 import static io.chainfs.protocol.Checksums.CHUNK_BYTES;
+import static io.chainfs.storage.invariant.Invariants.requireAtMost;
 import static io.chainfs.storage.volume.ReplicaFile.roundDownToChunk;
 
 import io.chainfs.protocol.ChainFsException;
@@ -154,6 +155,12 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
 
   void append(ByteBuf data, int index, int byteCount, boolean unlogged) {
     int offset = buffer.getEnd();
+    requireAtMost(
+        loop,
+        durableLength,
+        offset,
+        "durableLength=%d exceeds the appended offset=%d of replicaId=%d",
+        replica.getReplicaId());
     int end = offset + byteCount;
     if (unlogged && acceptsUnloggedAppend()) {
       buffer.appendRetained(data, index, byteCount);
@@ -211,6 +218,12 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
   @Override
   public void onDurable(int length) {
     receivedNotificationCount++;
+    requireAtMost(
+        loop,
+        receivedNotificationCount,
+        requestedNotificationCount,
+        "notificationCount=%d exceeds requestedCount=%d of replicaId=%d",
+        replica.getReplicaId());
     if (length > durableLength) {
       durableLength = length;
       if (durabilityListener != null && !retired && replica.isAvailable()) {
@@ -469,7 +482,26 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
     if (retired) {
       return;
     }
+    requireAtMost(
+        loop,
+        fileLength,
+        buffer.getEnd(),
+        "fileLength=%d exceeds length=%d of replicaId=%d",
+        replica.getReplicaId());
+    requireAtMost(
+        loop,
+        content.fileLength,
+        fileLength,
+        "fileLength=%d would shrink to %d in replicaId=%d",
+        replica.getReplicaId());
     if (last) {
+      // The log now gives up its copy.
+      requireAtMost(
+          loop,
+          buffer.getEnd(),
+          fileLength,
+          "length=%d exceeds the final fileLength=%d of replicaId=%d",
+          replica.getReplicaId());
       log.getEncoder().finalizeReplica(instanceId);
       retire();
       unfinalized.remove(this);
