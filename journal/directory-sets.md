@@ -52,3 +52,15 @@ A waiting node's entry expires at the pace of its requests. With a fixed timeout
 
 `MountPointScenarioTest` runs each order of mounts on the production node and leader, and `RecordedDirectoriesTest` the mixtures of releases at level 4.
 The seeded runs start nodes without mounts, also on copies, beside a simulated operator who never passes `--accept-data-loss`, so a false refusal fails the run.
+
+Real processes on bind and tmpfs mounts passed an upgrade from 0.4.0 with nodes of both releases, the replacement of a disk beneath a running node at level 4,
+a rollback to 0.4.0, and a replacement at level 5.
+
+The first seeded runs failed on about 3% of the seeds, in two checkers. `NoUnrequestedDeletions` took the store of a waiting node for that of the hidden disk.
+`NoServiceFromMountPoints` flagged a node whose real disks had meanwhile registered at another address, which equals a move followed by a new node.
+
+These testers' scripts now run `accept-directories` in place of `touch replaced`, with their triggers and checks unchanged, and hold:
+`fsck-succeeds-during-disk-replacement`, `fsck-forgets-disk-loss-after-election`, `unmounted-data-disk-is-formatted-after-journal-replacement`,
+`empty-disk-displaces-stopped-copy`, `empty-disk-displaces-repaired-copies`, `delayed-heartbeat-invalidates-replica`, `earlier-replaced-declaration-covers-later-unmount`,
+`readded-old-directory-deletes-sealed-replicas`, `removed-volume-is-formatted-in-its-bare-mount-point` and `returned-disk-deletes-sealed-replicas`.
+`default-host-puts-three-replicas-on-one-machine` now tolerates a refused node, and `decommissioning-node-formats-mount-point` waits 30 s for a waiting one.
