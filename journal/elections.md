@@ -31,7 +31,7 @@ A transfer raises the term in the critical section that makes the member a candi
 - **A round that times out** is followed by a pre-vote at once, as in Ratis. Becoming a follower would add a timeout to each split vote.
 - **The single mode of Ratis** is gone. It elects the old member of a change from one member to two without the new one's vote, although that leader can commit nothing alone.
 
-The election classes did not shrink: `ElectionRunner`, `VoteCount` and `ElectionRound` are about as long as the three that they replace and the code for the thread of Ratis.
+The election classes did not shrink: `ElectionRunner`, `VoteCount` and `ElectionRound` are longer than the three that they replace, because they also do the work of that thread.
 
 ## Failover
 
@@ -46,11 +46,14 @@ Each cell has the medians of three alternating runs of five trials, and the slow
 | SIGSTOP | 799, 707, 770 (815) | 739, 766, 803 (813) |
 | SIGTERM | 183, 153, 142 (240) | 183, 189, 200 (252) |
 
-An earlier series had two slow trials, of 804 and 983 ms. In the one with logs, the candidate gave up within 36 ms. `VoteCount` updated its voters and then asked whether all requests had ended,
+The client's figure after SIGTERM is noisy: an earlier series of the same size had medians of 164 ms before and 167 ms after. In the members' logs of this series, the median time
+from the end of one leadership to the start of the next is 80 ms for both.
+
+Earlier series had two slow trials, of 804 and 983 ms. In the one with logs, the candidate gave up within 36 ms. `VoteCount` updated its voters and then asked whether all requests had ended,
 so a vote that arrived in between was not counted. It now uses one observation for both. No test forces that interleaving.
 
 An earlier comparison of 0.4.0 with the whole tree of that hour had medians of 364 and 403 ms after SIGKILL, and of 104 and 165 ms after SIGTERM, in 12 trials each.
-The table shows no such difference, so the elections are not its cause. It was not traced.
+That comparison includes all other changes and the race above. Its difference was not traced.
 
 ## Failed truncations and purges
 
@@ -62,3 +65,5 @@ A failed purge left its segments on the disk until the next start, without a rep
 
 `ElectionLockTest` and `DiskErrorTest.failedTruncationStopsTheMemberBeforeItAcknowledges` failed before, the latter only on the message.
 `SlowVoterTest.candidateIsElectedAlthoughAVoteExceedsTheVoteTimeout` was an expected failure. `DiskErrorTest.failedPurgeStopsTheMember` fails without the repeated deletion.
+
+The testers' two scripts pass on real processes. The one with the debugger now holds the new thread before `ElectionRound.becomeLeader`.

@@ -85,6 +85,9 @@ Doing the check before the member joins Raft would need none of these messages. 
 
 **Tests.** `groupOnOldCopiesThatReachesOnlyAStaleStorageNodeServesNoOldNamespace` was an expected failure. `CopiedDirectoryTest` and `CopyMarkerTest` cover the counter-examples.
 
+In a run on real processes with copies by `tar`, the client's error named only the timeout of its last attempt, which ends while the leader holds the call.
+`MetadataChannel` now adds the last refusal, and `timeoutNamesTheRefusalThatTheLastAttemptDidNotAwait` failed without that.
+
 **Cost.** `chown -R` and `chmod -R` also change the times, so the next start of a whole group needs all nodes once. Each start has two more syncs.
 
 ## Limits

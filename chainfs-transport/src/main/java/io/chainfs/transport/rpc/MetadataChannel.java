@@ -407,6 +407,9 @@ public final class MetadataChannel {
     private boolean redirected;
     private long nextPingNanos;
 
+    /** A server's reason for the wait, which the timeout of the last attempt would hide. */
+    private String lastRefusal = "";
+
     /** Empty between attempts. */
     private String attemptAddress = "";
 
@@ -509,6 +512,9 @@ public final class MetadataChannel {
       String address = attemptAddress;
       attemptAddress = "";
       ErrorResponse response = error.toResponse();
+      if (error.isFromResponse() && error.getCode() == ErrorCode.UNAVAILABLE) {
+        lastRefusal = response.getMessage();
+      }
       if (pinnedNetwork != null) {
         members.addMembers(pinnedNetwork.getSharedMembers());
       }
@@ -573,6 +579,9 @@ public final class MetadataChannel {
                   method.name(),
                   totalTimeout.toMillis(),
                   error.getMessage());
+      if (!message.contains(lastRefusal)) {
+        message += "; earlier error: " + lastRefusal;
+      }
       fail(new ChainFsException(ErrorCode.TIMEOUT, message, error));
     }
 

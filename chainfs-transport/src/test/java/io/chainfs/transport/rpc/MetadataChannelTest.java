@@ -118,6 +118,33 @@ class MetadataChannelTest {
   }
 
   @Test
+  void timeoutNamesTheRefusalThatTheLastAttemptDidNotAwait() {
+    SimulatedProcess leader = simulation.startProcess("leader");
+    RpcServer server = new RpcServer(leader.getEventLoop());
+    server.register(
+        GroupMethods.GET_MEMBER_STATUS,
+        (peer, request) -> CompletableFuture.completedFuture(MemberStatus.getDefaultInstance()));
+    server.register(
+        NamespaceMethods.DELETE,
+        (peer, request) -> {
+          CompletableFuture<Empty> refusal = new CompletableFuture<>();
+          ChainFsException error = new ChainFsException(ErrorCode.UNAVAILABLE, "unconfirmed log");
+          leader
+              .getEventLoop()
+              .schedule(Duration.ofSeconds(4), () -> refusal.completeExceptionally(error));
+          return refusal;
+        });
+    leader.listen("leader:1", server::accept);
+
+    assertThat(
+            simulation.awaitFailure(
+                sendMutation(
+                    new MetadataChannel(
+                        client.getEventLoop(), new RpcClient(client), List.of("leader:1")))))
+        .hasMessageContainingAll("no response", "unconfirmed log");
+  }
+
+  @Test
   void outageAfterFirstContactIsRetriedUntilTheTimeout() {
     simulation.await(sendMutation());
     members.forEach(SimulatedProcess::crash);
