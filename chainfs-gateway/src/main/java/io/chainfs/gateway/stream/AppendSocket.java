@@ -55,7 +55,14 @@ public final class AppendSocket extends StreamSocket {
     if (target.isTakeover()) {
       disconnection.thenRun(socket::recordDisconnect);
       readFrame();
-      return startTakeover(client, 1);
+      return Tasks.startAsync(() -> startTakeover(client, 1), Runnable::run)
+          .whenComplete(
+              (closed, error) -> {
+                // The socket can interrupt a call before Jetty has read the disconnect.
+                if (socket.isDisconnected()) {
+                  disconnection.complete(null);
+                }
+              });
     }
     CompletableFuture<?> closed =
         serveFile(client, socket.callWhileConnected(() -> target.openOutput(client)));

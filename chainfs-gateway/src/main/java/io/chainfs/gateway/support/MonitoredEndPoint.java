@@ -135,6 +135,12 @@ public final class MonitoredEndPoint extends SocketChannelEndPoint {
     super.needsFillInterest();
   }
 
+  public boolean isDisconnected() {
+    synchronized (lock) {
+      return disconnected;
+    }
+  }
+
   private void checkConnected() throws IOException {
     synchronized (lock) {
       readAhead();
