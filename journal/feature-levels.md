@@ -40,3 +40,17 @@ Releases 0.2.0 to 0.4.0 send the same HELLO, so only a request can reveal them. 
 One of 0.3.0 differs from 0.4.0 only in a block's commit and in `restart_settled`. Its other calls are byte for byte those of 0.4.0, so no server can refuse them.
 
 HELLO ends with the user name, so 0.4.0 would misread a new field. Its version range already allows an unknown maximum, and each release now raises that.
+
+The launcher of 0.2.0 stored `storage.bulk.disk.percent` in its clusters, so deleting the list of ignored keys made them fail to start. The list stays.
+
+## Checks against real releases
+
+| Check | Result |
+|---|---|
+| One member of 0.3.0, or of an unfinalized 0.4.0, restarted on 0.5.0 | It stopped. Beside 0.3.0, its log named a member, and the level stayed 3. |
+| The same cluster after a full stop | Level 4. Release 0.4.0 then opened it again, and `fsck` succeeded. |
+| Clients and a gateway of 0.2.0 and 0.3.0 | Every write was refused with the upgrade message. Reads and `mkdir` of 0.3.0 still work. |
+| 9,600 random entries at level 4, with the new fields of 0.5.0, replayed on the jars of 0.4.0 | Equal digests |
+| `audit-rolling-upgrade` from 0.4.0: upgrade, refusals with a member down, rollback, upgrade, finalization and faults | Both followed logs were equal, no gateway request failed, and no digest differed. The history recorders had not started in this run, so the script now waits for them. |
+
+Two regression scripts that began a rolling upgrade from 0.2.0 now begin from 0.4.0: `restarting-old-node-prevents-repair` and `restore-after-upgrade-loses-open-logs`.
