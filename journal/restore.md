@@ -44,6 +44,13 @@ The five expected failures pass. One seed in seven of the simulator restores fro
 the simulated operator: it did not decommission a dead copy of a node, kept a returned node decommissioned, and could not name a file in the trash.
 `RestoreRunTest` restores outdated backups after chain changes, fences, power losses and up to two lost hosts. Nothing was measured at scale.
 
+## A follower joined two histories
+
+An independent model tester kept `tail -f` running through the runbook's restore. The log went from 20 records back to 10, and a new writer appended 30. The follower continued at its old offset and skipped ten flushed records.
+Readers recognize a shortened file by its truncation count, which a restore left unchanged. The restore now adds its floor to the count of every file, so readers of 0.4.0 and reconnecting `FOLLOW` clients fail too.
+The cost is that readers of unchanged files also fail once. Using `restore_floor` itself would have failed them at the finalization of a cluster that 0.4.0 had restored, so the base is a field of its own.
+`followerFailsInsteadOfJoiningTwoHistories` failed before.
+
 ## Limits
 
 - With three lost hosts no rule can work: a head with 2,000 bytes looks the same whether 2,000 or 1,000 were flushed.

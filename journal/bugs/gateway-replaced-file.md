@@ -42,6 +42,6 @@ None without a concurrent change.
 | A cookie that pins a version for fsspec | A session is shared by all its open files, so a second reader would move the pin of the first. |
 
 **Limits.** A request without a condition is identical for a reader that continues and for one that starts at that offset, so no server can fail only the first. The same holds for a `FOLLOW` with `offset` alone.
-The examples `consistent_webhdfs.py` and `follow_log.py` send the version. One tag can still recur across a restore, if both histories concatenate the same last file behind different bytes of equal length.
+The examples `consistent_webhdfs.py` and `follow_log.py` send the version. The first tag could recur across a restore, if both histories concatenated the same last file behind different bytes of equal length, so it now includes the truncation count, which a restore changes.
 
 **Test.** `ConditionalReadIT`, and both examples in `OutsideProgramsIT`.

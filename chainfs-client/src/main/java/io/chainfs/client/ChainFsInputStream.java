@@ -232,7 +232,7 @@ public final class ChainFsInputStream extends InputStream {
     return Instant.ofEpochMilli(reader.getFile().getModificationTimeMillis());
   }
 
-  /** Returns a number that changes whenever the file is truncated. */
+  /** Returns a number that changes whenever the file is truncated or the metadata is restored. */
   public long getTruncationCount() {
     return reader.getFile().getTruncationCount();
   }

@@ -18,13 +18,16 @@ import org.jspecify.annotations.Nullable;
 record Validators(String entityTag, @Nullable Instant modificationTime) {
   /**
    * Every writer starts a new block, and block IDs are never reused, even after a restore. The last
-   * block therefore distinguishes two contents of one length, whatever has removed the first.
+   * block therefore distinguishes two contents of one length, whatever has removed the first. A
+   * concat adds an older block, which a restore lets it do twice, so the truncation count is
+   * included.
    */
   static Validators read(ChainFsInputStream input) throws IOException {
     long length = input.getLength();
     long lastBlockId = length == 0 ? 0 : input.getBlockLocations(length - 1, 1, 1).get(0).blockId();
     return new Validators(
-        "\"%x-%x-%x\"".formatted(input.getFileId(), lastBlockId, length),
+        "\"%x-%x-%x-%x\""
+            .formatted(input.getFileId(), input.getTruncationCount(), lastBlockId, length),
         input.isFileOpen() ? null : input.getModificationTime());
   }
 

@@ -32,6 +32,8 @@ import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.active.ReplicaTable;
 import io.chainfs.storage.replica.StoredReplica;
 import io.chainfs.transport.rpc.RpcClient;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +59,24 @@ class RestoreScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(readState().getOpenFiles()).isEmpty();
     assertThat(readFile()).isEqualTo(file.getContent(BLOCK_BYTES));
+  }
+
+  @Test
+  void followerFailsInsteadOfJoiningTwoHistories() throws IOException {
+    var client = cluster.getDefaultClient();
+    file.writeAndFlush(100);
+    simulation.await(file.startClose());
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    appendAndClose(100);
+    var follower = simulation.await(client.open(file.getPath()));
+    assertThat(simulation.await(follower.readToEnd())).hasSize(200);
+
+    cluster.restoreMetadata(backup);
+    appendAndClose(300);
+
+    assertThat(simulation.awaitFailure(follower.getFile().awaitGrowth(200, Duration.ofSeconds(5))))
+        .returns(ErrorCode.FILE_TRUNCATED, error -> error.getCode());
+    assertThat(simulation.await(client.readFile(file.getPath()))).hasSize(400);
   }
 
   @Test
@@ -1267,6 +1287,12 @@ class RestoreScenarioTest extends Scenario {
             .call(
                 AdminMethods.DECOMMISSION_NODE,
                 DecommissionNodeRequest.newBuilder().setNode(host.getAddress()).build()));
+  }
+
+  private void appendAndClose(int byteCount) throws IOException {
+    var writer = simulation.await(cluster.getDefaultClient().append(file.getPath())).writer();
+    assertThat(writer.write(ByteBuffer.allocate(byteCount))).isEqualTo(byteCount);
+    simulation.await(writer.close());
   }
 
   private StateView readState() {

@@ -80,7 +80,7 @@ public final class WriterCommands {
                 WriterHandle.newBuilder()
                     .setFileId(file.getFileId())
                     .setLeaseEpoch(file.getLeaseEpoch()))
-            .setFile(Namespace.createFileInfo(path.toString(), inode, true))
+            .setFile(Namespace.createFileInfo(path.toString(), inode, true, tables.counters))
             .setNextBlockIndex(inode.getSealedBlockCount());
     if (tables.counters.getFeatureLevel().recordsWriterOrigins()) {
       response.setWriterStartOffset(

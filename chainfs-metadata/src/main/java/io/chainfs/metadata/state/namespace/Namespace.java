@@ -50,14 +50,14 @@ public final class Namespace {
     entryListener = listener;
   }
 
-  public static FileInfo createFileInfo(String path, Inode inode, boolean open) {
+  public static FileInfo createFileInfo(String path, Inode inode, boolean open, Counters counters) {
     return FileInfo.newBuilder()
         .setPath(path)
         .setFileId(inode.getFileId())
         .setDirectory(inode.getDirectory())
         .setSealedLength(inode.getSealedLength())
         .setOpen(open)
-        .setTruncationCount(inode.getTruncationCount())
+        .setTruncationCount(counters.getTruncationCount(inode))
         .setBlockSize(inode.getBlockSize())
         .setModificationTimeMillis(inode.getModificationTimeMillis())
         .setAccessTimeMillis(inode.getAccessTimeMillis())

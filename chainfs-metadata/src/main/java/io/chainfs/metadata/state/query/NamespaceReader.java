@@ -120,7 +120,8 @@ public final class NamespaceReader {
         request.getLengthOnly()
             ? resolved.requireFile().inode()
             : requireReadableFile(caller, resolved);
-    if (request.hasTruncationCount() && request.getTruncationCount() != file.getTruncationCount()) {
+    if (request.hasTruncationCount()
+        && request.getTruncationCount() != tables.counters.getTruncationCount(file)) {
       throw new ChainFsException(
           FILE_TRUNCATED, "file was truncated after it was opened: " + resolved.path());
     }
@@ -232,12 +233,12 @@ public final class NamespaceReader {
   }
 
   /** Omits names and attributes, which the caller may not be allowed to see. */
-  private static FileInfo describeOpenFile(Inode file) {
+  private FileInfo describeOpenFile(Inode file) {
     return FileInfo.newBuilder()
         .setFileId(file.getFileId())
         .setOpen(true)
         .setSealedLength(file.getSealedLength())
-        .setTruncationCount(file.getTruncationCount())
+        .setTruncationCount(tables.counters.getTruncationCount(file))
         .build();
   }
 
@@ -430,7 +431,7 @@ public final class NamespaceReader {
   private FileInfo createFileInfo(String path, Inode inode) {
     // With a staged append the file counts as open, so that no follower takes its length as final.
     return Namespace.createFileInfo(
-        path, inode, tables.leases.findWriter(inode.getFileId()) != null);
+        path, inode, tables.leases.findWriter(inode.getFileId()) != null, tables.counters);
   }
 
   /** File IDs are guessable, so a lookup by ID must not reveal what a listing would not. */

@@ -51,12 +51,18 @@ public final class Counters {
         .setLastStamp(Math.max(floor, summary.getLastStamp()));
   }
 
+  /** Returns the count that clients see. A reader fails once it changes. */
+  public long getTruncationCount(Inode file) {
+    return summary.getTruncationCountBase() + file.getTruncationCount();
+  }
+
   public void recordRestore(long floor) {
     raiseIdentifiers(floor);
     // The increment orders the source's own quarantine records before the restore.
     long restoreMillis = summary.getElapsedMillis() + 1;
     summary
         .setRestoreFloor(floor)
+        .setTruncationCountBase(floor)
         .setElapsedMillis(restoreMillis)
         .setReversibleRestoreMillis(restoreMillis);
   }
