@@ -111,10 +111,12 @@ class GroupOperationsTest {
         .hasMessageContaining("has witnessed log index " + witnessed.getLogIndex());
   }
 
-  @Test
-  void groupOnOldCopiesThatReachesNoStorageNodeServesNoOldNamespace() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupOnOldCopiesThatReachesNoStorageNodeServesNoOldNamespace(boolean toCopy)
+      throws IOException {
     fixture = new ServerFixture(directory, 1);
-    rollBackSoleMember(/* toCopy= */ false);
+    rollBackSoleMember(toCopy);
 
     startServer(0);
 
@@ -182,10 +184,12 @@ class GroupOperationsTest {
     assertThat(fixture.listRoot()).containsExactly("/first");
   }
 
-  @Test
-  void unconfirmedGroupServesStatusButNoBackupOrNamespaceAdminCall() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unconfirmedGroupServesStatusButNoBackupOrNamespaceAdminCall(boolean toCopy)
+      throws IOException {
     fixture = new ServerFixture(directory, 1);
-    rollBackSoleMember(/* toCopy= */ false);
+    rollBackSoleMember(toCopy);
     startServer(0);
     fixture.callLeader(AdminMethods.GET_CLUSTER_SUMMARY, Empty.getDefaultInstance());
 
@@ -251,8 +255,10 @@ class GroupOperationsTest {
     assertThat(callWithDefaultRequest(AdminMethods.LIST_NODES).getNodesList()).hasSize(2);
   }
 
-  @Test
-  void groupOnCopiesFromBetweenARestoreAndItsFirstStartServesNoOldNamespace() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupOnCopiesFromBetweenARestoreAndItsFirstStartServesNoOldNamespace(boolean toCopy)
+      throws IOException {
     startGroup(1);
     registerNode();
     servers.get(0).close();
@@ -269,7 +275,7 @@ class GroupOperationsTest {
                     .build()));
     network.listen(storageAddress, node::accept);
     restoreDirectory(0, List.of());
-    createDirectoryAndRollBack(/* toCopy= */ false);
+    createDirectoryAndRollBack(toCopy);
 
     startServer(0);
 

@@ -209,6 +209,53 @@ class MountPointScenarioTest extends Scenario {
     assertWaits(host);
   }
 
+  @Test
+  void olderJournalAcceptsNoVolumeThatTheRecordLacks() {
+    List<SimulatedDisk> journal = List.of(host.getJournalDisk());
+    List<SimulatedDisk> disks = host.getDataDisks().subList(0, 1);
+    List<SimulatedDisk.Snapshot> olderJournal = takeSnapshots(journal);
+    List<SimulatedDisk.Snapshot> original = takeSnapshots(disks);
+    wipeDisks(disks);
+    assertNeedsAcceptance(host);
+
+    restoreSnapshots(journal, olderJournal);
+    restoreSnapshots(disks, original);
+    assertWaits(host);
+  }
+
+  /** The journal has moved into a data directory, and the node starts on its earlier directory. */
+  @Test
+  void staleJournalWaitsWhileADataDirectoryHasTheCurrentOne() {
+    host.crash();
+    SimulatedDisk staleJournal = host.getDisks().remove(0);
+    SimulatedDisk disk = host.getDisks().get(0);
+    staleJournal.listFiles().forEach(name -> disk.replaceFile(name, staleJournal.readFile(name)));
+    host.getDisks().add(0, disk);
+    assertNeedsAcceptance(host);
+
+    host.crash();
+    host.getDisks().set(0, staleJournal);
+    assertWaits(host);
+  }
+
+  @Test
+  void runningNodeReplacesTwoDisksThatReturnInTurn() {
+    host.getDataDisks().forEach(disk -> disk.setUnmounted(true));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    for (SimulatedDisk disk : host.getDataDisks()) {
+      disk.listFiles().forEach(disk::removeFile);
+      disk.setUnmounted(false);
+      simulation.runFor(REPAIR_DURATION);
+      assertThat(disk.listFiles()).isEmpty();
+      simulation.await(startAcceptance(host, getChange(host)));
+      simulation.runUntil(() -> disk.listFiles().contains(VolumeMarker.NAME));
+    }
+
+    assertServes(host);
+    file.closeAndVerify();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void damagedJournalAcceptsNoMountPoint(int diskIndex) {

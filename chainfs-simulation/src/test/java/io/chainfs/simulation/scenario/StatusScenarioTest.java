@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.client.AsyncClient;
 import io.chainfs.client.BlockLocation;
+import io.chainfs.client.CreateOptions;
 import io.chainfs.client.DirectoryPage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
@@ -166,7 +167,7 @@ class StatusScenarioTest extends Scenario {
         queries,
         page,
         () -> {
-          assertThat(roundCount.incrementAndGet()).isLessThan(40);
+          assertThat(roundCount.incrementAndGet()).isLessThanOrEqualTo(20);
           simulation.await(client.delete("/short-lived", /* recursive= */ false));
           ScenarioFile next = new ScenarioFile(cluster, "next-" + roundCount);
           next.writeAndFlush(1);
@@ -237,6 +238,27 @@ class StatusScenarioTest extends Scenario {
   }
 
   /** Runs {@code change} after the names are listed and before the lengths are resolved. */
+  @Test
+  void listingIsExactWhileEachListedEmptyFileIsDeleted() {
+    file.writeAndFlush(100);
+    simulation.await(client.create("/short-lived", CreateOptions.DEFAULT));
+    Queue<SimulatedFrame> queries = holdLengthQueries();
+    CompletableFuture<DirectoryPage> page = startListing();
+    AtomicInteger roundCount = new AtomicInteger();
+
+    releaseUntilDone(
+        queries,
+        page,
+        () -> {
+          assertThat(roundCount.incrementAndGet()).isLessThanOrEqualTo(20);
+          simulation.await(client.delete("/short-lived", /* recursive= */ false));
+          simulation.await(client.create("/short-lived", CreateOptions.DEFAULT));
+        });
+
+    assertThat(page.join().entries()).map(FileStatus::length).containsExactly(100L, 0L);
+    assertThat(page.join().entries()).noneMatch(FileStatus::lengthIsLowerBound);
+  }
+
   private List<FileStatus> listRootDuring(Runnable change) {
     file.writeAndFlush(100);
     Queue<SimulatedFrame> queries = holdLengthQueries();
