@@ -28,6 +28,7 @@ import io.chainfs.metadata.leader.placement.NodeSelector;
 import io.chainfs.metadata.leader.registration.AcceptanceService;
 import io.chainfs.metadata.leader.registration.RegistrationService;
 import io.chainfs.metadata.leader.registration.RegistrationWait;
+import io.chainfs.metadata.leader.registration.SharedMachineCheck;
 import io.chainfs.metadata.leader.registration.WaitingNodes;
 import io.chainfs.metadata.leader.repair.ReplicationManager;
 import io.chainfs.metadata.leader.restore.RestoreGate;
@@ -114,10 +115,13 @@ final class ClusterLeader implements Leader {
     HealthMonitor health = new HealthMonitor(runtime, registry, graph, settings);
     restoreGate = new RestoreGate(registry);
     history = new HistoryCheck(runtime, registry, historyConfirmed);
+    SharedMachineCheck machines = new SharedMachineCheck(context, registry, liveness);
     MembershipService membership =
-        new MembershipService(runtime, registry, liveness, health, history, settings);
+        new MembershipService(
+            runtime, registry, liveness, health, history, machines::needsRegistration, settings);
     membership.registerHandlers();
-    new RegistrationService(runtime, registry, liveness, history, membership, waitingNodes)
+    new RegistrationService(
+            runtime, registry, liveness, history, membership, waitingNodes, machines)
         .registerHandlers();
     new AcceptanceService(runtime, registry, waitingNodes).registerHandlers();
     new AdminService(runtime, registry, liveness, nodeClient, reporter, restoreGate)

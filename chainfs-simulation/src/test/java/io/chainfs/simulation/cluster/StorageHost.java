@@ -48,6 +48,7 @@ public final class StorageHost extends SimulatedHost {
 
   private List<ReplicaStore> stores = List.of();
   private boolean mountPointsAccepted;
+  private boolean storeOnMountPoints;
   private String kernelBootId = getName();
   private StorageNode node;
   private ChainFsException exitCause;
@@ -214,6 +215,11 @@ public final class StorageHost extends SimulatedHost {
     }
   }
 
+  /** Returns whether the last store that was opened lacks a disk, even if that is mounted now. */
+  public boolean isStoreOnMountPoints() {
+    return storeOnMountPoints;
+  }
+
   public boolean hasUnmountedDisk() {
     return !mountPoints.isEmpty();
   }
@@ -301,6 +307,7 @@ public final class StorageHost extends SimulatedHost {
 
   private void startNode(List<Network> networks, List<ReplicaStore> openedStores) {
     stores = openedStores;
+    storeOnMountPoints = hasUnmountedDisk();
     node =
         new StorageNode(
             networks,

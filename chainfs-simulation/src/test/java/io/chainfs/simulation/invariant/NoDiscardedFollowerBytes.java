@@ -53,6 +53,7 @@ public final class NoDiscardedFollowerBytes implements HistoryListener {
         if (replica != null
             && !replica.isSealed()
             && !damagedHosts.contains(host)
+            && !host.isStoreOnMountPoints()
             && replica.getDurableLength() < length) {
           throw new Violation(
               this,

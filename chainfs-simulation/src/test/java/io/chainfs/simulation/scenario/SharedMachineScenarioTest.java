@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes with different addresses share one kernel, as containers do. */
 class SharedMachineScenarioTest extends Scenario {
@@ -36,6 +37,25 @@ class SharedMachineScenarioTest extends Scenario {
             container ->
                 assertThat(container.getExitCause().orElseThrow())
                     .hasMessageContaining("node.host"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatWasPausedWhileAnotherRegisteredDoesNotServeBesideIt(boolean leaderChanges) {
+    for (StorageHost container : containers) {
+      container.start();
+      simulation.runUntil(container::isReady);
+      container.pause();
+      simulation.runFor(START_DURATION);
+    }
+    if (leaderChanges) {
+      cluster.changeLeader();
+    }
+
+    containers.forEach(StorageHost::resume);
+    simulation.runFor(REPAIR_DURATION);
+
+    assertThat(containers).filteredOn(StorageHost::isReady).hasSize(1);
   }
 
   @ParameterizedTest

@@ -21,6 +21,7 @@ import io.chainfs.protocol.message.HeartbeatResponse;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,7 @@ public final class MembershipService {
   private final SequenceRecorder sequences;
   private final HealthMonitor health;
   private final HistoryCheck history;
+  private final Predicate<Node> needsRegistration;
   private final long defaultBlockSize;
   private final int reservePercent;
 
@@ -44,6 +46,7 @@ public final class MembershipService {
       LivenessMonitor liveness,
       HealthMonitor health,
       HistoryCheck history,
+      Predicate<Node> needsRegistration,
       Settings settings) {
     this.runtime = runtime;
     this.registry = registry;
@@ -52,6 +55,7 @@ public final class MembershipService {
     sequences = new SequenceRecorder(runtime);
     this.health = health;
     this.history = history;
+    this.needsRegistration = needsRegistration;
     defaultBlockSize = settings.get(ServiceSettings.BLOCK_SIZE);
     reservePercent = settings.get(LeaderSettings.PLACEMENT_RESERVE_PERCENT);
   }
@@ -72,7 +76,9 @@ public final class MembershipService {
         request.getWitnessedLogTerm(),
         /* journalLost= */ false);
     Node node = registry.findNode(request.getStorageId());
-    if (node == null || node.record.getBootId() != request.getBootId()) {
+    if (node == null
+        || node.record.getBootId() != request.getBootId()
+        || needsRegistration.test(node)) {
       // The refusal ends the node's streams, so a deposed leader must not send it.
       return context
           .awaitReadBarrier(RequestClass.MEMBERSHIP)

@@ -105,7 +105,7 @@ record DirectoryComparison(
   }
 
   /** Returns whether the node is known to lack a recorded volume or journal record. */
-  boolean lacksData() {
+  private boolean lacksData() {
     return hasOldJournal()
         || request.getVolumeMissing()
         || !displacedNodes.isEmpty()

@@ -10,7 +10,6 @@ import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.StorageMethods;
@@ -59,9 +58,10 @@ record LastReplicaCheck(
   private CompletableFuture<Optional<BlockRecord>> findUnconfirmedBlock(List<IndexedReplica> page) {
     ReplicaQuery check = new ReplicaQuery(registry, this::listReplicas);
     List<BlockRecord> blocks = new ArrayList<>();
+    // Invalid replicas are included: one on an unmounted disk may be all that remains of its block.
     for (IndexedReplica entry : page) {
       BlockRecord block = runtime.getView().getBlock(entry.blockId());
-      if (block != null && isAtRisk(block, entry.replicaId())) {
+      if (block != null && block.getStamp() != 0) {
         blocks.add(block);
         block.getReplicasList().stream()
             .filter(replica -> isTrusted(block, replica))
@@ -73,14 +73,6 @@ record LastReplicaCheck(
         .thenApply(
             confirmedIds ->
                 blocks.stream().filter(block -> isUnconfirmed(block, confirmedIds)).findFirst());
-  }
-
-  /** An invalid replica on a disk that is given up may be all that remains of its block. */
-  private boolean isAtRisk(BlockRecord block, long replicaId) {
-    ReplicaRecord replica = Blocks.findReplica(block.getReplicasList(), replicaId);
-    return block.getStamp() != 0
-        && replica != null
-        && (change.lacksData() || replica.getState() == REPLICA_VALID);
   }
 
   private boolean isTrusted(BlockRecord block, ReplicaRecord replica) {

@@ -56,7 +56,8 @@ public final class RegistrationService {
       LivenessMonitor liveness,
       HistoryCheck history,
       MembershipService membership,
-      WaitingNodes waitingNodes) {
+      WaitingNodes waitingNodes,
+      SharedMachineCheck machines) {
     this.runtime = runtime;
     this.registry = registry;
     this.liveness = liveness;
@@ -64,7 +65,7 @@ public final class RegistrationService {
     this.membership = membership;
     this.waitingNodes = waitingNodes;
     context = runtime.getContext();
-    machines = new SharedMachineCheck(context, registry, liveness);
+    this.machines = machines;
   }
 
   public void registerHandlers() {

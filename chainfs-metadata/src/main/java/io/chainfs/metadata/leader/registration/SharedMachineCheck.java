@@ -11,7 +11,9 @@ import io.chainfs.protocol.message.DirectorySet;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -19,7 +21,7 @@ import java.util.function.Supplier;
  * Keeps nodes that share a kernel, as containers do, from counting as different hosts by default.
  * Only an explicit {@code node.host} on each of them can say otherwise.
  */
-final class SharedMachineCheck {
+public final class SharedMachineCheck implements NodeRegistry.Listener {
   private final LeaderContext context;
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
@@ -27,24 +29,63 @@ final class SharedMachineCheck {
   /** Nodes that start together have no records yet. */
   private final List<RegisterNodeRequest> pendingRequests = new ArrayList<>();
 
-  SharedMachineCheck(LeaderContext context, NodeRegistry registry, LivenessMonitor liveness) {
+  /** The result of {@link #listConflicts} by storage ID, so that a heartbeat decodes nothing. */
+  private final Map<Long, List<Node>> conflictsByStorageId = new HashMap<>();
+
+  public SharedMachineCheck(
+      LeaderContext context, NodeRegistry registry, LivenessMonitor liveness) {
     this.context = context;
     this.registry = registry;
     this.liveness = liveness;
+    registry.addListener(this);
   }
 
-  /** A node that is down does not count, because this check applies to it when it returns. */
+  @Override
+  public void onNodeRegistered(Node node) {
+    // Clearing all entries would make a cluster's start cubic in its number of nodes.
+    onNodeRemoved(node);
+    listConflicts(node.getStorageId(), node.getHost(), node.getRecord().getJournalFileSystem())
+        .forEach(other -> conflictsByStorageId.remove(other.getStorageId()));
+  }
+
+  @Override
+  public void onNodeRemoved(Node node) {
+    conflictsByStorageId.remove(node.getStorageId());
+    conflictsByStorageId.values().removeIf(conflicts -> conflicts.contains(node));
+  }
+
+  /**
+   * Returns whether a serving node must register again, and so pass this check. Another node of its
+   * machine may have registered while it was paused or cut off.
+   */
+  public boolean needsRegistration(Node node) {
+    return conflictsByStorageId
+        .computeIfAbsent(
+            node.getStorageId(),
+            storageId ->
+                listConflicts(storageId, node.getHost(), node.getRecord().getJournalFileSystem()))
+        .stream()
+        .anyMatch(other -> other.isReachable() && other.hasSentHeartbeat());
+  }
+
+  private List<Node> listConflicts(long storageId, String host, String encodedSet) {
+    DirectorySet machine = decodeSet(encodedSet);
+    return registry.getNodes().stream()
+        .filter(other -> other.getStorageId() != storageId && !other.getHost().equals(host))
+        .filter(other -> isAmbiguous(machine, other.getRecord().getJournalFileSystem()))
+        .toList();
+  }
+
+  /** A node that is down does not count, because it is checked when it returns. */
   <T> CompletableFuture<T> commitIfDistinct(
       RegisterNodeRequest request, Supplier<CompletableFuture<T>> commit) {
-    DirectorySet machine = decodeSet(request.getJournalFileSystem());
-    for (Node node : registry.getNodes()) {
-      if (node.getStorageId() != request.getStorageId()
-          && node.isReachable()
-          && !node.getHost().equals(request.getHost())
-          && isAmbiguous(machine, node.getRecord().getJournalFileSystem())) {
+    for (Node node :
+        listConflicts(request.getStorageId(), request.getHost(), request.getJournalFileSystem())) {
+      if (node.isReachable()) {
         return refuseNode(request, node);
       }
     }
+    DirectorySet machine = decodeSet(request.getJournalFileSystem());
     for (RegisterNodeRequest other : pendingRequests) {
       if (!other.getHost().equals(request.getHost())
           && isAmbiguous(machine, other.getJournalFileSystem())) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,6 +31,13 @@ public final class WaitingNodes {
   private static final long MIN_ENTRY_TIMEOUT_MILLIS = 1500;
 
   private static final Duration ACCEPTANCE_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Operators wait for these states, so a change appears only in their reason. */
+  private static final Set<NodeState> PLANNED_STATES =
+      Set.of(
+          NodeState.NODE_MAINTENANCE,
+          NodeState.NODE_DECOMMISSIONING,
+          NodeState.NODE_DECOMMISSIONED);
 
   private static final class Entry {
     final DirectoryComparison comparison;
@@ -66,14 +74,18 @@ public final class WaitingNodes {
               .setStorageId(request.getStorageId())
               .setHeartbeatAgeMillis(-1)
               .build();
+      NodeInfo node = nodes.getOrDefault(request.getStorageId(), unrecorded);
+      boolean planned = PLANNED_STATES.contains(node.getState());
+      String reason = String.join("; ", entry.comparison.listDifferences());
       nodes.put(
           request.getStorageId(),
-          nodes.getOrDefault(request.getStorageId(), unrecorded).toBuilder()
+          node.toBuilder()
               .setAddress(request.getAddress())
               .setHost(request.getHost())
               .setRack(request.getRack())
-              .setState(NodeState.NODE_CHANGED)
-              .setStateReason(String.join("; ", entry.comparison.listDifferences()))
+              .setState(planned ? node.getState() : NodeState.NODE_CHANGED)
+              .setStateReason(
+                  planned ? (node.getStateReason() + " (changed: " + reason + ")").strip() : reason)
               .setDirectoryChange(
                   DirectoryChange.newBuilder()
                       .setChangeId(entry.changeId)
