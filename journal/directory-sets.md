@@ -39,6 +39,17 @@ command's success means that the set is committed. Its change ID covers the set 
 
 A waiting node's entry expires at the pace of its requests. With a fixed timeout, an operator who restarts a node and accepts at once would be shown the change of the previous process.
 
+## What an independent model tester found
+
+| Finding | Cause | Fix and test |
+|---|---|---|
+| Three nodes accepted older copies without the flag, and a file was missing. | For a set with all its IDs, the loss check skipped invalid replicas, so that a move would not be blocked by unrelated damage. An unmount beneath a running node makes them all invalid. | It skips none. `olderCopyIsNotAcceptedInPlaceOfTheLastInvalidReplicas` |
+| Nodes of one machine served as different hosts, if each started while the others were paused. | The check ignored nodes that are down, but a paused one returns without a registration. Counting them would deadlock two stopped nodes that both get a `node.host`. | A heartbeat beside such a node requires a registration. `nodeThatWasPausedWhileAnotherRegisteredDoesNotServeBesideIt` |
+| `decommission --wait` never returned for a node with an unmounted disk. | `changed` replaced every other state. | Planned states stay. `changeDoesNotHideTheEndOfADecommission` |
+| The changelog's step failed for a node of 0.4.0. | That node checks its directories itself, before it calls the leader. | The changelog says so. |
+
+Each of the three tests failed without its fix.
+
 ## Limits
 
 - A directory that is added, or a node that first starts, before its disk is mounted is formatted in the mount point. Nothing has recorded that disk. The later mount is a change, and passes the loss check.
@@ -56,7 +67,7 @@ The seeded runs start nodes without mounts, also on copies, beside a simulated o
 Real processes on bind and tmpfs mounts passed an upgrade from 0.4.0 with nodes of both releases, the replacement of a disk beneath a running node at level 4,
 a rollback to 0.4.0, and a replacement at level 5.
 
-The first seeded runs failed on about 3% of the seeds, in two checkers. `NoUnrequestedDeletions` took the store of a waiting node for that of the hidden disk.
+The first seeded runs failed on about 3% of the seeds, in three checkers. `NoUnrequestedDeletions` and `NoDiscardedFollowerBytes` took the store of a waiting node for that of the hidden disk.
 `NoServiceFromMountPoints` flagged a node whose real disks had meanwhile registered at another address, which equals a move followed by a new node.
 
 These testers' scripts now run `accept-directories` in place of `touch replaced`, with their triggers and checks unchanged, and hold:
