@@ -87,13 +87,7 @@ class MountPointScenarioTest extends Scenario {
   @Test
   void nodeWithoutDisksWaitsDuringItsDecommission() {
     file.getClient().pause();
-    simulation.await(
-        cluster
-            .getDefaultClient()
-            .getClient()
-            .call(
-                AdminMethods.DECOMMISSION_NODE,
-                DecommissionNodeRequest.newBuilder().setNode(host.getAddress()).build()));
+    startDecommission();
     host.getDisks().forEach(host::unmountDisk);
     assertWaits(host);
   }
@@ -339,6 +333,52 @@ class MountPointScenarioTest extends Scenario {
     simulation.runUntil(host::isReady);
   }
 
+  /** The unmount beneath the running nodes has made their replicas invalid. */
+  @Test
+  void olderCopyIsNotAcceptedInPlaceOfTheLastInvalidReplicas() {
+    List<StorageHost> holders = file.locateChain();
+    cluster.getStorageHosts().stream()
+        .filter(other -> !holders.contains(other))
+        .forEach(StorageHost::crash);
+    List<List<SimulatedDisk.Snapshot>> copies =
+        holders.stream().map(StorageHost::takeSnapshot).toList();
+    ScenarioFile later = new ScenarioFile(cluster, "later");
+    later.writeAndFlush(1000);
+    later.closeAndVerify();
+    simulation.runFor(REPAIR_DURATION);
+    holders.forEach(holder -> holder.getDataDisks().forEach(disk -> disk.setUnmounted(true)));
+    simulation.runFor(REPAIR_DURATION);
+
+    for (StorageHost holder : holders) {
+      holder.crash();
+      for (SimulatedDisk disk : holder.getDataDisks()) {
+        disk.rollBack(copies.get(holders.indexOf(holder)).get(holder.getDisks().indexOf(disk)));
+        disk.mountCopy("/mount-point");
+        disk.setUnmounted(false);
+      }
+      assertWaits(holder);
+    }
+
+    assertThat(simulation.awaitFailure(startAcceptance(host, getChange(host))))
+        .hasMessageContaining(later.getPath());
+  }
+
+  @Test
+  void changeDoesNotHideTheEndOfADecommission() {
+    file.closeAndVerify();
+    SimulatedDisk disk = host.getDataDisks().get(0);
+    disk.setUnmounted(true);
+    simulation.runFor(Duration.ofSeconds(5));
+    disk.wipe();
+    disk.setUnmounted(false);
+
+    startDecommission();
+    simulation.runFor(REPAIR_DURATION);
+
+    assertThat(getChange(host).getState()).isEqualTo(NodeState.NODE_DECOMMISSIONED);
+    assertThat(getChange(host).getStateReason()).contains("changed: data directory");
+  }
+
   @Test
   void waitingNodesConfirmTheReplicasOnTheirOtherDisks() {
     List<StorageHost> holders = file.locateChain();
@@ -566,6 +606,16 @@ class MountPointScenarioTest extends Scenario {
   private static void wipeDisks(StorageHost target, List<SimulatedDisk> disks) {
     target.crash();
     disks.forEach(SimulatedDisk::wipe);
+  }
+
+  private void startDecommission() {
+    simulation.await(
+        cluster
+            .getDefaultClient()
+            .getClient()
+            .call(
+                AdminMethods.DECOMMISSION_NODE,
+                DecommissionNodeRequest.newBuilder().setNode(host.getAddress()).build()));
   }
 
   private NodeInfo getChange(StorageHost target) {
