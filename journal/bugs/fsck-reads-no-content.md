@@ -13,3 +13,9 @@
   A node of 0.4.0 can still cause that false report during a rolling upgrade.
 
 **Tests.** `FsckVerifyIT` and `FsckVerificationScenarioTest`. Its throughput was not measured.
+
+## `--verify` read a young log from memory
+
+An independent model tester corrupted all three journals of a closed and an open log. `fsck --verify` exited 0, and after a restart both were unreadable.
+A verification ran as the scrubber's class of work, and so inherited its rule that the cached bytes of a replica younger than an hour are not read from the journal. The check before the removal of an excess replica had the same gap.
+Verifications now have their own class, and only the periodic pass omits those bytes. `logsCopyOfANewCachedReplicaIsRead` failed before.

@@ -93,7 +93,7 @@ public final class ReplicaRead implements Disk.Task {
               request.workClass.verifiesDevice() ? end : firstCachedChunk);
       logged =
           request.workClass.verifiesDevice()
-              ? writer.retainLoggedRangeForScrub(start, end)
+              ? writer.retainLoggedRangeForVerification(start, end, request.workClass)
               : writer.retainLoggedRange(start, end);
       pendingChecksums = content.pendingChecksums;
       buffered = content.buffer.retainRange(Math.max(start, fileEnd), end);

@@ -59,7 +59,7 @@ public final class ReplicaReader {
     volumesByPendingRead.put(read, volume);
     request.result().whenComplete((chunks, error) -> finishRead(read));
     if (replica.getWriter() == null && request.length() >= MIN_BULK_BYTES) {
-      if (request.workClass() != WorkClass.SCRUB && volume.getQueue().isLogBusy(loop.nanoTime())) {
+      if (!request.workClass().verifiesDevice() && volume.getQueue().isLogBusy(loop.nanoTime())) {
         Disk.Task attempt =
             read.createCachedAttempt(() -> submitBulkRead(volume, replica, request, read));
         submitRead(volume, WorkClass.CACHED_READ, read, attempt);
@@ -78,13 +78,13 @@ public final class ReplicaReader {
 
   private void submitBulkRead(
       Volume volume, StoredReplica replica, ReplicaRead.Request request, ReplicaRead read) {
-    boolean scrubbing = request.workClass() == WorkClass.SCRUB;
-    boolean repeated = !scrubbing && recordBulkRead(replica, request.length());
+    boolean verifying = request.workClass().verifiesDevice();
+    boolean repeated = !verifying && recordBulkRead(replica, request.length());
     // Read-ahead would occupy the device for megabytes at a time, ahead of the log's next write.
     if (cacheBypassEnabled && !repeated && volume.getQueue().isLogBusy(loop.nanoTime())) {
       read.bypassPageCache();
     }
-    submitRead(volume, scrubbing ? WorkClass.SCRUB : WorkClass.BULK_READ, read, read);
+    submitRead(volume, verifying ? request.workClass() : WorkClass.BULK_READ, read, read);
   }
 
   private void submitRead(Volume volume, WorkClass workClass, ReplicaRead read, Disk.Task task) {

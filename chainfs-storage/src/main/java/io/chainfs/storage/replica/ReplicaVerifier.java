@@ -85,7 +85,7 @@ final class ReplicaVerifier {
   private void verifyRange(StoredReplica replica, long offset, Runnable continuation) {
     int length = (int) Math.min(StoredReplica.SCAN_READ_BYTES, replica.getDurableLength() - offset);
     replica
-        .read(offset, length, WorkClass.SCRUB)
+        .read(offset, length, WorkClass.BULK_VERIFICATION)
         .whenComplete(
             loop.guardCallback(
                 (chunks, error) -> {

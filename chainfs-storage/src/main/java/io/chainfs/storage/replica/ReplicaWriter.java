@@ -443,13 +443,15 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
   }
 
   /**
-   * Includes the cached bytes of an old replica. Those of a young one will be deleted or rewritten
-   * from memory long before the next pass, and reading them would take the disk from the logs.
+   * Includes the cached bytes. Only the periodic scrub omits those of a young replica: they will be
+   * deleted or rewritten before its next pass, and reading them would take the disk from the logs.
    */
-  @Nullable LogRange retainLoggedRangeForScrub(int start, int end) {
-    boolean old = loop.nanoTime() - creationNanos > MIN_LOG_SCRUB_AGE.toNanos();
+  @Nullable LogRange retainLoggedRangeForVerification(int start, int end, WorkClass workClass) {
+    boolean omitsCachedBytes =
+        workClass == WorkClass.SCRUB
+            && loop.nanoTime() - creationNanos <= MIN_LOG_SCRUB_AGE.toNanos();
     return retainLoggedRange(
-        start, end, Math.max(buffer.getStart(), old ? closeDurableExtents() : 0));
+        start, end, Math.max(buffer.getStart(), omitsCachedBytes ? 0 : closeDurableExtents()));
   }
 
   private @Nullable LogRange retainLoggedRange(int start, int end, int loggedEnd) {

@@ -19,7 +19,7 @@ record SuffixVerification(
       EventLoop loop, StoredReplica replica, long suffixBytes) {
     long end = replica.getDurableLength();
     WorkClass workClass =
-        suffixBytes > MAX_FOREGROUND_BYTES ? WorkClass.SCRUB : WorkClass.VERIFICATION;
+        suffixBytes > MAX_FOREGROUND_BYTES ? WorkClass.BULK_VERIFICATION : WorkClass.VERIFICATION;
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     new SuffixVerification(loop, replica, end, workClass, result)
         .verifyRange(Math.max(0, end - suffixBytes));

@@ -22,8 +22,11 @@ public enum WorkClass {
   /** Zeroes the next segment, which makes the writes of a growing log faster. */
   LOG_GROWTH(Disk.Queue.WRITE, 50, 50),
   DELETION(Disk.Queue.WRITE, 50, 25),
+  /** The periodic pass over all replicas. */
   SCRUB(Disk.Queue.READ, 10, 25),
-  /** A short scrub for which the leader waits. */
+  /** A long read whose result decides whether a replica counts. */
+  BULK_VERIFICATION(Disk.Queue.READ, 10, 25),
+  /** A short one, for which the leader waits. */
   VERIFICATION(Disk.Queue.READ, 200, 100);
 
   final Disk.Queue queue;
@@ -43,13 +46,13 @@ public enum WorkClass {
   /** Returns whether the class yields to the log. */
   boolean isBackground() {
     return switch (this) {
-      case BULK, BULK_READ, REPAIR, REWRITE, DELETION, SCRUB -> true;
+      case BULK, BULK_READ, REPAIR, REWRITE, DELETION, SCRUB, BULK_VERIFICATION -> true;
       case RECOVERY, READ, CACHED_READ, URGENT_REWRITE, LOG_GROWTH, VERIFICATION -> false;
     };
   }
 
   /** Returns whether reads of this class must bypass every cache. */
   public boolean verifiesDevice() {
-    return this == SCRUB || this == VERIFICATION;
+    return this == SCRUB || this == BULK_VERIFICATION || this == VERIFICATION;
   }
 }

@@ -34,6 +34,16 @@ class SuffixVerificationTest {
     assertThat(verifyReplica(suffixBytes)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4096, 200_000})
+  void logsCopyOfANewCachedReplicaIsRead(int suffixBytes) throws ChainFsException {
+    fixture.createReplica(1, 300, false);
+    assertThat(verifyReplica(suffixBytes)).isTrue();
+    fixture.flipBitOfLoggedBytes(1, 0);
+
+    assertThat(verifyReplica(suffixBytes)).isFalse();
+  }
+
   private boolean verifyReplica(long suffixBytes) {
     return fixture.simulation.await(fixture.store.verifyReplica(1, suffixBytes));
   }
