@@ -18,6 +18,7 @@ import io.chainfs.simulation.invariant.NoServiceFromMountPoints;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
 import io.chainfs.simulation.invariant.NoUnexpectedErrors;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
+import io.chainfs.simulation.invariant.NoUnexplainedWaits;
 import io.chainfs.simulation.invariant.NoUnprovenDamage;
 import io.chainfs.simulation.invariant.NoUnrequestedDeletions;
 import io.chainfs.simulation.invariant.PipelineTracker;
@@ -191,6 +192,7 @@ public final class SeededRun {
         new NoUnrequestedDeletions(cluster),
         new NoUnexpectedErrors(),
         new NoUnexplainedExits(cluster),
+        new NoUnexplainedWaits(cluster),
         new NoServiceFromMountPoints(cluster),
         new RecoveryPathCounter(coverage));
   }

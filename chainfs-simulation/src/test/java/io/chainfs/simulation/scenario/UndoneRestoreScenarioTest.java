@@ -3,6 +3,7 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -15,9 +16,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A wrong restore recovers a block at another length than the history that then returns. */
 class UndoneRestoreScenarioTest {
   @ParameterizedTest
-  @CsvSource({"3,false", "3,true", "6,false", "6,true"})
+  @CsvSource({
+    "3,false,false", "3,true,false", "6,false,false", "6,true,false",
+    "3,false,true", "3,true,true", "6,false,true", "6,true,true"
+  })
   void continuedBlockSurvivesAWrongRestoreThatRecoveredItLonger(
-      int runningNodeCount, boolean restarted) {
+      int runningNodeCount, boolean restarted, boolean sealedLonger) throws ChainFsException {
     Scenario scenario = new Scenario() {};
     Simulation simulation = scenario.simulation;
     SimulatedCluster cluster = scenario.cluster;
@@ -49,6 +53,13 @@ class UndoneRestoreScenarioTest {
         .map(host -> host.listReplicas().get(0))
         .allMatch(replica -> !replica.isSealed() && replica.getLength() == 1500);
     assertThat(file.verifyReplicas()).isEqualTo(1500);
+    if (sealedLonger) {
+      // A wrong restore by release 0.4.0 leaves such seals.
+      for (StorageHost host : chain) {
+        simulation.await(host.listReplicas().get(0).seal(1500));
+      }
+      simulation.runFor(Duration.ofSeconds(2));
+    }
     InMemoryKeyValueStore recoveredBackup = cluster.backUpMetadata();
     List<StorageHost> lostHosts =
         cluster.getStorageHosts().stream()
