@@ -19,3 +19,8 @@
 An independent model tester corrupted all three journals of a closed and an open log. `fsck --verify` exited 0, and after a restart both were unreadable.
 A verification ran as the scrubber's class of work, and so inherited its rule that the cached bytes of a replica younger than an hour are not read from the journal. The check before the removal of an excess replica had the same gap.
 Verifications now have their own class, and only the periodic pass omits those bytes. `logsCopyOfANewCachedReplicaIsRead` failed before.
+
+## `--verify` did not end beside rolling logs
+
+The same tester limited reads to 25 MB/s. With 20 logs that rolled every 20 s, a check that takes 15 s had read 1,290 MiB of 300 after a minute. A poll joined the running reads by the page's block IDs,
+which it computed again, so each new or deleted block started them anew. It now joins by caller and request. `slowPageEndsAlthoughBlocksAreAddedBetweenItsPolls` failed before.

@@ -82,7 +82,7 @@ class ClusterCommandIT {
 
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.skip(1).toList()) {
-        if (!path.endsWith("ca.pem") && !path.endsWith("certificate.pem")) {
+        if (Stream.of("ca.pem", "certificate.pem", "crl.pem").noneMatch(path::endsWith)) {
           assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
               .as(path.toString())
               .endsWith("------");

@@ -99,6 +99,27 @@ class FsckVerificationScenarioTest extends Scenario {
   }
 
   @Test
+  void slowPageEndsAlthoughBlocksAreAddedBetweenItsPolls() {
+    file.closeAndVerify();
+    network.addInterceptor(
+        frame -> {
+          if (frame.isSuccessfulResponse(StorageMethods.LIST_REPLICAS)) {
+            frame.delay(Duration.ofSeconds(5));
+          }
+        });
+
+    var request = createRequest().setPath("/").setStartBlockId(1);
+    CheckFileResponse page;
+    int pollCount = 0;
+    do {
+      page = simulation.await(startCheck(request));
+      new ScenarioFile(cluster, "log-" + pollCount++).writeAndFlush(100);
+    } while (page.getCheckedBlockCount() == 0 && pollCount < 20);
+
+    assertThat(page.getCheckedBlockCount()).isPositive();
+  }
+
+  @Test
   void scanByBlockIdReadsEveryPage() {
     file.closeAndVerify();
     IntStream.range(0, 130)

@@ -37,8 +37,10 @@ final class FsckService {
   private final NodeSet<?> nodes;
   private final NodeClient nodeClient;
 
-  /** By the block IDs of the page. */
-  private final Map<List<Long>, CompletableFuture<List<BlockProblem>>> runningVerifications =
+  /** The request identifies a page, because its blocks can change between two polls. */
+  private record PageKey(Caller caller, CheckFileRequest request) {}
+
+  private final Map<PageKey, CompletableFuture<CheckFileResponse>> runningVerifications =
       new HashMap<>();
 
   FsckService(LeaderRuntime runtime, NodeSet<?> nodes, NodeClient nodeClient) {
@@ -50,8 +52,45 @@ final class FsckService {
 
   CompletableFuture<CheckFileResponse> checkPage(PeerIdentity peer, CheckFileRequest request)
       throws ChainFsException {
-    Caller caller = Permissions.createCaller(peer);
-    int limit = request.getVerifyContent() ? VERIFIED_BLOCKS_PER_PAGE : Limits.MAX_PAGE_ENTRIES;
+    Caller caller = Permissions.createCaller(peer).toBuilder().clearAddress().build();
+    CheckFileResponse header =
+        CheckFileResponse.newBuilder()
+            .setContentVerified(request.getVerifyContent())
+            .setLastIssuedBlockId(
+                request.getStartBlockId() > 0 ? view.getSummary().getLastBlockId() : 0)
+            .build();
+    CompletableFuture<CheckFileResponse> response =
+        (request.getVerifyContent()
+                ? joinVerification(caller, request)
+                : startCheck(caller, request, Limits.MAX_PAGE_ENTRIES))
+            .thenApply(page -> page.toBuilder().mergeFrom(header).build());
+    if (request.getVerifyContent()) {
+      CheckFileResponse emptyPage =
+          header.toBuilder().setHasMore(true).setNextBlockId(request.getStartBlockId()).build();
+      runtime.schedule(POLL_DURATION, () -> response.complete(emptyPage));
+    }
+    return response;
+  }
+
+  private CompletableFuture<CheckFileResponse> joinVerification(
+      Caller caller, CheckFileRequest request) throws ChainFsException {
+    PageKey key = new PageKey(caller, request);
+    CompletableFuture<CheckFileResponse> running = runningVerifications.get(key);
+    if (running != null) {
+      return running;
+    }
+    if (runningVerifications.size() == MAX_RUNNING_VERIFICATIONS) {
+      return new CompletableFuture<>(); // The next poll tries again.
+    }
+    CompletableFuture<CheckFileResponse> started =
+        startCheck(caller, request, VERIFIED_BLOCKS_PER_PAGE);
+    runningVerifications.put(key, started);
+    runtime.runAfter(started, () -> runningVerifications.remove(key));
+    return started;
+  }
+
+  private CompletableFuture<CheckFileResponse> startCheck(
+      Caller caller, CheckFileRequest request, int limit) throws ChainFsException {
     return request.getStartBlockId() > 0
         ? checkBlockRange(caller, request, limit)
         : checkFile(caller, request, limit);
@@ -116,42 +155,10 @@ final class FsckService {
       CheckFileRequest request,
       List<BlockRecord> blocks,
       Function<List<BlockProblem>, CheckFileResponse.Builder> responseFactory) {
-    CheckFileResponse header =
-        CheckFileResponse.newBuilder()
-            .setContentVerified(request.getVerifyContent())
-            .setLastIssuedBlockId(
-                request.getStartBlockId() > 0 ? view.getSummary().getLastBlockId() : 0)
-            .build();
-    CompletableFuture<CheckFileResponse> response =
-        (request.getVerifyContent() ? joinVerification(blocks) : findProblems(blocks, false))
-            .thenApply(responseFactory)
-            .thenApply(page -> page.mergeFrom(header).setCheckedBlockCount(blocks.size()).build());
-    if (request.getVerifyContent()) {
-      CheckFileResponse emptyPage =
-          header.toBuilder().setHasMore(true).setNextBlockId(request.getStartBlockId()).build();
-      runtime.schedule(POLL_DURATION, () -> response.complete(emptyPage));
-    }
-    return response;
-  }
-
-  private CompletableFuture<List<BlockProblem>> joinVerification(List<BlockRecord> blocks) {
-    List<Long> blockIds = blocks.stream().map(BlockRecord::getBlockId).toList();
-    CompletableFuture<List<BlockProblem>> running = runningVerifications.get(blockIds);
-    if (running != null) {
-      return running;
-    }
-    if (runningVerifications.size() == MAX_RUNNING_VERIFICATIONS) {
-      return new CompletableFuture<>(); // The next poll tries again.
-    }
-    CompletableFuture<List<BlockProblem>> started = findProblems(blocks, true);
-    runningVerifications.put(blockIds, started);
-    runtime.runAfter(started, () -> runningVerifications.remove(blockIds));
-    return started;
-  }
-
-  private CompletableFuture<List<BlockProblem>> findProblems(
-      List<BlockRecord> blocks, boolean verifyContent) {
-    return new BlockProblemFinder(view, nodes, nodeClient, verifyContent).findProblems(blocks);
+    return new BlockProblemFinder(view, nodes, nodeClient, request.getVerifyContent())
+        .findProblems(blocks)
+        .thenApply(responseFactory)
+        .thenApply(page -> page.setCheckedBlockCount(blocks.size()).build());
   }
 
   /** A block gets a stamp with its first committed pipeline. */
