@@ -47,3 +47,13 @@ U+FFFD, `#` and `%` must be escaped in a target.
 that it sends its option `tempdir` with every upload, so that name is known. Its option `permissions` is now refused; it never had an effect.
 
 **Test.** The rows with misspelled names in `WebHdfsIT`, and `StreamEndpointIT.misspelledParameterIsRefused`.
+
+## `null` removed the condition of an append
+
+**How it showed.** `APPEND&offset=null&fileid=null`, which `jq` produces from an error response, was stored again by its retry. Found by an independent model tester.
+
+**Cause.** The rule of HDFS that `null` means absent also covered the parameters that only ChainFS has.
+
+**Fix.** Those two conditions and all parameters of streams refuse `null`. In a stream it had turned a resume into a new writer, and restarted a follower at 0 or in another file.
+
+**Test.** `AtomicAppendIT.nullConditionIsRefused` and `StreamEndpointIT.nullParameterIsRefused` failed without the fix.

@@ -12,6 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -146,6 +147,37 @@ class AtomicAppendIT extends GatewayTestBase {
 
     assertThat(sendRequest("POST", target, "record").body()).contains("PRECONDITION_FAILED");
     assertThat(readText("/rotated")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"offset=null", "fileid=null"})
+  void nullConditionIsRefused(String condition) throws Exception {
+    String path = "/" + condition;
+    writeText(path, "");
+
+    assertThat(sendRequest("POST", path + "?op=APPEND&data=true&" + condition, "record").body())
+        .contains("INVALID_ARGUMENT", condition);
+    assertThat(readText(path)).isEmpty();
+  }
+
+  @Test
+  void firstStepChecksTheConditionsAndTheLease() throws Exception {
+    writeText("/first-step", "old");
+    long fileId = client.getStatus("/first-step").fileId();
+
+    assertThat(sendFirstStep("offset=3&fileid=" + fileId)).startsWith("HTTP/1.1 307");
+    assertThat(sendFirstStep("offset=0")).contains("PRECONDITION_FAILED", "length=3");
+    assertThat(sendFirstStep("fileid=" + (fileId + 1)))
+        .contains("PRECONDITION_FAILED", "fileId=" + fileId);
+    OutputStream output = client.append("/first-step");
+    try (output) {
+      assertThat(sendFirstStep("offset=0")).contains("LEASE_HELD");
+    }
+  }
+
+  private static String sendFirstStep(String conditions) throws IOException {
+    return readResponse(
+        sendRawRequest("POST /webhdfs/v1/first-step?op=APPEND&" + conditions, "Host: localhost"));
   }
 
   @Test

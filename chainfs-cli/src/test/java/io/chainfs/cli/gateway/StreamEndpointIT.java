@@ -293,6 +293,20 @@ class StreamEndpointIT extends GatewayTestBase {
         .contains(" 400 ", "is unknown");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "APPEND&writer=null",
+        "APPEND&offset=null",
+        "FOLLOW&offset=null",
+        "FOLLOW&fileid=null",
+        "FOLLOW&truncationcount=null"
+      })
+  void nullParameterIsRefused(String query) throws Exception {
+    assertThat(readResponse(sendRawRequest("GET /stream/v1/file?op=" + query, "Host: localhost")))
+        .contains(" 400 ", "=null: expected");
+  }
+
   /** A client may use one template for its first connection and for the later ones. */
   @Test
   void emptyParameterCountsAsAbsent() throws Exception {

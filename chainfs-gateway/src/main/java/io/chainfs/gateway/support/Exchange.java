@@ -103,6 +103,15 @@ public final class Exchange {
     }
   }
 
+  /** For an integer that makes a change conditional. "null" is usually a failed JSON lookup. */
+  public Optional<Long> findCondition(String name) {
+    Optional<Long> value = findLong(name);
+    if (value.isEmpty() && parameters.containsKey(name)) {
+      throw createInvalidValueError(name, parameters.get(name), "an integer");
+    }
+    return value;
+  }
+
   public Set<String> getParameterNames() {
     return Collections.unmodifiableSet(parameters.keySet());
   }
@@ -131,9 +140,9 @@ public final class Exchange {
         .orElse(defaultValue);
   }
 
-  /** For values other than text, "null" counts as absent too. */
+  /** In WebHDFS, "null" counts as absent too for values other than text. */
   public Optional<String> findMatchingParameter(String name, String regex, String expected) {
-    Optional<String> value = findParameter(name).filter(text -> !text.equals("null"));
+    Optional<String> value = findParameter(name).filter(text -> stream || !text.equals("null"));
     if (value.isPresent() && !value.get().matches(regex)) {
       throw createInvalidValueError(name, value.get(), expected);
     }

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code CREATE} and {@code APPEND}. Both stage their body, and publish it in one step once it is
@@ -47,15 +48,22 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
   }
 
   CompletableFuture<?> appendToFile() throws IOException {
-    exchange.checkNotEmpty("offset");
-    exchange.checkNotEmpty("fileid");
+
     AppendCondition condition =
         new AppendCondition(
-            exchange.findLong("offset").orElse(null), exchange.findLong("fileid").orElse(null));
+            exchange.findCondition("offset").orElse(null),
+            exchange.findCondition("fileid").orElse(null));
     MonitoredEndPoint socket = exchange.getSocket();
-    if (socket.callWhileConnected(() -> client.getStatus(path, LengthMode.SEALED)).directory()) {
+    FileStatus target = socket.callWhileConnected(() -> client.getStatus(path, LengthMode.SEALED));
+    if (target.directory()) {
       throw new ChainFsException(
           ErrorCode.FILE_ALREADY_EXISTS, path + " already exists as a directory");
+    }
+    // Refuses before the redirect, so that the client sends no body. appendStaged decides.
+    if (!exchange.getFlag("data", false)) {
+      checkClosed(target);
+      checkCondition("fileId", target.fileId(), condition.fileId());
+      checkCondition("length", target.length(), condition.length());
     }
     if (Redirects.sendLocation(exchange)) {
       return CompletableFuture.completedFuture(null);
@@ -97,6 +105,19 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
     if (!overwrite || status.directory()) {
       throw new ChainFsException(ErrorCode.FILE_ALREADY_EXISTS, path + " already exists");
     }
+    checkClosed(status);
+  }
+
+  private void checkCondition(String name, long actual, @Nullable Long expected)
+      throws ChainFsException {
+    if (expected != null && actual != expected) {
+      throw new ChainFsException(
+          ErrorCode.PRECONDITION_FAILED,
+          path + " has " + name + "=" + actual + ", but the append expects " + expected);
+    }
+  }
+
+  private void checkClosed(FileStatus status) throws ChainFsException {
     if (status.open()) {
       throw new ChainFsException(ErrorCode.LEASE_HELD, path + " is open for writing");
     }
