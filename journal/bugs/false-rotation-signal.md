@@ -27,3 +27,14 @@ so the first event has a `truncation_count` that a reconnect can pass.
 ## Cost
 
 The follower of a deleted file gets `FILE_TRUNCATED` even if it had every byte, because the final length is no longer known.
+
+## The example skipped a file
+
+**How it showed.** `follow_log.py` promised a log and its successors, but printed the first and the third file of a log that was rotated twice while its gateway was down. Found by an independent model tester.
+
+**Cause.** It took the current file at the path for the successor, as the manual advised. A follower that merely lags has the same gap.
+
+**Fix.** The example follows one file, and exits after its rotation. Nothing records which files have had a path, so one rotation cannot be told from two.
+Rejected: searching the directory by file ID, which finds unrelated files and misses one that was moved elsewhere or deleted.
+
+**Test.** `OutsideProgramsIT.pythonFollowerFinishesAFileThatIsRotatedWhileItIsDisconnected` rotates twice, and failed without the fix.

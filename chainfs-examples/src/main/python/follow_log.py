@@ -1,7 +1,9 @@
-"""Prints a ChainFS log and its successors at the same path, each byte once, through a gateway.
+"""Prints one ChainFS log file, each byte once, through a gateway.
 
 Usage: python follow_log.py ws://127.0.0.1:9870/stream/v1/logs/events
-Requires the package websockets. Exits with status 1 if a file is truncated or deleted.
+Requires the package websockets. Exits with status 0 once the file is closed, renamed and fully
+printed, and with status 1 if it is absent, truncated or deleted. It does not continue with the next
+file at the path, because the log may have been rotated more than once meanwhile.
 """
 
 import json
@@ -15,7 +17,7 @@ TEMPORARY_ERROR_CODES = {"UNAVAILABLE", "TIMEOUT", "OVERLOADED", "BLOCK_UNAVAILA
 
 
 def follow_file(url: str) -> None:
-    """Returns when the path has no file, or its file is complete and has been renamed."""
+    """Returns when the file is complete and has been renamed."""
     offset = 0
     # An offset alone would continue in whichever file has the path after a reconnection.
     version_query = ""
@@ -32,7 +34,8 @@ def follow_file(url: str) -> None:
                     if "file_id" in event:
                         version_query = f"&fileid={event['file_id']}&truncationcount={event['truncation_count']}"
                     elif error := event.get("RemoteException"):
-                        if error["code"] == "FILE_NOT_FOUND":
+                        if error["code"] == "FILE_NOT_FOUND" and version_query:
+                            print(error["message"], file=sys.stderr)
                             return
                         if error["code"] not in TEMPORARY_ERROR_CODES:
                             sys.exit(f"{error['code']}: {error['message']}")
@@ -44,6 +47,4 @@ def follow_file(url: str) -> None:
 
 
 if __name__ == "__main__":
-    while True:
-        follow_file(sys.argv[1])
-        time.sleep(0.2)
+    follow_file(sys.argv[1])

@@ -162,11 +162,14 @@ class OutsideProgramsIT extends GatewayTestBase {
         log.write("last\n".getBytes(UTF_8));
       }
       client.rename("/followed", "/followed.1");
-      writeText("/followed", "start of the next file\n");
+      writeText("/followed", "second file\n");
+      client.rename("/followed", "/followed.2");
+      writeText("/followed", "third file\n");
       gateway.start();
 
       assertThat(output.readLine()).isEqualTo("last");
-      assertThat(output.readLine()).isEqualTo("start of the next file");
+      assertThat(output.readLine()).isNull();
+      assertThat(process.waitFor()).isZero();
     } finally {
       process.destroyForcibly();
     }
