@@ -69,7 +69,7 @@ final class RequestRouter extends Handler.Abstract {
         .whenComplete(
             (result, error) -> {
               if (error == null) {
-                callback.succeeded();
+                UnreadBodies.finishExchange(exchange.getResponse(), callback);
               } else {
                 sendError(exchange.getResponse(), error, callback);
               }
@@ -84,6 +84,8 @@ final class RequestRouter extends Handler.Abstract {
       return;
     }
     response.reset();
-    error.sendResponse(response, callback);
+    error.sendResponse(
+        response,
+        Callback.from(() -> UnreadBodies.finishExchange(response, callback), callback::failed));
   }
 }

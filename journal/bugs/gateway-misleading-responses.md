@@ -1,0 +1,17 @@
+# A client of the gateway could not learn the result of its request
+
+Found by an independent model tester.
+
+## A refused upload got no response
+
+**How it showed.** The retry of a stored `APPEND` of 16 MiB got `EPIPE` instead of `PRECONDITION_FAILED` in a client that reads only after it has sent. The documented retry never ended.
+
+**Cause.** Jetty closes a connection whose request body is unread. Redirects and errors within a body, such as a quota, had the same effect.
+The conditions were checked only in the step that carries the body.
+
+**Fix.** `UnreadBodies` sends the response and then discards the body, unless the client waits for `100 Continue`. The first step checks the lease and the conditions too.
+Rejected: discarding before the response, which makes every client send its whole body.
+
+**Cost.** A client that reads only after it has sent learns of an error later, by at most 5 minutes. A request whose header cannot be parsed is still closed at once, because its body has no known end.
+
+**Test.** Eight cases of `UnreadBodyIT`, and `AtomicAppendIT.firstStepChecksTheConditionsAndTheLease`, failed without the fix.
