@@ -163,7 +163,7 @@ class MountPointScenarioTest extends Scenario {
 
   @ParameterizedTest
   @CsvSource({"0,1", "1,2", "0,3"})
-  void rollbackWithinSeparateMountsNeedsNoOperator(int fromIndex, int toIndex) {
+  void rollbackNeedsAnAcceptanceOnlyBesideACurrentJournal(int fromIndex, int toIndex) {
     startOnCopies(host.getDisks());
     List<SimulatedDisk> disks = host.getDisks().subList(fromIndex, toIndex);
     List<SimulatedDisk.Snapshot> images = takeSnapshots(disks);
@@ -171,7 +171,11 @@ class MountPointScenarioTest extends Scenario {
     simulation.runFor(SEQUENCE_COMMIT_DURATION);
 
     restoreSnapshots(disks, images);
-    assertServes(host);
+    if (disks.contains(host.getJournalDisk())) {
+      assertServes(host);
+    } else {
+      assertNeedsAcceptance(host);
+    }
     file.closeAndVerify();
   }
 

@@ -187,13 +187,13 @@ final class StoreRecovery {
     Volume logVolume =
         factory.createVolume(journalDisk, journal.location().deviceId(), journal.space());
     logVolume.setLogCount(shardCount);
-    VolumeSet volumes = new VolumeSet(loop, scans, factory);
+    List<VolumeScan> rolledBackScans = scans.stream().filter(this::isRolledBack).toList();
+    rolledBackScans.forEach(this::logRollback);
+    VolumeSet volumes = new VolumeSet(loop, scans, rolledBackScans, factory);
     long replayedId = shards.get(0).state.getJournalId();
     long journalId = replayedId != 0 ? replayedId : loop.getRandom().nextLong(1, Long.MAX_VALUE);
     NodeDirectory journalDirectory = describeJournal(journal, journalId);
     NodeState nodeState = mergeNodeState(journalState == Reconciler.JournalState.LOST);
-    List<VolumeScan> rolledBackScans = scans.stream().filter(this::isRolledBack).toList();
-    rolledBackScans.forEach(this::logRollback);
     Function<Shard, CompletableFuture<?>> restoration =
         shard ->
             shard.runStep(

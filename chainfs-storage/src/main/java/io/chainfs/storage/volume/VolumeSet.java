@@ -52,11 +52,21 @@ public final class VolumeSet {
   /** Null before {@link #start} and after {@link #stop}. */
   private @Nullable Registry registry;
 
-  public VolumeSet(EventLoop loop, List<VolumeScan> scans, VolumeFactory factory) {
+  /**
+   * @param rolledBackScans get new volume IDs, like empty directories. Replicas will move there
+   *     from the journal, so the newer image must not be able to return in their place unnoticed.
+   */
+  public VolumeSet(
+      EventLoop loop,
+      List<VolumeScan> scans,
+      List<VolumeScan> rolledBackScans,
+      VolumeFactory factory) {
     this.loop = loop;
     this.factory = factory;
-    scans.forEach(
-        scan -> members.add(new Member(scan, scan.hasMarker() ? scan.getMarker() : null)));
+    for (VolumeScan scan : scans) {
+      boolean current = scan.hasMarker() && !rolledBackScans.contains(scan);
+      members.add(new Member(scan, current ? scan.getMarker() : null));
+    }
     publishVolumes();
   }
 

@@ -31,6 +31,7 @@ class UnregisteredStoreTest {
 
     for (int startCount = 0; startCount < 2; startCount++) {
       runWithoutLeader();
+      assertThat(fixture.store.getDirectories().isChanged()).isTrue();
       assertThat(fixture.getReplica(1).isAvailable()).isFalse();
       fixture.losePower();
     }
