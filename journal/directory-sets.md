@@ -46,15 +46,18 @@ A waiting node's entry expires at the pace of its requests. With a fixed timeout
 | Three nodes accepted older copies without the flag, and a file was missing. | For a set with all its IDs, the loss check skipped invalid replicas, so that a move would not be blocked by unrelated damage. An unmount beneath a running node makes them all invalid. | It skips none. `olderCopyIsNotAcceptedInPlaceOfTheLastInvalidReplicas` |
 | Nodes of one machine served as different hosts, if each started while the others were paused. | The check ignored nodes that are down, but a paused one returns without a registration. Counting them would deadlock two stopped nodes that both get a `node.host`. | A heartbeat beside such a node requires a registration. `nodeThatWasPausedWhileAnotherRegisteredDoesNotServeBesideIt` |
 | `decommission --wait` never returned for a node with an unmounted disk. | `changed` replaced every other state. | Planned states stay. `changeDoesNotHideTheEndOfADecommission` |
+| All holders ran on older images of their data disks at the same mounts. When the current disks returned, a flushed file had no replica. | A rolled-back data directory needed no operator, unlike in 0.4.0, although replicas move from the journal into it. | It gets a new volume ID. `OldImageScenarioTest` |
 | The changelog's step failed for a node of 0.4.0. | That node checks its directories itself, before it calls the leader. | The changelog says so. |
 
-Each of the three tests failed without its fix.
+Each test failed without its fix.
 
 ## Limits
 
 - A directory that is added, or a node that first starts, before its disk is mounted is formatted in the mount point. Nothing has recorded that disk. The later mount is a change, and passes the loss check.
 - A node that loses its mounts, its address and its host name at once, or whose empty record has been removed, looks new.
-- Two copies that take turns at one mount are a rollback, which sequence numbers and inventory comparison handle.
+- Two copies of a journal that take turns at one mount are a rollback, which sequence numbers and inventory comparison handle.
+  One case is open, and fails on 0.4.0 too. All three journals return to images whose sequence numbers the leader has not yet seen exceeded, run there, and then return to the current state.
+  From reading: the replicas are invalidated as absent under the images' sequence numbers, which the current journals are below, so none counts again. Reads fail.
 - The first registration after an upgrade can compare only what 0.4.0 recorded: the mounted paths and the journal's sequence number.
   Originals below a separate parent mount pass it if the copy has served for under about a second.
 - Nodes of 0.4.0 report no kernel boot ID, so they can share a machine unnoticed until they are upgraded.
