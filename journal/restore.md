@@ -51,8 +51,27 @@ Readers recognize a shortened file by its truncation count, which a restore left
 The cost is that readers of unchanged files also fail once. Using `restore_floor` itself would have failed them at the finalization of a cluster that 0.4.0 had restored, so the base is a field of its own.
 `followerFailsInsteadOfJoiningTwoHistories` failed before.
 
+## A second restore after a purge emptied an open log
+
+An independent model tester restored a backup, purged the quarantine, and restored the same backup again. A log with 10,400 flushed bytes was undecided, and `--longest` closed it with 0.
+The purge had deleted the originals, and the copies had an ID from the counter, which only the lost metadata tied to them.
+
+| Option | Result |
+|---|---|
+| Refuse the purge until a new backup exists | Rejected. The leader cannot know that a backup is kept, and all older backups would still lose the log. |
+| Keep the originals while their copy exists | Rejected. Nothing repairs them, and they block decommissions. |
+| Record the source block in each replica | Rejected. It changes the journal, the file names and every copy. |
+| Derive the copy's ID from the original's | Chosen. `BlockIds` sets bit 62, which is above the clock-based floors of 0.4.0. The ID survives repair, and serves every backup in which the block is open. |
+
+Several histories can now seal one replacement ID at different lengths. All are prefixes of one content, and a block adopts only a replica of its own length.
+A copy's seal may come from `--longest`, so it does not count as the original's. With complete evidence, flushed bytes beyond the longest copy would show in a longer original, unless an operator purged them.
+The first rule gave lost hosts no credit beside a copy, which left `quarantinedSealOfAnEarlierWrongRestoreOutranksNoFlushedByte` undecided.
+`openLogSurvivesRepeatedRestoresAndPurgesWithTheSameOrAnOlderBackup` failed before.
+
 ## Limits
 
+- A purge gives up the sources that are newer than the restored one. A block that they have sealed does not adopt its replacement's replicas.
+- After a purge, an original that returns on a lost node looks like the last of three if two other hosts are lost in the next restore. It then decides the length if it exceeds the copy.
 - With three lost hosts no rule can work: a head with 2,000 bytes looks the same whether 2,000 or 1,000 were flushed.
 - Three running nodes that neither the list nor the source names are indistinguishable from none, and can acknowledge flushes.
 - A backup lacks later names and modes. Only a member's directory has them.

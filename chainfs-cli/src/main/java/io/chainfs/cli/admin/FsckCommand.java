@@ -9,6 +9,7 @@ import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.protocol.AdminMethods;
+import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.BlockProblem;
@@ -249,8 +250,8 @@ public final class FsckCommand extends ClientCommand {
             problem.getPath().isEmpty() ? "(no path)" : problem.getPath(), 0, problem, printer);
       }
       endBlockId = Math.min(endBlockId, page.getLastIssuedBlockId());
-      request.setStartBlockId(page.getNextBlockId());
-    } while (page.getHasMore() && page.getNextBlockId() <= endBlockId);
+      request.setStartBlockId(BlockIds.skipNewIds(page.getNextBlockId(), endBlockId));
+    } while (page.getHasMore());
   }
 
   private CheckFileResponse checkPage(ChainFsAdmin admin, CheckFileRequest.Builder request)

@@ -947,6 +947,26 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
+  void openLogSurvivesRepeatedRestoresAndPurgesWithTheSameOrAnOlderBackup() {
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore olderBackup = cluster.backUpMetadata();
+    file.writeAndFlush(1000);
+    InMemoryKeyValueStore latestBackup = cluster.backUpMetadata();
+    file.getClient().crash();
+
+    for (InMemoryKeyValueStore backup : List.of(latestBackup, latestBackup, olderBackup)) {
+      cluster.restoreMetadata(backup);
+      simulation.await(file.startLeaseRecovery());
+      simulation.runFor(Duration.ofSeconds(5));
+      simulation.await(purgeQuarantine(3));
+      simulation.runFor(Duration.ofSeconds(5));
+
+      assertThat(file.verifyReplicas()).isEqualTo(2000);
+      assertThat(cluster.getStorageHosts()).flatMap(StorageHost::listReplicas).hasSize(3);
+    }
+  }
+
+  @Test
   void nodeIsNotDecommissionedWhileAnUndoMayNeedItsReplicas() {
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     writeClosedFile();

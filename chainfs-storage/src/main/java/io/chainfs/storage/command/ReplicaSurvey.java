@@ -1,5 +1,6 @@
 package io.chainfs.storage.command;
 
+import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.message.SurveyNodeResponse;
 import io.chainfs.storage.active.ReplicaTable;
 import io.chainfs.storage.replica.Replica;
@@ -48,7 +49,9 @@ public final class ReplicaSurvey {
     response.setMaxIdentifier(
         Math.max(
             Math.max(response.getMaxIdentifier(), replica.getReplicaId()),
-            Math.max(replica.getBlockId(), replica.isSealed() ? 0 : replica.getStamp())));
+            Math.max(
+                BlockIds.getOriginalId(replica.getBlockId()),
+                replica.isSealed() ? 0 : replica.getStamp())));
     if (blockIds.contains(replica.getBlockId())) {
       response.addReplicas(
           ReplicaTable.createReport(replica).toBuilder()

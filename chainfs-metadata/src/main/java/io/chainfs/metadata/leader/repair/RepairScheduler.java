@@ -13,6 +13,7 @@ import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -169,7 +170,7 @@ final class RepairScheduler {
           examinedCount == blockIds.size() && examinedCount < BLOCKS_PER_STEP
               ? 0
               : blockIds.get(examinedCount - 1);
-      cursors[priority] = cursor < endBlockIds[priority] ? cursor : 0;
+      cursors[priority] = BlockIds.skipNewIds(cursor, endBlockIds[priority]);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.leader.restore;
 
+import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.ReplicaReport;
 import java.util.Collection;
@@ -19,6 +20,11 @@ record SourceEvidence(List<Replica> replicas, int lostHostCount, boolean directo
   record Replica(ReplicaLocation location, String host, ReplicaReport report, boolean truncated) {
     long getLength() {
       return report.getLength();
+    }
+
+    /** Returns whether a restore made this replica, or the one from which it was repaired. */
+    boolean isCopy() {
+      return BlockIds.isReplacement(report.getBlockId());
     }
 
     String describe() {

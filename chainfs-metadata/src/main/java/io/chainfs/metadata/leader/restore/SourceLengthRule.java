@@ -3,6 +3,7 @@ package io.chainfs.metadata.leader.restore;
 import io.chainfs.metadata.leader.restore.SourceEvidence.Replica;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.protocol.Limits;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -12,6 +13,9 @@ import java.util.stream.LongStream;
  * that allocated a block fences or seals it, so a seal is right in every history. Three hosts hold
  * every flushed byte, and a finished lease recovery leaves its stamp or its seal on three hosts.
  * Both facts survive the loss of two hosts.
+ *
+ * <p>A finished copy by an earlier restore has the length that was decided or accepted then. It is
+ * the only evidence after a purge, and yields to the original's seal and to longer originals.
  */
 final class SourceLengthRule {
   private SourceLengthRule() {}
@@ -23,7 +27,15 @@ final class SourceLengthRule {
     if (evidence.replicas().isEmpty()) {
       return complete && block.getLength() == 0 ? OptionalLong.of(0) : OptionalLong.empty();
     }
-    List<Replica> candidates = listCandidates(block, evidence);
+    List<Replica> candidates = new ArrayList<>(listCandidates(block, evidence));
+    OptionalLong copiedLength =
+        candidates.stream()
+            .filter(
+                replica ->
+                    replica.isCopy() && (replica.report().getSealed() || !replica.truncated()))
+            .mapToLong(Replica::getLength)
+            .max();
+    candidates.removeIf(Replica::isCopy);
     long[] sealedLengths =
         streamLengths(candidates.stream().filter(replica -> replica.report().getSealed()).toList())
             .distinct()
@@ -31,14 +43,17 @@ final class SourceLengthRule {
     if (sealedLengths.length > 0) {
       return sealedLengths.length == 1 ? OptionalLong.of(sealedLengths[0]) : OptionalLong.empty();
     }
-    // On fewer hosts, the candidates may be the stale remainder of a deleted block.
+    long maxLength = streamLengths(candidates).max().orElse(0);
+    if (complete && copiedLength.isPresent() && copiedLength.getAsLong() >= maxLength) {
+      return copiedLength;
+    }
+    // On fewer hosts, the candidates may be the stale remainder of a deleted or purged block.
     long hostCount =
         candidates.stream().map(Replica::host).distinct().count()
             + (complete ? evidence.lostHostCount() : 0);
     if (hostCount < Limits.REPLICA_COUNT) {
       return OptionalLong.empty();
     }
-    long maxLength = streamLengths(candidates).max().orElseThrow();
     long maxStamp =
         candidates.stream().mapToLong(replica -> replica.report().getStamp()).max().orElseThrow();
     // A longer replica with a lower stamp has either flushed bytes that an unfinished copy lacks,

@@ -24,6 +24,7 @@ import io.chainfs.metadata.state.lease.WriterRecords;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.store.FeatureLevel;
+import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.DeclareLostResponse;
 import io.chainfs.protocol.message.ReplicaReport;
@@ -298,19 +299,20 @@ public final class RecoveryCommands {
 
   /**
    * Returns the ID of a new block without members. The replicas of {@code block} enter the
-   * quarantine, so this history never fences or seals them.
+   * quarantine, so this history never fences or seals them. The sources include the copies that
+   * earlier restores made, because a purge may have deleted the originals since.
    */
   private long replaceRestoredBlock(BlockRecord block, long stamp) {
     BlockRecord replacement =
         BlockRecord.newBuilder()
-            .setBlockId(tables.counters.issueBlockId())
+            .setBlockId(BlockIds.getReplacementId(block.getBlockId()))
             .setFileId(block.getFileId())
             .setBlockIndex(block.getBlockIndex())
             .setCapacity(block.getCapacity())
             .setLength(block.getLength())
             .setStamp(stamp)
-            .addAllSourceBlockIds(block.getSourceBlockIdsList())
-            .addSourceBlockIds(block.getBlockId())
+            .addSourceBlockIds(BlockIds.getOriginalId(block.getBlockId()))
+            .addSourceBlockIds(BlockIds.getReplacementId(block.getBlockId()))
             .setSourceStamp(block.getSourceStamp() == 0 ? block.getStamp() : block.getSourceStamp())
             .build();
     tables.counters.retainQuarantine();

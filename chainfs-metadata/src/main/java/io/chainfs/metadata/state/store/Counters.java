@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaReport;
@@ -97,7 +98,8 @@ public final class Counters {
   public void reserveIdentifiers(ReplicaReport replica) {
     summary
         .setLastReplicaId(Math.max(replica.getReplicaId(), summary.getLastReplicaId()))
-        .setLastBlockId(Math.max(replica.getBlockId(), summary.getLastBlockId()))
+        .setLastBlockId(
+            Math.max(BlockIds.getOriginalId(replica.getBlockId()), summary.getLastBlockId()))
         .setLastStamp(Math.max(replica.getStamp(), summary.getLastStamp()));
   }
 

@@ -3,6 +3,7 @@ package io.chainfs.metadata.leader.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.ReplicaReport;
 import java.util.ArrayList;
@@ -15,7 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The restored state has committed the stamp 5. A replica is {@code LENGTH@STAMP} or {@code
- * LENGTH@sealed}, with {@code !} if damage may have shortened it. Each is on its own host.
+ * LENGTH@sealed}, with {@code !} if damage may have shortened it, and with {@code +} if it is the
+ * copy of an earlier restore. Each is on its own host.
  */
 class SourceLengthRuleTest {
   @ParameterizedTest
@@ -43,6 +45,16 @@ class SourceLengthRuleTest {
           30@0 30@4, 0, 2, false, , 0
           20@5! 20@5! 10@5, 0, 0, false, , 20
           20@5 10@5! 10@5!, 0, 0, false, 20, 20
+          20@sealed+, 10, 2, false, 20, 20
+          20@sealed+, 10, 3, false, , 20
+          20@9+ 30@0+, 10, 0, false, 20, 20
+          20@9+!, 10, 2, false, , 20
+          5@sealed+, 10, 0, false, , 0
+          20@sealed+ 10@sealed+, 0, 0, false, 20, 20
+          20@sealed+ 10@sealed, 0, 0, false, 10, 10
+          20@sealed+ 10@5, 0, 2, false, 20, 20
+          20@sealed+ 30@5, 0, 1, false, , 30
+          10@sealed+ 20@5 20@5 20@5, 0, 0, false, 20, 20
           """)
   void evidenceGivesALength(
       String replicas,
@@ -76,10 +88,11 @@ class SourceLengthRuleTest {
   private static List<SourceEvidence.Replica> parseReplicas(String text) {
     List<SourceEvidence.Replica> replicas = new ArrayList<>();
     for (String word : text.isEmpty() ? new String[0] : text.split(" ", -1)) {
-      String[] parts = word.split("[@!]", -1);
+      String[] parts = word.split("[@+!]", -1);
       boolean sealed = parts[1].equals("sealed");
       ReplicaReport report =
           ReplicaReport.newBuilder()
+              .setBlockId(word.contains("+") ? BlockIds.getReplacementId(1) : 1)
               .setLength(Long.parseLong(parts[0]))
               .setSealed(sealed)
               .setStamp(sealed ? 0 : Long.parseLong(parts[1]))
