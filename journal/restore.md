@@ -20,7 +20,7 @@ could trust no seal, and told right ones from wrong ones by the distance of thei
 | The operator lists the nodes, and each open block is copied to a new ID | Chosen. Only the history that allocated a block seals it, so every seal is right. It costs one copy of each open block. |
 
 An ack needs three nodes of the old history, and each node ends its streams before it registers, so none follows the first answer. Every history
-that has served has registered the nodes that answer, so the next floor, 2^40 above their highest value, needs no clock.
+that has served has registered the nodes that answer, so the next floor, at least 2^40 above their highest value, is safe with any clock.
 `SourceLengthRule` has the argument for the length. "The highest stamp wins" is wrong, because a new member of a rebuild has its stamp before its bytes.
 "The longest wins" is wrong, because a head that missed a fence keeps receiving. Where the two disagree and no seal exists, an operator decides.
 
@@ -68,10 +68,21 @@ A copy's seal may come from `--longest`, so it does not count as the original's.
 The first rule gave lost hosts no credit beside a copy, which left `quarantinedSealOfAnEarlierWrongRestoreOutranksNoFlushedByte` undecided.
 `openLogSurvivesRepeatedRestoresAndPurgesWithTheSameOrAnOlderBackup` failed before.
 
+## Two restores had the same floor
+
+A review restored one backup twice, and no node that had seen the first restore answered the second. Both got the same floor, so they issued the same IDs, and a returning lost node stopped the leader with its witnessed entry.
+One node that has registered with an abandoned restore is enough for that stop.
+
+A random offset would separate the IDs, but half of the returning nodes would then be ahead of the leader, and still stop it. Only a clock orders two restores that share no node.
+The increment therefore grows by 256 for each millisecond since 2026. A wrong clock cannot lower it below 2^40, and block IDs differ anyway, because [each leadership skips some](bugs/forked-metadata-history.md#a-restore-mixed-two-forks).
+`RepeatedRestoreScenarioTest` failed before.
+
 ## Limits
 
 - A purge gives up the sources that are newer than the restored one. A block that they have sealed does not adopt its replacement's replicas.
 - After a purge, an original that returns on a lost node looks like the last of three if two other hosts are lost in the next restore. It then decides the length if it exceeds the copy.
+- If the clock has gone back between two restores that share no node, a returning node stops the leader. A restore from a member's directory, with that node running, cures it.
+- Replacement IDs exceed 2^53, so a JSON parser that uses doubles rounds them.
 - With three lost hosts no rule can work: a head with 2,000 bytes looks the same whether 2,000 or 1,000 were flushed.
 - Three running nodes that neither the list nor the source names are indistinguishable from none, and can acknowledge flushes.
 - A backup lacks later names and modes. Only a member's directory has them.

@@ -90,6 +90,21 @@ In a run on real processes with copies by `tar`, the client's error named only t
 
 **Cost.** `chown -R` and `chmod -R` also change the times, so the next start of a whole group needs all nodes once. Each start has two more syncs.
 
+## A restore mixed two forks
+
+An independent model tester let a member on a disk snapshot store a file on stale nodes, and then restored the current directory, as the manual says. A log got that other file's bytes.
+Both forks had issued one block ID, and both the search for sources and the adoption of sealed replicas identify content by that ID.
+
+| Option | Result |
+|---|---|
+| Distrust a node whose witnessed entry conflicts with the source | Rejected. A node that is ahead of the source, with an unknown history ID, may be on a longer fork or on the source's own continuation. A lost node that returns is not surveyed at all. |
+| Never issue the ID twice | Chosen. Every fork starts with a leadership, which from level 5 skips 16 block IDs per unit of its random history ID, up to 2^35. |
+
+Forks that issue n IDs overlap with a probability of about n / 2^35. Block IDs have their own restore floor, so that the skips do not outweigh the clock in the floor of the log index.
+`ForkedHistoryScenarioTest.restoreAfterAForkTakesNoReplicaOfTheForkForItsOwn` failed before.
+
+This does not cover a fork from before the finalization, nor a block that was already open in the snapshot, whose stale member the fork may seal.
+
 ## Limits
 
 These remain undetected. No documented procedure puts an old directory in place: the manual gives it to `--restore`, which asks every node.

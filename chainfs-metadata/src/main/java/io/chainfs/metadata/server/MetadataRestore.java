@@ -25,6 +25,8 @@ import io.chainfs.transport.rpc.RpcClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,7 +71,12 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(MetadataRestore.class);
-  private static final long FLOOR_INCREMENT = 1L << 40;
+  private static final long MIN_FLOOR_INCREMENT = 1L << 40;
+  private static final Instant CLOCK_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
+  private static final Duration MAX_CLOCK_AGE = Duration.ofDays(36_500);
+
+  /** Above the rate at which a history issues identifiers on average. */
+  private static final long IDENTIFIERS_PER_MILLISECOND = 256;
 
   private final Settings settings;
   private final Path sourceDirectory;
@@ -153,6 +160,7 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
     RestorePreparation.prepareStore(
         store,
         survey.floor(),
+        survey.blockFloor(),
         survey.nodes(),
         ByteString.copyFrom(tokenKey),
         System.currentTimeMillis());
@@ -173,6 +181,16 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
       Tasks.await(
           Tasks.startCall(network.getEventLoop(), () -> survey.queryNodes(new RpcClient(network))));
     }
-    return survey.createResult(FLOOR_INCREMENT);
+    return survey.createResult(getFloorIncrement(System.currentTimeMillis()));
+  }
+
+  /**
+   * The minimum covers every history that an answering node has seen. The clock also puts this
+   * restore above an earlier one that only lost nodes have seen, so that they can return.
+   */
+  static long getFloorIncrement(long timeMillis) {
+    long ageMillis = Math.max(0, timeMillis - CLOCK_EPOCH.toEpochMilli());
+    return MIN_FLOOR_INCREMENT
+        + IDENTIFIERS_PER_MILLISECOND * Math.min(ageMillis, MAX_CLOCK_AGE.toMillis());
   }
 }

@@ -43,10 +43,12 @@ public final class RestoreSurvey {
   /**
    * The input of the restored state.
    *
-   * @param floor the value from which the log index and all identifiers continue
+   * @param floor the value from which the log index and all identifiers but block IDs continue
+   * @param blockFloor the value from which block IDs continue
    * @param witnessedLogIndex the highest index that a node has seen
    */
-  public record Result(List<NodeRecord> nodes, long floor, long witnessedLogIndex) {
+  public record Result(
+      List<NodeRecord> nodes, long floor, long blockFloor, long witnessedLogIndex) {
     public long countLostHosts() {
       return nodes.stream()
           .filter(node -> node.getAbsence() == NodeAbsence.ABSENCE_LOST)
@@ -117,6 +119,7 @@ public final class RestoreSurvey {
         new Result(
             nodes,
             floor,
+            Math.max(floor, findMaxBlockId() + floorIncrement),
             answersByStorageId.values().stream()
                 .mapToLong(answer -> answer.getHistory().getLogIndex())
                 .max()
@@ -238,7 +241,6 @@ public final class RestoreSurvey {
             LongStream.of(
                 source.getAppliedIndex(),
                 summary.getLastFileId(),
-                summary.getLastBlockId(),
                 summary.getLastReplicaId(),
                 summary.getLastStamp()),
             answersByStorageId.values().stream()
@@ -247,6 +249,12 @@ public final class RestoreSurvey {
                         Math.max(answer.getMaxIdentifier(), answer.getHistory().getLogIndex())))
         .max()
         .orElseThrow();
+  }
+
+  private long findMaxBlockId() {
+    return answersByStorageId.values().stream()
+        .mapToLong(SurveyNodeResponse::getMaxBlockId)
+        .reduce(source.getSummary().getLastBlockId(), Math::max);
   }
 
   private static boolean isNamed(NodeRecord node, Collection<String> names) {

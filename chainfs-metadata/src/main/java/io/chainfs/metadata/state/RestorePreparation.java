@@ -27,11 +27,13 @@ public final class RestorePreparation {
 
   /**
    * Raises the store to the current feature level. {@code floor} becomes the applied index and the
-   * value of every identifier counter, and {@code nodes} add or replace node records.
+   * value of every identifier counter, except that block IDs continue from {@code blockFloor}, and
+   * {@code nodes} add or replace node records.
    */
   public static void prepareStore(
       KeyValueStore store,
       long floor,
+      long blockFloor,
       List<NodeRecord> nodes,
       ByteString tokenKey,
       long timeMillis) {
@@ -45,6 +47,7 @@ public final class RestorePreparation {
             new StateListener() {});
     Tables tables = new Tables(store, 0);
     tables.counters.recordRestore(floor);
+    tables.counters.recordBlockFloor(blockFloor);
     tables.nodes.recordRestore(floor, nodes);
     tables.unfencedDeletions.addRestore();
     LogEntry.Builder entry =

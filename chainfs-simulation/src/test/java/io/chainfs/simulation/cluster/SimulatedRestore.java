@@ -20,6 +20,8 @@ public final class SimulatedRestore {
   /** The simulated log has an array element for each index. */
   private static final long FLOOR_INCREMENT = 100_000;
 
+  private static final long NANOS_PER_IDENTIFIER = 10_000_000;
+
   private final Simulation simulation;
   private final ClientHost operator;
   private final InMemoryKeyValueStore store = new InMemoryKeyValueStore();
@@ -39,10 +41,12 @@ public final class SimulatedRestore {
     RpcClient client = new RpcClient(operator.getProcess());
     simulation.await(survey.queryNodes(client));
     client.close();
-    RestoreSurvey.Result result = survey.createResult(FLOOR_INCREMENT);
+    RestoreSurvey.Result result =
+        survey.createResult(FLOOR_INCREMENT + simulation.nanoTime() / NANOS_PER_IDENTIFIER);
     RestorePreparation.prepareStore(
         store,
         result.floor(),
+        result.blockFloor(),
         result.nodes(),
         ByteString.copyFromUtf8("key-" + simulation.nanoTime()),
         operator.getProcess().getEventLoop().currentTimeMillis());

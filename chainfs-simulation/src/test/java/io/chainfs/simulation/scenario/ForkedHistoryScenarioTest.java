@@ -2,6 +2,7 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
@@ -13,6 +14,7 @@ import io.chainfs.transport.rpc.RpcClient;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Storage nodes protect their replicas from a leader that continues an old disk's log. */
@@ -52,6 +54,32 @@ class ForkedHistoryScenarioTest extends Scenario {
                 .getCode())
         .isEqualTo(ErrorCode.STALE_HISTORY);
     file.verifyReplicas();
+  }
+
+  @Test
+  void restoreAfterAForkTakesNoReplicaOfTheForkForItsOwn() {
+    List<StorageHost> currentHosts = cluster.getStorageHosts().subList(0, 3);
+    List<StorageHost> staleHosts = cluster.getStorageHosts().subList(3, 6);
+    staleHosts.forEach(StorageHost::crash);
+    simulation.runFor(Duration.ofSeconds(10));
+    InMemoryKeyValueStore snapshot = cluster.backUpMetadata();
+    ScenarioFile kept = new ScenarioFile(cluster, "kept");
+    kept.writeAndFlush(1000);
+    InMemoryKeyValueStore keptHistory = cluster.backUpMetadata();
+    kept.getClient().crash();
+    currentHosts.forEach(StorageHost::crash);
+    cluster.rollBackMetadata(snapshot);
+    staleHosts.forEach(StorageHost::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    ScenarioFile forked = new ScenarioFile(cluster, "forked");
+    forked.writeAndFlush(2000);
+    forked.closeAndVerify();
+
+    cluster.restoreMetadata(keptHistory);
+    currentHosts.forEach(StorageHost::start);
+
+    simulation.await(kept.startLeaseRecovery());
+    assertThat(kept.verifyReplicas()).isEqualTo(1000);
   }
 
   @Test

@@ -49,9 +49,9 @@ public final class ReplicaSurvey {
     response.setMaxIdentifier(
         Math.max(
             Math.max(response.getMaxIdentifier(), replica.getReplicaId()),
-            Math.max(
-                BlockIds.getOriginalId(replica.getBlockId()),
-                replica.isSealed() ? 0 : replica.getStamp())));
+            replica.isSealed() ? 0 : replica.getStamp()));
+    response.setMaxBlockId(
+        Math.max(response.getMaxBlockId(), BlockIds.getOriginalId(replica.getBlockId())));
     if (blockIds.contains(replica.getBlockId())) {
       response.addReplicas(
           ReplicaTable.createReport(replica).toBuilder()

@@ -90,6 +90,8 @@ final class Registration {
                   .sorted(Comparator.comparingLong(SurveyNodeResponse::getMaxIdentifier))
                   .forEach(response::mergeFrom);
               return response
+                  .setMaxBlockId(
+                      parts.stream().mapToLong(SurveyNodeResponse::getMaxBlockId).max().orElse(0))
                   .setHistory(access.getWitnessedHistory())
                   .setAddress(TransportSettings.getAdvertisedAddress(settings))
                   .setHost(getHost())

@@ -6,6 +6,7 @@ import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FenceReplicaRequest;
@@ -58,7 +59,7 @@ public final class DeletedBlockFencer {
         boolean committed = valid || replica.hasIntactSequences();
         // An operator has declared a removed node lost.
         if (committed && runtime.getView().getNode(replica.getStorageId()) != null) {
-          if (block.getBlockId() <= runtime.getView().getSummary().getRestoreFloor()) {
+          if (Counters.isRestoredBlockId(block.getBlockId(), runtime.getView().getSummary())) {
             sendFence(block.getBlockId(), replica);
           } else {
             NodeDeletions deletions =

@@ -13,7 +13,6 @@ import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.Notifications;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
-import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.message.ReplicaReport;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -173,7 +172,7 @@ public final class BlockTable {
     // Copies may have replaced every replica that the discarded history knows.
     boolean contentRestored =
         counters.getFeatureLevel().quarantinesRestoredCopies()
-            ? BlockIds.getOriginalId(block.getBlockId()) <= floor
+            ? counters.isRestoredBlockId(block.getBlockId())
             : replicaRestored;
     // The discarded history may have sealed the block at this replica's length.
     boolean possiblyIntact =

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.metadata.message.StateSummaryOrBuilder;
 import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
@@ -16,6 +17,9 @@ public final class Counters {
 
   /** Keeps the allowance for drift from accumulating until the wall clock jumps. */
   private static final long MAX_SLEW_INTERVAL_MILLIS = 60_000;
+
+  /** Spreads the 31 bits of a history ID over 2^35 block IDs. */
+  private static final long BLOCK_ID_SKIP_FACTOR = 16;
 
   private final RecordStore records;
   private final StateSummary.Builder summary;
@@ -66,6 +70,22 @@ public final class Counters {
         .setTruncationCountBase(floor)
         .setElapsedMillis(restoreMillis)
         .setReversibleRestoreMillis(restoreMillis);
+  }
+
+  public void recordBlockFloor(long blockFloor) {
+    summary
+        .setRestoreBlockFloor(blockFloor)
+        .setLastBlockId(Math.max(blockFloor, summary.getLastBlockId()));
+  }
+
+  /** Returns whether the ID, or the one that it replaces, was issued before the latest restore. */
+  public static boolean isRestoredBlockId(long blockId, StateSummaryOrBuilder summary) {
+    return BlockIds.getOriginalId(blockId)
+        <= Math.max(summary.getRestoreFloor(), summary.getRestoreBlockFloor());
+  }
+
+  public boolean isRestoredBlockId(long blockId) {
+    return isRestoredBlockId(blockId, summary);
   }
 
   /** Returns whether the history that the latest restore discarded still has its replicas. */
@@ -136,7 +156,15 @@ public final class Counters {
     return summary.getHistoryId();
   }
 
+  /**
+   * A fork and a restore each start a leadership. The random skip keeps it from issuing the block
+   * IDs of a history that it cannot see, whose replicas would pass for those of its own blocks.
+   */
   void startHistory(int historyId, long previousIndex) {
+    boolean firstHistory = summary.getHistoryId() == 0 && summary.getRestoreFloor() == 0;
+    if (getFeatureLevel().skipsBlockIds() && !firstHistory) {
+      summary.setLastBlockId(summary.getLastBlockId() + BLOCK_ID_SKIP_FACTOR * historyId);
+    }
     summary
         .setPreviousHistoryId(summary.getHistoryId())
         .setPreviousHistoryIndex(previousIndex)

@@ -187,6 +187,11 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_5);
   }
 
+  /** Each leadership skips a random number of block IDs. */
+  public boolean skipsBlockIds() {
+    return isAtLeast(LEVEL_5);
+  }
+
   /** Every node accepts a read token that ends with its extent. */
   public boolean boundsReadTokens() {
     return isAtLeast(LEVEL_5);
