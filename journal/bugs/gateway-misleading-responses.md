@@ -15,3 +15,14 @@ Rejected: discarding before the response, which makes every client send its whol
 **Cost.** A client that reads only after it has sent learns of an error later, by at most 5 minutes. A request whose header cannot be parsed is still closed at once, because its body has no known end.
 
 **Test.** Eight cases of `UnreadBodyIT`, and `AtomicAppendIT.firstStepChecksTheConditionsAndTheLease`, failed without the fix.
+
+## An unknown outcome looked like a refusal
+
+**How it showed.** An `APPEND` got status 403 when its `Publish` timed out at a paused leader, and was stored once the leader resumed. The manual reserved that doubt for a missing response.
+
+**Cause.** The status followed from the error code alone, and `TIMEOUT` is the same before and during the publication.
+
+**Fix.** The publication of an upload, and every other change, answers a timeout or a lost connection with status 500 and says that it may have been applied. The code is unchanged.
+Rejected: closing the connection, which hides the cause. Waiting for the outcome would last as long as the outage.
+
+**Test.** Both tests of `UnknownOutcomeIT` failed without the fix.

@@ -35,6 +35,8 @@ public record RemoteError(int status, ErrorCode code, String json) {
       // After an EOFException, Hadoop's client can report an early EOF for valid offsets too.
       className = IOException.class.getName();
       status = HttpStatus.FORBIDDEN_403;
+    } else if (error instanceof UnknownOutcomeException) {
+      status = HttpStatus.INTERNAL_SERVER_ERROR_500;
     }
     ObjectNode body = JsonNodeFactory.instance.objectNode();
     body.putObject("RemoteException")
@@ -72,7 +74,7 @@ public record RemoteError(int status, ErrorCode code, String json) {
         : message;
   }
 
-  private static ErrorCode selectCode(Throwable error) {
+  static ErrorCode selectCode(Throwable error) {
     if (error instanceof ChainFsException exception) {
       return exception.getCode();
     }

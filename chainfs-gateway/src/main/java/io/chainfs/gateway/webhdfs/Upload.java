@@ -10,6 +10,7 @@ import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.gateway.support.MonitoredEndPoint;
 import io.chainfs.gateway.support.Tasks;
+import io.chainfs.gateway.support.UnknownOutcomeException;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
@@ -80,7 +81,7 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
             .thenCompose(copied -> file.finishContentAsync())
             .whenComplete((length, error) -> abandoned.cancel(false)),
         () -> {
-          exchange.getSocket().runWhileConnected(() -> file.publish(keepAttributes));
+          UnknownOutcomeException.commitChange(exchange, () -> file.publish(keepAttributes));
           exchange.getResponse().setStatus(status);
         },
         file,

@@ -8,6 +8,7 @@ import io.chainfs.gateway.support.Admission;
 import io.chainfs.gateway.support.ClientPool;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.gateway.support.GatewayContext;
+import io.chainfs.gateway.support.UnknownOutcomeException;
 import io.chainfs.transport.PeerIdentity;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
@@ -106,7 +107,8 @@ public final class WebHdfsEndpoint {
       case "GET GET_BLOCK_LOCATIONS" -> blocks.sendLocatedBlocks();
       default -> {
         if (isChange(exchange)) {
-          exchange.getSocket().runWhileConnected(() -> runOperation(route, exchange, user, client));
+          UnknownOutcomeException.commitChange(
+              exchange, () -> runOperation(route, exchange, user, client));
         } else {
           runOperation(route, exchange, user, client);
         }
