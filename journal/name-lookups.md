@@ -19,8 +19,8 @@ leader keep a moved node's old address, while that node answered `/ready`.
 A connection starts at once with the host's last result, and starts a lookup beside it. That one rule covers a failed connection, whose retry has the new address.
 If the lookup shows that the address is outdated, the connection is closed: another node may have received that address, and a pooled link to it would fail for ever.
 
-A hint may be wrong for its receiver, so the receiver's own lookup gets 20 ms first. That is the longest that a recovery waits for the name service, per
-new connection to a host without a result. A hint replaces an own result only when it changes, which shows that the host has moved.
+A hint may be wrong for its receiver, so the receiver's own lookup gets 20 ms first. That is the longest that a recovery waits for the name service, once per
+hint. A hint replaces an own result only when it changes to an address outside that result, which shows that the host has moved.
 
 The pipeline's token signs the hint. It has the highest field number of its message, so 0.4.0 encodes it to the same bytes as an unknown field, and no feature level is needed.
 
@@ -40,7 +40,18 @@ Members of 0.5.0 with storage nodes of 0.4.0 and clients of both releases wrote 
 Its two tests fail without the hints and without the probe.
 The tester's script for an address change now sets `node.host`, which nodes of one machine need. Its trigger and check are unchanged.
 
+## Servers that exchange addresses
+
+An independent model tester restarted three members at each other's IP addresses, with a name service that was 3 s late. They never elected a leader, and storage
+nodes never became ready. A connection was compared only with the lookup at its start, and refused calls kept it from becoming idle.
+
+Now an open connection repeats its lookup after 1 s, and then at intervals that grow by half up to 30 s. Connections to one host share lookups, and only a
+successful one closes anything. A lookup after each refusal was not built: a wrong server also answers "not the leader", or succeeds with its own state.
+In one run each, members were ready 1.4 s after the name service's update, and storage nodes 2.9 s.
+`HostResolverTest.openConnectionSurvivesAnOutageAndClosesAfterALateUpdate` fails without the repetition.
+
 ## Limits
 
 Readers get no hints. A name that resolves only for ready nodes, as in a default headless service of Kubernetes, keeps its node from becoming ready.
-A name service that returns another subset of a host's addresses each time can close a connection that has just opened.
+A name service that returns another subset of a host's addresses each time closes working connections.
+A connection to the wrong server stays open until a lookup of its own process succeeds.

@@ -28,13 +28,21 @@ final class HostResolver implements HostCache {
    * What is known about a host when a connection starts.
    *
    * @param addresses the last known ones; may be empty
-   * @param hinted whether they come from the leader, whose name service may differ from this one
+   * @param hintDelay how long to wait for {@code lookup} first; zero unless they are a new hint
    * @param lookup the latest one, which may be running or have failed
+   * @param refresher null for an IP address
    */
   record Resolution(
       List<InetSocketAddress> addresses,
-      boolean hinted,
-      CompletableFuture<List<InetSocketAddress>> lookup) {}
+      Duration hintDelay,
+      CompletableFuture<List<InetSocketAddress>> lookup,
+      @Nullable Refresher refresher) {}
+
+  /** Repeats the lookup of one host. Thread-safe. */
+  interface Refresher {
+    /** Returns the latest lookup instead if it runs, or started within {@code minInterval}. */
+    CompletableFuture<List<InetSocketAddress>> startLookup(Duration minInterval);
+  }
 
   /** Each host has at most one running lookup, and one that hangs delays no other. */
   static final HostResolver PROCESS_RESOLVER =
@@ -44,7 +52,11 @@ final class HostResolver implements HostCache {
               new DefaultThreadFactory("chainfs-resolver", /* daemon= */ true)),
           System::nanoTime);
 
-  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(30);
+  static final Duration REFRESH_INTERVAL = Duration.ofSeconds(30);
+
+  /** Lets this process's name service answer before a hint, because the leader's may differ. */
+  private static final Duration HINT_DELAY = Duration.ofMillis(20);
+
   private static final Duration MIN_LOOKUP_INTERVAL = Duration.ofMillis(250);
   private static final int MAX_HOST_COUNT = 65_536;
 
@@ -65,7 +77,8 @@ final class HostResolver implements HostCache {
   synchronized Resolution resolveAddress(String address) throws ChainFsException {
     Host host = getHost(address);
     CompletableFuture<List<InetSocketAddress>> lookup = host.startLookup(MIN_LOOKUP_INTERVAL);
-    return new Resolution(host.addresses, host.hinted, lookup);
+    return new Resolution(
+        host.addresses, host.startHintDelay(), lookup, host.address.isUnresolved() ? host : null);
   }
 
   @Override
@@ -102,9 +115,12 @@ final class HostResolver implements HostCache {
       return;
     }
     InetAddress parsed = NetUtil.createInetAddressFromIpAddressString(ipAddress);
-    if (parsed != null && (host.addresses.isEmpty() || !host.hint.isEmpty())) {
+    if (parsed != null
+        && (host.addresses.isEmpty() || !host.hint.isEmpty())
+        && host.addresses.stream().noneMatch(known -> known.getAddress().equals(parsed))) {
       host.addresses = List.of(new InetSocketAddress(parsed, host.address.getPort()));
       host.hinted = true;
+      host.hintDeadlineNanos = null;
     }
     host.hint = ipAddress;
   }
@@ -132,11 +148,12 @@ final class HostResolver implements HostCache {
   }
 
   /** Guarded by the resolver's lock. */
-  private final class Host {
+  private final class Host implements Refresher {
     private final InetSocketAddress address;
     private List<InetSocketAddress> addresses = List.of();
     private String hint = "";
     private boolean hinted;
+    private @Nullable Long hintDeadlineNanos;
     private @Nullable CompletableFuture<List<InetSocketAddress>> lookup;
     private long lookupStartNanos;
 
@@ -148,19 +165,33 @@ final class HostResolver implements HostCache {
       }
     }
 
-    /** Returns the latest lookup instead if it runs, or started within {@code minInterval}. */
-    CompletableFuture<List<InetSocketAddress>> startLookup(Duration minInterval) {
-      long nowNanos = clockNanos.getAsLong();
-      if (lookup == null
-          || (address.isUnresolved()
-              && lookup.isDone()
-              && nowNanos - lookupStartNanos >= minInterval.toNanos())) {
-        CompletableFuture<List<InetSocketAddress>> started = new CompletableFuture<>();
-        lookup = started;
-        lookupStartNanos = nowNanos;
-        executor.execute(() -> runLookup(started));
+    /** Returns the remaining delay, which starts with the first connection to a hint. */
+    Duration startHintDelay() {
+      if (!hinted) {
+        return Duration.ZERO;
       }
-      return lookup;
+      long nowNanos = clockNanos.getAsLong();
+      if (hintDeadlineNanos == null) {
+        hintDeadlineNanos = nowNanos + HINT_DELAY.toNanos();
+      }
+      return Duration.ofNanos(Math.max(0, hintDeadlineNanos - nowNanos));
+    }
+
+    @Override
+    public CompletableFuture<List<InetSocketAddress>> startLookup(Duration minInterval) {
+      synchronized (HostResolver.this) {
+        long nowNanos = clockNanos.getAsLong();
+        if (lookup == null
+            || (address.isUnresolved()
+                && lookup.isDone()
+                && nowNanos - lookupStartNanos >= minInterval.toNanos())) {
+          CompletableFuture<List<InetSocketAddress>> started = new CompletableFuture<>();
+          lookup = started;
+          lookupStartNanos = nowNanos;
+          executor.execute(() -> runLookup(started));
+        }
+        return lookup;
+      }
     }
 
     private void runLookup(CompletableFuture<List<InetSocketAddress>> result) {

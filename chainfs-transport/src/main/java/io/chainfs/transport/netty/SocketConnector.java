@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,17 +17,21 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Connects to the first of a host's addresses that answers. As in RFC 8305, the next attempt starts
- * when the previous one fails or is slow. Confined to its loop.
+ * when the previous one fails or is slow. Closes the connection when a lookup no longer returns its
+ * address. Confined to its loop.
  */
 final class SocketConnector {
+  private static final Logger LOG = LoggerFactory.getLogger(SocketConnector.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final Duration ATTEMPT_DELAY = Duration.ofMillis(100);
 
-  /** Lets a working name service answer before the leader's hint is used. */
-  private static final Duration HINT_DELAY = Duration.ofMillis(20);
+  /** Short, because the name service is most likely to be outdated just after a peer's restart. */
+  private static final Duration FIRST_CHECK_DELAY = Duration.ofSeconds(1);
 
   private final NettyTransport transport;
   private final NettyEventLoop loop;
@@ -49,11 +54,16 @@ final class SocketConnector {
 
   /** Starts with the known addresses. Only a host without any waits for its lookup. */
   void connect(HostResolver.Resolution resolution) {
-    if (resolution.hinted()) {
-      loop.schedule(HINT_DELAY, () -> useKnownAddresses(resolution));
-    } else {
+    if (resolution.hintDelay().isZero()) {
       useKnownAddresses(resolution);
+    } else {
+      loop.schedule(resolution.hintDelay(), () -> useKnownAddresses(resolution));
     }
+    HostResolver.Refresher refresher = resolution.refresher();
+    if (refresher == null) {
+      return;
+    }
+    result.thenAccept(channel -> scheduleCheck(channel, refresher, FIRST_CHECK_DELAY));
     resolution
         .lookup()
         .whenComplete(
@@ -70,6 +80,24 @@ final class SocketConnector {
                     }));
   }
 
+  /** Repeats the lookup while {@code channel} is open. One that fails or hangs closes nothing. */
+  private void scheduleCheck(Channel channel, HostResolver.Refresher refresher, Duration delay) {
+    loop.schedule(
+        delay,
+        () -> {
+          if (channel.isOpen()) {
+            refresher
+                .startLookup(delay)
+                .thenAccept(addresses -> loop.tryExecute(() -> applyLookup(addresses)));
+            Duration nextDelay = delay.plus(delay.dividedBy(2));
+            scheduleCheck(
+                channel,
+                refresher,
+                Collections.min(List.of(nextDelay, HostResolver.REFRESH_INTERVAL)));
+          }
+        });
+  }
+
   private void useKnownAddresses(HostResolver.Resolution resolution) {
     if (addedAddresses.isEmpty()) {
       addAddresses(resolution.addresses());
@@ -83,7 +111,8 @@ final class SocketConnector {
     Map.copyOf(addressesByChannel)
         .forEach(
             (channel, address) -> {
-              if (!addresses.contains(address)) {
+              if (channel.isOpen() && !addresses.contains(address)) {
+                LOG.info("Closing a connection to {}: the name resolves to {}", address, addresses);
                 channel.close();
               }
             });

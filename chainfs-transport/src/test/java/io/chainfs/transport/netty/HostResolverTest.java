@@ -13,10 +13,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -26,9 +27,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(strings = {"auto", "nio"})
 class HostResolverTest {
-  private final Queue<Runnable> pendingLookups = new ConcurrentLinkedQueue<>();
+  private final BlockingQueue<Runnable> pendingLookups = new LinkedBlockingQueue<>();
+  private final AtomicLong nowNanos = new AtomicLong();
   private final HostResolver resolver =
-      new HostResolver(this::resolveHost, pendingLookups::add, () -> this.nowNanos);
+      new HostResolver(this::resolveHost, pendingLookups::add, nowNanos::get);
   private final LoopbackFixture fixture;
   private final InetSocketAddress server;
   private final InetSocketAddress unbound = Addresses.parse(LoopbackFixture.findFreeAddress());
@@ -36,8 +38,6 @@ class HostResolverTest {
 
   /** Empty during an outage of the name service. */
   private List<InetSocketAddress> records = List.of();
-
-  private long nowNanos;
 
   HostResolverTest(String backend) throws Exception {
     fixture = new LoopbackFixture(backend);
@@ -72,7 +72,7 @@ class HostResolverTest {
     finishLookup(server);
 
     for (int round = 0; round < 3; round++) {
-      nowNanos += Duration.ofHours(1).toNanos();
+      nowNanos.addAndGet(Duration.ofHours(1).toNanos());
       Channel channel = startConnection().get();
       assertThat(startConnection().get().remoteAddress()).isEqualTo(server);
       assertThat(pendingLookups).hasSize(1);
@@ -86,7 +86,7 @@ class HostResolverTest {
   void retryOfAFailedConnectionHasTheNewAddress() throws Exception {
     resolver.refreshHost(address);
     finishLookup(unbound);
-    nowNanos += Duration.ofSeconds(1).toNanos();
+    nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
 
     assertThatThrownBy(startConnection()::get).hasMessageContaining("refused");
     finishLookup(server);
@@ -98,12 +98,58 @@ class HostResolverTest {
   void connectionToAnOutdatedAddressIsClosed() throws Exception {
     resolver.refreshHost(address);
     finishLookup(server);
-    nowNanos += Duration.ofSeconds(1).toNanos();
+    nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
     Channel channel = startConnection().get();
 
     finishLookup(startServer());
 
     assertThat(channel.closeFuture().await(30, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void openConnectionSurvivesAnOutageAndClosesAfterALateUpdate() throws Exception {
+    CompletableFuture<Channel> connection = startConnection();
+    finishLookup(server);
+    Channel channel = connection.get();
+
+    awaitRepeatedLookup();
+    finishLookup();
+    awaitRepeatedLookup();
+    finishLookup(unbound, server);
+    awaitRepeatedLookup();
+    assertThat(channel.isOpen()).isTrue();
+    InetSocketAddress movedServer = startServer();
+    finishLookup(movedServer);
+
+    assertThat(channel.closeFuture().await(30, TimeUnit.SECONDS)).isTrue();
+    assertThat(startConnection().get().remoteAddress()).isEqualTo(movedServer);
+  }
+
+  @Test
+  void onlyTheFirstConnectionsToAHintAreDelayed() throws Exception {
+    recordHint("127.0.0.1");
+    nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+
+    assertThat(resolver.resolveAddress(address).hintDelay()).hasMillis(20);
+    nowNanos.addAndGet(Duration.ofMillis(15).toNanos());
+    assertThat(resolver.resolveAddress(address).hintDelay()).hasMillis(5);
+    nowNanos.addAndGet(Duration.ofMillis(15).toNanos());
+    assertThat(resolver.resolveAddress(address).hintDelay()).isZero();
+    recordHint("127.0.0.2");
+    assertThat(resolver.resolveAddress(address).hintDelay()).hasMillis(20);
+  }
+
+  @Test
+  void knownAddressIsNotDelayedByAHint() throws Exception {
+    resolver.refreshHost(address);
+    finishLookup(server);
+    recordHint("127.0.0.2");
+    recordHint("127.0.0.1");
+    resolver.recordHint(
+        ReplicaLocation.newBuilder().setAddress("127.0.0.1:1").setIpAddress("127.0.0.2").build());
+
+    assertThat(resolver.resolveAddress(address).hintDelay()).isZero();
+    assertThat(resolver.resolveAddress("127.0.0.1:1").hintDelay()).isZero();
   }
 
   @Test
@@ -134,10 +180,10 @@ class HostResolverTest {
     assertThat(resolver.findIpAddress(address)).isEmpty();
     finishLookup(server);
 
-    nowNanos += Duration.ofSeconds(29).toNanos();
+    nowNanos.addAndGet(Duration.ofSeconds(29).toNanos());
     resolver.findIpAddress(address);
     assertThat(pendingLookups).isEmpty();
-    nowNanos += Duration.ofSeconds(1).toNanos();
+    nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
     assertThat(resolver.findIpAddress(address)).isEqualTo("127.0.0.1");
     assertThat(pendingLookups).hasSize(1);
   }
@@ -172,6 +218,13 @@ class HostResolverTest {
   private void finishLookup(InetSocketAddress... newRecords) {
     records = List.of(newRecords);
     pendingLookups.remove().run();
+  }
+
+  private void awaitRepeatedLookup() throws InterruptedException {
+    nowNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+    Runnable lookup = pendingLookups.poll(30, TimeUnit.SECONDS);
+    assertThat(lookup).as("repeated lookup").isNotNull();
+    pendingLookups.add(lookup);
   }
 
   private List<InetSocketAddress> resolveHost(InetSocketAddress host) throws ChainFsException {

@@ -22,10 +22,14 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves the Raft port, on an event loop that the metadata service cannot occupy. */
 public final class RaftEndpoint {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftEndpoint.class);
   private static final int MAX_QUEUED_REQUESTS = 16;
 
   private interface RatisHandler {
@@ -35,6 +39,7 @@ public final class RaftEndpoint {
   private final EventLoop loop;
   private final RpcServer rpcServer;
   private final RatisLog log;
+  private final AtomicReference<String> lastRefusedId = new AtomicReference<>("");
 
   /**
    * Handles one request at a time. Ratis would acknowledge a retransmitted entry while the sync of
@@ -106,6 +111,12 @@ public final class RaftEndpoint {
   private RaftNode getRecipient(String memberId) throws ChainFsException {
     RaftNode node = log.getNode();
     if (node == null || !node.getIdentity().memberId().equals(memberId)) {
+      if (node != null && !memberId.equals(lastRefusedId.getAndSet(memberId))) {
+        LOG.warn(
+            "Requests for memberId={} reach memberId={}: the sender's name service is outdated, or that member was replaced",
+            memberId,
+            node.getIdentity().memberId());
+      }
       throw new ChainFsException(
           ErrorCode.UNAVAILABLE, "memberId=" + memberId + " is not running at this address");
     }
