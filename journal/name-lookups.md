@@ -10,7 +10,7 @@ leader keep a moved node's old address, while that node answered `/ready`.
 
 - **The JVM's `networkaddress.cache.stale.ttl`.** Not built: Java 17 lacks it, and a client library must not change its application's JVM.
 - **Keep the last result in the transport.** Built, and not sufficient. A recovery can bring a node that the writer, the upstream member or a copy's target has never looked up.
-- **Every process looks up all nodes in advance.** Not built: a million lookups for 1,000 nodes, and 1,000 for each client. Only the metadata members do it, for the next leadership.
+- **Every process looks up all nodes in advance.** Not built: a million lookups for 1,000 nodes, and 1,000 for each client. Only the metadata members do it, for the next leadership. They also look up each other: a follower has never called a member that joined after it.
 - **The leader replaces names by IP addresses.** Not built: a client behind NAT resolves a name differently, and on Debian a machine's own name is 127.0.1.1.
 - **The leader adds its result as a hint.** Built. It travels in `ReplicaLocation` with pipelines, copy sources and probed peers.
 

@@ -8,6 +8,7 @@ import io.chainfs.metadata.audit.AuditLog;
 import io.chainfs.metadata.log.GroupSettings;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.member.GroupMember;
+import io.chainfs.metadata.log.peer.GroupPeers;
 import io.chainfs.metadata.service.MetadataService;
 import io.chainfs.metadata.status.StatusMonitor;
 import io.chainfs.protocol.AdminMethods;
@@ -88,7 +89,7 @@ final class ServiceHost implements GroupMember.Service {
     service = newService;
     newService.start();
     closeActions.push(newService::close);
-    resolveStorageHosts();
+    resolveHosts(member);
     closeActions.push(() -> requireNonNull(resolutionTimer).cancel());
     backups.start(rpcServer, newService);
     newService.registerRelayedMethod(
@@ -130,9 +131,10 @@ final class ServiceHost implements GroupMember.Service {
                     member::isStalled));
   }
 
-  /** Every member keeps the nodes' IP addresses, so that a new leader needs no name service. */
-  private void resolveStorageHosts() {
-    resolutionTimer = loop.schedule(RESOLUTION_INTERVAL, this::resolveStorageHosts);
+  /** Every member keeps all servers' IP addresses, so that a failover needs no name service. */
+  private void resolveHosts(GroupMember member) {
+    resolutionTimer = loop.schedule(RESOLUTION_INTERVAL, () -> resolveHosts(member));
+    GroupPeers.resolveRaftHosts(member.getLog().getMemberAddresses(), network.getHostCache());
     getStorageAddresses().forEach(network.getHostCache()::findIpAddress);
   }
 

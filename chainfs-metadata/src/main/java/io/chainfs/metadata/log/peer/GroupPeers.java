@@ -4,6 +4,7 @@ import io.chainfs.metadata.message.GroupPeer;
 import io.chainfs.metadata.message.PeerState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.transport.HostCache;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -53,6 +54,17 @@ public final class GroupPeers {
           "member address '" + address + "' is not host:port with a port from 1 to " + MAX_PORT);
     }
     return matcher.group(1) + ":" + (port + 1);
+  }
+
+  /** A follower may first call a member that joined after it in an election. Never blocks. */
+  public static void resolveRaftHosts(List<String> memberAddresses, HostCache hostCache) {
+    for (String address : memberAddresses) {
+      try {
+        hostCache.findIpAddress(toRaftAddress(address));
+      } catch (ChainFsException expected) {
+        // Each call to an invalid address fails with the cause.
+      }
+    }
   }
 
   /** An empty ID or UUID is not known yet, and matches any other. */
