@@ -103,7 +103,10 @@ Both forks had issued one block ID, and both the search for sources and the adop
 Forks that issue n IDs overlap with a probability of about n / 2^35. Block IDs have their own restore floor, so that the skips do not outweigh the clock in the floor of the log index.
 `ForkedHistoryScenarioTest.restoreAfterAForkTakesNoReplicaOfTheForkForItsOwn` failed before.
 
-This does not cover a fork from before the finalization, nor a block that was already open in the snapshot, whose stale member the fork may seal.
+The reproduction also showed a fork that went undetected. Nodes stored the witnessed entry at intervals, so a crash could erase a whole leadership.
+They now store each new history ID at once. `nodeRecordsEachLeadershipWithoutDelay` failed before.
+
+The skip does not cover a fork from before the finalization, nor a block that was already open in the snapshot, whose stale member the fork may seal.
 
 ## Limits
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.protocol.HistoryTerms;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.Empty;
@@ -80,6 +81,19 @@ class ForkedHistoryScenarioTest extends Scenario {
 
     simulation.await(kept.startLeaseRecovery());
     assertThat(kept.verifyReplicas()).isEqualTo(1000);
+  }
+
+  @Test
+  void nodeRecordsEachLeadershipWithoutDelay() {
+    for (int round = 0; round < 3; round++) {
+      cluster.getMetadataHosts().forEach(member -> member.restart());
+      new ScenarioFile(cluster, "round-" + round).writeAndFlush(1000);
+      simulation.runFor(Duration.ofSeconds(2));
+
+      assertThat(cluster.getStorageHosts())
+          .map(host -> HistoryTerms.getHistoryId(host.getStore().getWitnessedLogTerm()))
+          .containsOnly(cluster.awaitLeader().readState().getSummary().getHistoryId());
+    }
   }
 
   @Test

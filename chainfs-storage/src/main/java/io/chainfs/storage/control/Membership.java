@@ -1,6 +1,7 @@
 package io.chainfs.storage.control;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.HistoryTerms;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.message.Authority;
@@ -338,7 +339,12 @@ final class Membership {
   private void witnessHistory(Authority authority) {
     access.witnessHistory(authority);
     long logIndex = authority.getLogIndex();
-    if (logIndex > store.getWitnessedLogIndex() && loop.nanoTime() - nextWitnessRecordNanos >= 0) {
+    // A node that lost a leadership's ID in a crash would join a fork that lacks that leadership.
+    boolean newHistory =
+        HistoryTerms.getHistoryId(authority.getLogTerm())
+            != HistoryTerms.getHistoryId(store.getWitnessedLogTerm());
+    if (logIndex > store.getWitnessedLogIndex()
+        && (newHistory || loop.nanoTime() - nextWitnessRecordNanos >= 0)) {
       nextWitnessRecordNanos = loop.nanoTime() + WITNESS_RECORD_INTERVAL.toNanos();
       store.recordWitnessedLogIndex(logIndex, authority.getLogTerm());
     }
