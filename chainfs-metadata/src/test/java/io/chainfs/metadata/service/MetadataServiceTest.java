@@ -135,7 +135,8 @@ class MetadataServiceTest {
         NamespaceMethods.DELETE,
         DeleteRequest.newBuilder().setCall(createCall()).setPath("/renamed").build(),
         Function.identity());
-    assertThat(leader.context.getView().getSummary().getLastBlockId()).isEqualTo(2);
+    // Each leadership skips a multiple of 16 IDs, so the remainder counts the issued ones.
+    assertThat(leader.context.getView().getSummary().getLastBlockId() % 16).isEqualTo(2);
   }
 
   @Test

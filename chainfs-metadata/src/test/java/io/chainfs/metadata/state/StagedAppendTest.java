@@ -106,7 +106,10 @@ class StagedAppendTest {
     }
 
     fixture.assertRefused(publishFile(writer), LEASE_LOST);
-    assertThat(fixture.locateBlocks(PATH).getFile()).isEqualTo(original);
+    // A restore adds its floor to every truncation count.
+    assertThat(fixture.locateBlocks(PATH).getFile())
+        .isEqualTo(
+            original.toBuilder().setTruncationCount(cause.equals("restore") ? 1000 : 0).build());
     assertThat(fixture.loadTable(Table.BLOCKS)).hasSize(1);
     fixture.applyCommand(appendStaged());
   }
