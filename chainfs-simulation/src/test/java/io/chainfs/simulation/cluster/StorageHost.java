@@ -47,8 +47,8 @@ public final class StorageHost extends SimulatedHost {
   private final Map<String, WitnessMemory> witnessMemories = new HashMap<>();
 
   private List<ReplicaStore> stores = List.of();
+  private List<ReplicaStore> mountedStores = List.of();
   private boolean mountPointsAccepted;
-  private boolean storeOnMountPoints;
   private String kernelBootId = getName();
   private StorageNode node;
   private ChainFsException exitCause;
@@ -93,6 +93,15 @@ public final class StorageHost extends SimulatedHost {
 
   /** Returns the replica in any shard, or null. */
   public Replica getReplica(long replicaId) {
+    return findReplica(stores, replicaId);
+  }
+
+  /** Like {@link #getReplica}, in the last process that had all its disks mounted. */
+  public Replica getMountedReplica(long replicaId) {
+    return findReplica(mountedStores, replicaId);
+  }
+
+  private static Replica findReplica(List<ReplicaStore> stores, long replicaId) {
     return stores.stream()
         .map(store -> store.getReplica(replicaId))
         .filter(Objects::nonNull)
@@ -215,11 +224,6 @@ public final class StorageHost extends SimulatedHost {
     }
   }
 
-  /** Returns whether the last store that was opened lacks a disk, even if that is mounted now. */
-  public boolean isStoreOnMountPoints() {
-    return storeOnMountPoints;
-  }
-
   public boolean hasUnmountedDisk() {
     return !mountPoints.isEmpty();
   }
@@ -307,7 +311,9 @@ public final class StorageHost extends SimulatedHost {
 
   private void startNode(List<Network> networks, List<ReplicaStore> openedStores) {
     stores = openedStores;
-    storeOnMountPoints = hasUnmountedDisk();
+    if (!hasUnmountedDisk()) {
+      mountedStores = openedStores;
+    }
     node =
         new StorageNode(
             networks,

@@ -49,11 +49,10 @@ public final class NoDiscardedFollowerBytes implements HistoryListener {
     }
     for (StorageHost host : cluster.getStorageHosts()) {
       for (ReplicaLocation member : block.getReplicasList()) {
-        Replica replica = host.getReplica(member.getReplicaId());
+        Replica replica = host.getMountedReplica(member.getReplicaId());
         if (replica != null
             && !replica.isSealed()
             && !damagedHosts.contains(host)
-            && !host.isStoreOnMountPoints()
             && replica.getDurableLength() < length) {
           throw new Violation(
               this,

@@ -12,7 +12,7 @@ import java.util.Map;
 public final class NoServiceFromMountPoints implements HistoryListener {
   private final SimulatedCluster cluster;
 
-  /** By the name of the original's host. */
+  /** By the name of the original's host, from a copy's registration until the original's next. */
   private final Map<String, Long> movedStorageIds = new HashMap<>();
 
   public NoServiceFromMountPoints(SimulatedCluster cluster) {
@@ -21,10 +21,13 @@ public final class NoServiceFromMountPoints implements HistoryListener {
 
   @Override
   public void onFrameSent(SimulatedFrame frame) {
-    if (frame.isRequest(MembershipMethods.REGISTER_NODE)) {
-      StorageHost host = cluster.getStorageHost(frame.getSource());
-      if (!cluster.getStorageHosts().contains(host)) {
-        movedStorageIds.put(host.getMachineName(), host.getStore().getStorageId());
+    if (frame.isSuccessfulResponse(MembershipMethods.REGISTER_NODE)) {
+      StorageHost host = cluster.getStorageHost(frame.getDestination());
+      long storageId = frame.parseRequest(MembershipMethods.REGISTER_NODE).getStorageId();
+      if (cluster.getStorageHosts().contains(host)) {
+        movedStorageIds.remove(host.getName(), storageId);
+      } else {
+        movedStorageIds.put(host.getMachineName(), storageId);
       }
     } else if (frame.isRequest(MembershipMethods.HEARTBEAT)) {
       checkServingHost(cluster.getStorageHost(frame.getSource()));

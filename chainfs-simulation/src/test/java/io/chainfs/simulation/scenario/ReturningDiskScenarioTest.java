@@ -272,7 +272,7 @@ class ReturningDiskScenarioTest extends Scenario {
       hosts.get(index).crash();
       SimulatedDisk disk = listDisks(1).get(index);
       disk.replaceFile(VolumeMarker.NAME, oldMarkers.get(index));
-      hosts.get(index).getOperator().watchHost(/* acceptDataLoss= */ true);
+      hosts.get(index).getOperator().watchHost(/* acceptDataLoss= */ false);
     }
     return hosts.subList(1, hosts.size());
   }

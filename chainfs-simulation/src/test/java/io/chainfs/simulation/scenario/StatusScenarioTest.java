@@ -237,7 +237,6 @@ class StatusScenarioTest extends Scenario {
         .isLessThan(Duration.ofSeconds(5));
   }
 
-  /** Runs {@code change} after the names are listed and before the lengths are resolved. */
   @Test
   void listingIsExactWhileEachListedEmptyFileIsDeleted() {
     file.writeAndFlush(100);
@@ -259,6 +258,7 @@ class StatusScenarioTest extends Scenario {
     assertThat(page.join().entries()).noneMatch(FileStatus::lengthIsLowerBound);
   }
 
+  /** Runs {@code change} after the names are listed and before the lengths are resolved. */
   private List<FileStatus> listRootDuring(Runnable change) {
     file.writeAndFlush(100);
     Queue<SimulatedFrame> queries = holdLengthQueries();
