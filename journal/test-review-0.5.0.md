@@ -66,3 +66,28 @@ They still require the same bytes and final lengths.
 | `listingShowsNoHalfOfAConcat` | As strict: it accepts the whole state before or after the concat. |
 | `QuarantineTest`, `WrongRestoreIT`, `AtomicUploadIT`, `NamespaceCommandsIT` | Justified: replicas of dead nodes, sources of restored blocks and replaced files are now kept. `UnfinalizedRepairTest` keeps the first one's old assertion. |
 | The rest | As strict: new signatures, required request fields, or an acceptance in place of a declaration. |
+
+## Later changes
+
+A second model review, again by no author of the changes, read the differences from 14274044 to fedc99c1, with the first review's edits,
+and three invariants since be5656da. Its own three edits are not independently checked. With them, seeds 1 to 438 pass at fedc99c1,
+and seeds 439 to 2,000 pass with the fix for decommissioned nodes. It ran five scenario classes, and not the whole suite.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `NoDiscardedFollowerBytes` skipped a store on mount points | Weaker: the node's real disks went unchecked meanwhile. | It checks the last store that had all its disks, without an exemption. |
+| `NoServiceFromMountPoints` exempts a new node at an address whose disks have moved | Justified, but too wide: a refused copy counted as a move, for the rest of the run. | The exemption lasts from the copy's successful registration until the original's next. |
+| Seeds 439 and 1221 failed that invariant | The system was fixed: a decommissioned node without its mounts waits. No test was relaxed. | |
+| `NoUnrequestedDeletions` skips a registration without a mount | As strict: such a node did not register before, and the list is checked after the mount. | |
+| Two tests of `ReturningDiskScenarioTest` gained an operator who accepts data loss | Weaker: the acceptance is now required, but the flag is not. | They pass without the flag. |
+| `SimulatedRestore` adds the clock to the floor | Justified: the command does too. With a stopped clock, 78 of 79 restore and fork scenarios pass. | |
+| `RepeatedRestoreScenarioTest`, for the first failure above | As strict for block IDs, which differ with a stopped clock too. A returning node then still stops the leader. | Open; see the [limits](restore.md#limits). |
+| `OldImageScenarioTest`, for the second failure above | Seven of eight cases keep their bytes. In two, the returning disks are refused, and the file is read from the images. | The eighth is an expected failure and a known issue. |
+| `rollbackNeedsAnAcceptanceOnlyBesideACurrentJournal`, `UnregisteredStoreTest` | Stricter: a rolled-back data directory must wait, as in 0.4.0. | |
+| `MetadataServiceTest` compares the last block ID modulo 16 | As strict: leaderships skip multiples of 16, and its six retries cannot issue 16 IDs. | |
+| `StagedAppendTest` expects the floor as the truncation count after a restore | As strict: it still compares the whole status. | |
+| `ClusterCommandIT` exempts `crl.pem` from owner-only modes | Justified: a revocation list is public. | |
+| `OutsideProgramsIT` expects the follower to exit after a rotation | Justified: the example follows one file. The twin rotates twice, and forbids further output. | |
+| `audit-rolling-upgrade` waits for its recorders, and checks each process | Stricter: both loads run before the first fault and after the last. | |
+| The first review's edits | Stricter. The limit of 20 rounds equals the original. | |
+| `HostResolverTest`, `SourceLengthRuleTest`, the other fixtures | As strict: new cases and signatures. | |
