@@ -68,6 +68,22 @@ public final class DirectorySets {
         && listVolumeIds(current).containsAll(listVolumeIds(recorded));
   }
 
+  /** Returns whether a configured path of both sets now leads to another mount. */
+  public static boolean hasOtherMount(DirectorySet recorded, DirectorySet current) {
+    return streamDirectories(recorded)
+        .anyMatch(
+            earlier ->
+                streamDirectories(current)
+                    .anyMatch(
+                        later ->
+                            later.getPath().equals(earlier.getPath())
+                                && !later.getFileSystemPath().equals(earlier.getFileSystemPath())));
+  }
+
+  private static Stream<NodeDirectory> streamDirectories(DirectorySet set) {
+    return Stream.concat(Stream.of(set.getJournal()), set.getVolumesList().stream());
+  }
+
   private static List<Long> listVolumeIds(DirectorySet set) {
     return set.getVolumesList().stream().map(NodeDirectory::getId).toList();
   }

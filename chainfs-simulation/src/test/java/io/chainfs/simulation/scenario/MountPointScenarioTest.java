@@ -92,6 +92,29 @@ class MountPointScenarioTest extends Scenario {
     assertWaits(host);
   }
 
+  @Test
+  void nodeWithoutDisksWaitsWhileItsDecommissionedRecordExists() {
+    file.closeAndVerify();
+    startDecommission();
+    simulation.runFor(REPAIR_DURATION);
+    host.getDisks().forEach(host::unmountDisk);
+    host.restart();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(host.isReady()).isFalse();
+    assertThat(getChange(host).getStateReason()).contains("is on another mount");
+  }
+
+  @Test
+  void emptyDisksOnTheSameMountsServeAfterADecommission() {
+    file.closeAndVerify();
+    startDecommission();
+    simulation.runFor(REPAIR_DURATION);
+    host.crash();
+    host.getDisks().forEach(SimulatedDisk::wipe);
+    assertServes(host);
+  }
+
   /** Even without mounts, as when two disks take turns at one path, the IDs differ. */
   @ParameterizedTest
   @CsvSource({"0,1", "1,2", "0,2", "0,3"})

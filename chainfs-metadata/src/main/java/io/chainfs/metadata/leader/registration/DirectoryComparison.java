@@ -52,6 +52,16 @@ record DirectoryComparison(
         .toList();
   }
 
+  /** Returns whether the request may come from the bare mount points of {@code node}. */
+  static boolean hasOtherMount(RegisterNodeRequest request, NodeRecord node) {
+    return DirectorySets.decode(node.getJournalFileSystem())
+        .flatMap(
+            recorded ->
+                DirectorySets.decode(request.getJournalFileSystem())
+                    .filter(set -> DirectorySets.hasOtherMount(recorded, set)))
+        .isPresent();
+  }
+
   private static boolean hasDisplaced(NodeRecord node, long storageId) {
     return node.getPredecessorStorageIdsList().contains(storageId)
         || node.getHiddenStorageIdsList().contains(storageId);

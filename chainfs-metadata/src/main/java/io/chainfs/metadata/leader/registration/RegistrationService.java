@@ -151,7 +151,12 @@ public final class RegistrationService {
     List<NodeRecord> others =
         registry.getNodes().stream()
             .filter(node -> node.getStorageId() != request.getStorageId())
-            .filter(node -> !registry.isVacated(node))
+            // New disks may follow a decommissioned node without an operator, but a missing mount
+            // not.
+            .filter(
+                node ->
+                    !registry.isVacated(node)
+                        || DirectoryComparison.hasOtherMount(request, node.getRecord()))
             .map(Node::getRecord)
             .toList();
     return selectNodes(
