@@ -77,11 +77,19 @@ A random offset would separate the IDs, but half of the returning nodes would th
 The increment therefore grows by 256 for each millisecond since 2026. A wrong clock cannot lower it below 2^40, and block IDs differ anyway, because [each leadership skips some](bugs/forked-metadata-history.md#a-restore-mixed-two-forks).
 `RepeatedRestoreScenarioTest` failed before.
 
+## A returned original outranked the copy
+
+A fenced writer's head missed a restore and its purge, which deleted the seals. In the next restore, two lost hosts made it look like the last of three, and the file closed with its 2,000 bytes instead of 1,000.
+Lost hosts now earn no credit beside a shorter copy, unless an original of the copy's length still exists. The operator then decides. `bytesOfAFencedWriterStayInvisibleIfItsNodeReturnsAfterAPurge` failed before.
+
+A stale former member that returns with the head defeats this. Its evidence equals that of `quarantinedSealOfAnEarlierWrongRestoreOutranksNoFlushedByte`, where the longer original is right.
+A complete fix must record the purge on the nodes, or leave both cases to the operator.
+
 ## Limits
 
 - A purge gives up the sources that are newer than the restored one. A block that they have sealed does not adopt its replacement's replicas.
-- After a purge, an original that returns on a lost node looks like the last of three if two other hosts are lost in the next restore. It then decides the length if it exceeds the copy.
-- If the clock has gone back between two restores that share no node, a returning node stops the leader. A restore from a member's directory, with that node running, cures it.
+- After a purge, a longer original that returns together with one of the copy's length can decide the length, if other hosts are lost in the next restore. This is a known issue.
+- If the clock has gone back between two restores that share no node, a returning node stops the leader. A restore from a member's directory, with that node running, cures it. This is a known issue, in `RestoreClockScenarioTest`.
 - Replacement IDs exceed 2^53, so a JSON parser that uses doubles rounds them.
 - With three lost hosts no rule can work: a head with 2,000 bytes looks the same whether 2,000 or 1,000 were flushed.
 - Three running nodes that neither the list nor the source names are indistinguishable from none, and can acknowledge flushes.

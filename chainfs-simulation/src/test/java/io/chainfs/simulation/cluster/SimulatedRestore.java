@@ -36,13 +36,20 @@ public final class SimulatedRestore {
   /** Returns the restored store, or throws the command's refusal. */
   public InMemoryKeyValueStore prepareStore(RestoreSurvey.NodeList nodeList)
       throws ChainFsException {
+    return prepareStore(nodeList, Duration.ZERO);
+  }
+
+  /** Derives the floor from a clock that is ahead by {@code clockOffset}. */
+  public InMemoryKeyValueStore prepareStore(RestoreSurvey.NodeList nodeList, Duration clockOffset)
+      throws ChainFsException {
     RestoreSurvey survey =
         new RestoreSurvey(new MetadataState(store, 0), MetadataHost.CLUSTER_ID, nodeList);
     RpcClient client = new RpcClient(operator.getProcess());
     simulation.await(survey.queryNodes(client));
     client.close();
+    long clockNanos = simulation.nanoTime() + clockOffset.toNanos();
     RestoreSurvey.Result result =
-        survey.createResult(FLOOR_INCREMENT + simulation.nanoTime() / NANOS_PER_IDENTIFIER);
+        survey.createResult(FLOOR_INCREMENT + clockNanos / NANOS_PER_IDENTIFIER);
     RestorePreparation.prepareStore(
         store,
         result.floor(),

@@ -31,6 +31,7 @@ import io.chainfs.simulation.cluster.MetadataHost;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.active.ReplicaTable;
 import io.chainfs.storage.replica.StoredReplica;
+import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.rpc.RpcClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -967,6 +968,32 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
+  void bytesOfAFencedWriterStayInvisibleIfItsNodeReturnsAfterAPurge() {
+    file.writeAndFlush(1000);
+
+    restoreAroundPurge(List.of());
+
+    assertThat(readState().getOpenFiles()).as("undecided files").hasSize(1);
+    assertThat(getPendingReason()).contains("recover-lease --longest");
+  }
+
+  @Test
+  @ExpectedFailure("length after the second restore")
+  void bytesOfAFencedWriterStayInvisibleIfAFormerMemberAlsoReturnsAfterAPurge() {
+    file.writeAndFlush(1000);
+    StorageHost formerMember = file.locateChain().get(2);
+    formerMember.crash();
+    simulation.runFor(Duration.ofSeconds(5));
+    file.writeAndFlush(0);
+
+    restoreAroundPurge(List.of(formerMember));
+
+    if (readState().getOpenFiles().isEmpty()) {
+      assertThat(readFile().length).as("length after the second restore").isEqualTo(1000);
+    }
+  }
+
+  @Test
   void nodeIsNotDecommissionedWhileAnUndoMayNeedItsReplicas() {
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     writeClosedFile();
@@ -1228,6 +1255,28 @@ class RestoreScenarioTest extends Scenario {
     head.crash();
     network.heal();
     return chain;
+  }
+
+  /**
+   * Restores one backup twice. A fenced writer's head and {@code formerMembers} miss the first
+   * restore and its purge. They return for the second, in which two holders of the copy are lost.
+   */
+  private void restoreAroundPurge(List<StorageHost> formerMembers) {
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    List<StorageHost> returningHosts = new ArrayList<>(formerMembers);
+    returningHosts.add(extendHeadAfterLeaseRecovery().get(0));
+    cluster.restoreMetadata(backup, returningHosts);
+    simulation.await(file.startLeaseRecovery());
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.await(purgeQuarantine(4));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(file.verifyReplicas()).isEqualTo(1000);
+
+    List<StorageHost> lostHosts = file.locateChain().subList(0, 2);
+    lostHosts.forEach(StorageHost::crash);
+    cluster.restoreMetadata(backup, lostHosts);
+    returningHosts.forEach(StorageHost::start);
+    simulation.runFor(Duration.ofSeconds(30));
   }
 
   private CompletableFuture<Void> purgeQuarantine(long confirmedReplicaCount) {

@@ -47,10 +47,18 @@ final class SourceLengthRule {
     if (complete && copiedLength.isPresent() && copiedLength.getAsLong() >= maxLength) {
       return copiedLength;
     }
+    // If no original has the copy's length, a purge may have deleted the seals. A longer original
+    // may then have a fenced writer's bytes, so lost hosts do not count as its peers.
+    boolean purgeSuspected =
+        copiedLength.isPresent()
+            && evidence.replicas().stream()
+                .noneMatch(
+                    replica ->
+                        !replica.isCopy() && replica.getLength() == copiedLength.getAsLong());
     // On fewer hosts, the candidates may be the stale remainder of a deleted or purged block.
     long hostCount =
         candidates.stream().map(Replica::host).distinct().count()
-            + (complete ? evidence.lostHostCount() : 0);
+            + (complete && !purgeSuspected ? evidence.lostHostCount() : 0);
     if (hostCount < Limits.REPLICA_COUNT) {
       return OptionalLong.empty();
     }

@@ -54,6 +54,8 @@ class SourceLengthRuleTest {
           20@sealed+ 10@sealed, 0, 0, false, 10, 10
           20@sealed+ 10@5, 0, 2, false, 20, 20
           20@sealed+ 30@5, 0, 1, false, , 30
+          20@sealed+ 30@5, 0, 2, false, , 30
+          20@sealed+ 20@4 30@5, 0, 2, false, 30, 30
           10@sealed+ 20@5 20@5 20@5, 0, 0, false, 20, 20
           """)
   void evidenceGivesALength(

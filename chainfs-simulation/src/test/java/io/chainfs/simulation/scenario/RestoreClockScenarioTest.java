@@ -1,0 +1,63 @@
+package io.chainfs.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.metadata.kv.InMemoryKeyValueStore;
+import io.chainfs.metadata.server.RestoreSurvey;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.simulation.cluster.MetadataHost;
+import io.chainfs.simulation.cluster.SimulatedRestore;
+import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Only the clock orders two restores of one backup that share no node. */
+class RestoreClockScenarioTest extends Scenario {
+  private final List<StorageHost> firstHosts = cluster.getStorageHosts().subList(0, 3);
+  private final List<StorageHost> secondHosts = cluster.getStorageHosts().subList(3, 6);
+
+  @Test
+  void nodeReturnsIfTheClockHasAdvanced() throws ChainFsException {
+    verifyNodeReturns(Duration.ZERO);
+  }
+
+  @Test
+  @ExpectedFailure("which the leader lacks")
+  void nodeReturnsIfTheClockHasGoneBack() throws ChainFsException {
+    verifyNodeReturns(Duration.ofMinutes(10));
+  }
+
+  private void verifyNodeReturns(Duration firstClockOffset) throws ChainFsException {
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    restoreMetadata(backup, secondHosts, firstClockOffset);
+    secondHosts.forEach(StorageHost::start);
+    restoreMetadata(backup, firstHosts, Duration.ZERO);
+    assertThat(secondHosts).allMatch(StorageHost::isReady);
+
+    firstHosts.get(0).start();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(firstHosts.get(0).isReady()).as("registration of the returning node").isTrue();
+    simulation.await(cluster.getDefaultClient().getClient().createDirectories("/restored", 0755));
+  }
+
+  private void restoreMetadata(
+      InMemoryKeyValueStore backup, List<StorageHost> lostHosts, Duration clockOffset)
+      throws ChainFsException {
+    cluster.getMetadataHosts().forEach(MetadataHost::crash);
+    lostHosts.forEach(StorageHost::crash);
+    simulation.runFor(Duration.ofSeconds(5));
+    RestoreSurvey.NodeList nodeList =
+        new RestoreSurvey.NodeList(
+            cluster.getStorageHosts().stream().map(StorageHost::getAddress).toList(),
+            lostHosts.stream().map(StorageHost::getAddress).toList(),
+            List.of(),
+            /* acceptDataLoss= */ true);
+    cluster.rollBackMetadata(
+        new SimulatedRestore(simulation, cluster.getDefaultClient(), backup)
+            .prepareStore(nodeList, clockOffset));
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+}
