@@ -48,3 +48,5 @@ Every adaptation keeps its check. Two changed the trigger:
 - The adapted scripts on a release that has their bug. That they would still detect it rests on reading them.
 - `histories/run-fault-load.py`, which shows no single bug. It was adapted to `accept-directories` too.
 - Any commit after f8a600f4, such as afeee097, which changes when a storage node stores a witnessed leadership.
+
+[The patch](programs/reproductions-0.5.0.patch) has the adaptations. `PREVIOUS_CHAINFS_HOME` names the distribution of 0.4.0.
