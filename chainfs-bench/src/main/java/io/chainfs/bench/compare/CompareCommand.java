@@ -8,7 +8,6 @@ import io.chainfs.bench.support.ClusterLauncher;
 import io.chainfs.bench.support.ErrorLog;
 import io.chainfs.bench.support.Histograms;
 import io.chainfs.bench.support.Report;
-import io.chainfs.bench.workload.Target;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -36,8 +35,11 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     showDefaultValues = true,
     abbreviateSynopsis = true,
-    footerHeading = "%nExample:%n",
-    footer = "  chainfs bench compare --nodes 3 --workload 'wal --writers 60'")
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  chainfs bench compare --nodes 3 --workload 'wal --writers 60'",
+      "  chainfs bench compare --nodes 12 --workload 'wal --writers 60' --fault kill@5s"
+    })
 @SuppressWarnings("NullAway.Init") // picocli initializes the fields.
 public final class CompareCommand implements Callable<Integer> {
   private static final int METADATA_NODE_COUNT = 3;
@@ -53,6 +55,13 @@ public final class CompareCommand implements Callable<Integer> {
       converter = Workload.Converter.class,
       description = "A bench subcommand with its workload options; repeatable.")
   private List<Workload> workloads;
+
+  @Option(
+      names = "--fault",
+      paramLabel = "FAULT",
+      description =
+          "A fault of storage nodes in each log workload, as in 'bench wal'; repeatable. Actions: kill, terminate, freeze, pause, freeze-client.")
+  private List<String> faults = new ArrayList<>();
 
   @Option(
       names = "--systems",
@@ -121,6 +130,7 @@ public final class CompareCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try {
+      workloads = workloads.stream().map(workload -> workload.withFaults(faults)).toList();
       validateOptions();
     } catch (IllegalArgumentException error) {
       throw new ParameterException(spec.commandLine(), error.getMessage(), error);
@@ -174,7 +184,13 @@ public final class CompareCommand implements Callable<Integer> {
           targets.isEmpty() || targets.containsKey(variant.product),
           "--systems includes " + variant + ", but there is no --target for " + variant.product);
     }
+    checkArgument(
+        faults.isEmpty() || workloads.stream().anyMatch(Workload::isWal),
+        "--fault needs a --workload that starts with wal");
     for (Workload workload : workloads) {
+      checkArgument(
+          targets.isEmpty() || workload.faults().isEmpty(),
+          "--fault needs local clusters, so it excludes --target");
       checkArgument(
           variants.stream().anyMatch(variant -> variant.supportsWorkload(workload)),
           "none of --systems supports --workload='" + workload + "'");
@@ -230,21 +246,21 @@ public final class CompareCommand implements Callable<Integer> {
     Product product = driver.getVariant().product;
     URI remoteUri = targets.get(product);
     if (remoteUri != null) {
-      return driver.runWorkload(workload, remoteUri, List.of(), runDirectory);
+      return driver.runOnRemoteCluster(workload, remoteUri, runDirectory);
     }
     if (product == Product.CHAINFS) {
       try (ClusterControl cluster =
           parent
               .getLauncher()
               .startTemporary(runDirectory, nodeCount, METADATA_NODE_COUNT, chainFsSettings)) {
-        return driver.runWorkload(
-            workload, cluster.getUri(), Target.forCluster(cluster).listServerPids(), runDirectory);
+        return driver.runOnLocalCluster(
+            workload, cluster.getUri(), cluster.listNodes(), runDirectory);
       }
     }
     Peer peer = Peer.create(product, peerOptions);
     try (LocalPeerCluster cluster = new LocalPeerCluster(peer, runDirectory)) {
       URI uri = cluster.start(nodeCount, basePort);
-      return driver.runWorkload(workload, uri, peer.listPids(), runDirectory);
+      return driver.runOnLocalCluster(workload, uri, cluster.listNodes(), runDirectory);
     }
   }
 }

@@ -65,7 +65,7 @@ final class Comparison {
     output.printf("%n%s (%s)%n", workload, clusterLabel);
     output.printf(ROW_FORMAT, "", "median", "min", "max", "advantage");
     for (Metric metric : listMeasuredMetrics()) {
-      output.println(metric.getName());
+      output.println(metric.name());
       for (Variant variant : runsByVariant.keySet()) {
         double[] values = collectSortedValues(variant, metric);
         double advantage = computeAdvantage(variant, metric);
@@ -90,8 +90,8 @@ final class Comparison {
           Report medians = new Report();
           Report advantages = new Report();
           for (Metric metric : listMeasuredMetrics()) {
-            medians.put(metric.getName(), computeMedian(variant, metric));
-            advantages.put(metric.getName(), computeAdvantage(variant, metric));
+            medians.put(metric.name(), computeMedian(variant, metric));
+            advantages.put(metric.name(), computeAdvantage(variant, metric));
           }
           systems.put(
               variant.toString(),

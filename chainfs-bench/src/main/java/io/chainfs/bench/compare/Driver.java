@@ -13,7 +13,7 @@ import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
-/** The entry point of the new JVM that runs each workload of a comparison against a URI. */
+/** The entry point of the new JVM that runs each workload of a comparison. */
 @Command(
     name = "bench",
     subcommands = {WalCommand.class, StreamCommand.class, MetadataCommand.class})
@@ -22,7 +22,7 @@ public final class Driver implements ClusterLauncher.Provider {
 
   @Override
   public ClusterLauncher getLauncher() {
-    return new UnavailableLauncher();
+    return new ManifestLauncher();
   }
 
   public static void main(String[] arguments) {
@@ -37,8 +37,7 @@ public final class Driver implements ClusterLauncher.Provider {
     return new CommandLine(new Driver()).setOverwrittenOptionsAllowed(true);
   }
 
-  private static final class UnavailableLauncher implements ClusterLauncher {
-    private static final String MESSAGE = "the driver of a comparison requires --uri";
+  private static final class ManifestLauncher implements ClusterLauncher {
 
     @Override
     public ClusterControl startTemporary(
@@ -47,12 +46,12 @@ public final class Driver implements ClusterLauncher.Provider {
         int metadataNodeCount,
         Map<String, String> settings)
         throws IOException {
-      throw new IOException(MESSAGE);
+      throw new IOException("the driver of a comparison starts no cluster");
     }
 
     @Override
     public ClusterControl attach(Path directory) throws IOException {
-      throw new IOException(MESSAGE);
+      return SignaledCluster.readManifest(directory);
     }
   }
 }

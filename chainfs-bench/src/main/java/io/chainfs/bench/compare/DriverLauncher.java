@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.MessageLite;
 import io.chainfs.bench.backend.BackendConfiguration;
+import io.chainfs.bench.support.ClusterControl.Node;
 import io.chainfs.bench.support.JavaProcess;
 import io.chainfs.bench.support.Report;
 import io.chainfs.client.ChainFsClient;
@@ -90,12 +91,22 @@ final class DriverLauncher {
     return variant;
   }
 
+  Report runOnRemoteCluster(Workload workload, URI uri, Path runDirectory)
+      throws IOException, InterruptedException {
+    return runWorkload(workload, "--uri=" + uri, runDirectory);
+  }
+
+  Report runOnLocalCluster(Workload workload, URI uri, List<Node> nodes, Path runDirectory)
+      throws IOException, InterruptedException {
+    SignaledCluster.writeManifest(runDirectory, uri, nodes);
+    return runWorkload(workload, "--directory=" + runDirectory, runDirectory);
+  }
+
   /** Leaves the report, the driver's log and the latency histogram in {@code runDirectory}. */
-  Report runWorkload(Workload workload, URI uri, List<Long> serverPids, Path runDirectory)
+  private Report runWorkload(Workload workload, String clusterOption, Path runDirectory)
       throws IOException, InterruptedException {
     List<String> arguments = new ArrayList<>(variant.listDriverArguments(workload));
-    arguments.addAll(List.of("--json", "--backend=" + backendName, "--uri=" + uri));
-    serverPids.forEach(pid -> arguments.add("--server-pids=" + pid));
+    arguments.addAll(List.of("--json", "--backend=" + backendName, clusterOption));
     if (workload.isWal()) {
       arguments.add("--histogram=" + runDirectory.resolve(HISTOGRAM_FILE));
     }

@@ -1,6 +1,8 @@
 package io.chainfs.bench.compare;
 
 import io.chainfs.bench.support.Cleanup;
+import io.chainfs.bench.support.ClusterControl.Node;
+import io.chainfs.bench.support.ClusterControl.NodeRole;
 import io.chainfs.bench.support.Directories;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -15,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class LocalPeerCluster implements AutoCloseable {
   private final Peer peer;
   private final Path directory;
+  private final List<Node> servers = new ArrayList<>();
   private final List<Path> serverDirectories = new CopyOnWriteArrayList<>();
   private final Cleanup destroyAction;
 
@@ -29,18 +32,37 @@ final class LocalPeerCluster implements AutoCloseable {
     InetSocketAddress coordinatorAddress = createAddress(basePort);
     PeerServer coordinator =
         peer.startCoordinator(createDirectory("coordinator"), coordinatorAddress);
+    addServer("coordinator", NodeRole.METADATA, coordinatorAddress, coordinator);
     List<PeerServer> nodes = new ArrayList<>();
     for (int index = 0; index < nodeCount; index++) {
       InetSocketAddress address = createAddress(basePort + (index + 1) * Peer.PORTS_PER_SERVER);
-      nodes.add(peer.startNode(createDirectory("node-" + index), address, coordinatorAddress));
+      String name = "storage-" + index;
+      PeerServer node = peer.startNode(createDirectory(name), address, coordinatorAddress);
+      nodes.add(node);
+      addServer(name, NodeRole.STORAGE, address, node);
     }
     peer.awaitNodes(coordinator, nodes);
     return peer.getUri(coordinatorAddress);
   }
 
+  List<Node> listNodes() {
+    return List.copyOf(servers);
+  }
+
   @Override
   public void close() throws IOException {
     destroyAction.close();
+  }
+
+  private void addServer(String name, NodeRole role, InetSocketAddress address, PeerServer server) {
+    servers.add(
+        new Node(
+            name,
+            role,
+            Peer.formatAddress(address, 0),
+            directory.resolve(name),
+            server.getPid(),
+            true));
   }
 
   private static InetSocketAddress createAddress(int port) {

@@ -57,10 +57,6 @@ abstract class Peer implements Closeable {
   abstract void awaitNodes(PeerServer coordinator, List<PeerServer> nodes)
       throws IOException, InterruptedException;
 
-  final List<Long> listPids() {
-    return servers.stream().map(PeerServer::getPid).toList();
-  }
-
   @Override
   public final void close() throws IOException {
     Tasks.closeAll(servers);

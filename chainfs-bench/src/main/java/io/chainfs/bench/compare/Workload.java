@@ -1,16 +1,24 @@
 package io.chainfs.bench.compare;
 
+import io.chainfs.bench.fault.Fault;
 import io.chainfs.bench.support.OptionValues;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import picocli.CommandLine.ParameterException;
 
-/** The arguments of a {@code bench} subcommand, starting with its name. */
-record Workload(List<String> arguments) {
+/**
+ * The arguments of a {@code bench} subcommand, starting with its name.
+ *
+ * @param faults the values of its {@code --fault} options, in chronological order
+ */
+record Workload(List<String> arguments, List<Fault> faults) {
   /** A figure in a workload's report, identified by its JSON pointer. */
-  record Metric(String pointer) {
-    String getName() {
-      return pointer.substring(1);
+  record Metric(String name, String pointer) {
+    Metric(String pointer) {
+      this(pointer.substring(1), pointer);
     }
 
     /** Returns the factor by which {@code baseline} is better than {@code other}. */
@@ -53,12 +61,27 @@ record Workload(List<String> arguments) {
     OptionValues.checkArgument(
         METRIC_POINTERS.containsKey(arguments[0]),
         "'" + text + "' does not start with wal, stream or metadata");
+    List<Fault> faults;
     try {
-      Driver.createCommandLine().parseArgs(arguments);
+      faults =
+          Driver.createCommandLine()
+              .parseArgs(arguments)
+              .subcommand()
+              .matchedOptionValue("--fault", List.of());
     } catch (ParameterException error) {
       throw new IllegalArgumentException(error.getMessage(), error);
     }
-    return new Workload(List.of(arguments));
+    faults.forEach(SignaledCluster::checkSupported);
+    return new Workload(
+        List.of(arguments), faults.stream().sorted(Comparator.comparing(Fault::time)).toList());
+  }
+
+  /** Returns this workload with more {@code --fault} options, if it is a log workload. */
+  Workload withFaults(List<String> values) {
+    return isWal()
+        ? parse(
+            this + values.stream().map(value -> " --fault=" + value).collect(Collectors.joining()))
+        : this;
   }
 
   String getCommand() {
@@ -70,7 +93,18 @@ record Workload(List<String> arguments) {
   }
 
   List<Metric> listMetrics() {
-    return METRIC_POINTERS.getOrDefault(getCommand(), List.of()).stream().map(Metric::new).toList();
+    List<Metric> metrics = new ArrayList<>();
+    for (int index = 0; index < faults.size(); index++) {
+      Fault fault = faults.get(index);
+      String name =
+          "%s@%dms/max_latency_ms"
+              .formatted(OptionValues.formatEnum(fault.action()), fault.time().toMillis());
+      metrics.add(new Metric(name, "/faults/" + index + "/max_latency_ms"));
+    }
+    METRIC_POINTERS
+        .getOrDefault(getCommand(), List.of())
+        .forEach(pointer -> metrics.add(new Metric(pointer)));
+    return metrics;
   }
 
   @Override

@@ -1,10 +1,16 @@
 package io.chainfs.bench.compare;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.chainfs.bench.compare.Workload.Metric;
 import io.chainfs.bench.support.Report;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ComparisonTest {
   private static final Metric RATE = new Metric("/flushes_per_s");
@@ -16,8 +22,8 @@ class ComparisonTest {
     comparison.addRun(
         variant,
         new Report()
-            .put(RATE.getName(), rate)
-            .put(LATENCY.getName(), latency)
+            .put(RATE.name(), rate)
+            .put(LATENCY.name(), latency)
             .put("error_count", errorCount));
   }
 
@@ -31,6 +37,37 @@ class ComparisonTest {
 
     assertThat(comparison.computeAdvantage(Variant.BOOKKEEPER, RATE)).isEqualTo(2);
     assertThat(comparison.computeAdvantage(Variant.BOOKKEEPER, LATENCY)).isEqualTo(3);
+  }
+
+  @Test
+  void comparesEachFaultInChronologicalOrder() {
+    Workload workload = Workload.parse("wal --fault freeze@9s").withFaults(List.of("kill@2s"));
+    Comparison faulted = new Comparison(workload, "3-nodes");
+    faulted.addRun(Variant.CHAINFS, createFaultReport(50, 40));
+    faulted.addRun(Variant.BOOKKEEPER, createFaultReport(100, 4000));
+
+    assertThat(workload.arguments()).contains("--fault=kill@2s");
+    assertThat(workload.listMetrics().subList(0, 2))
+        .extracting(Metric::name, metric -> faulted.computeAdvantage(Variant.BOOKKEEPER, metric))
+        .containsExactly(
+            tuple("kill@2000ms/max_latency_ms", 2.0), tuple("freeze@9000ms/max_latency_ms", 100.0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kill@1s,duration=2s", "kill@1s,target=leader", "partition@1s"})
+  void refusesFaultThatSignalsCannotInject(String fault) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Workload.parse("wal").withFaults(List.of(fault)))
+        .withMessageContaining("--fault must have target=storage");
+  }
+
+  private static Report createFaultReport(double... latencies) {
+    return new Report()
+        .putReports(
+            "faults",
+            Arrays.stream(latencies)
+                .mapToObj(latency -> new Report().put("max_latency_ms", latency))
+                .toList());
   }
 
   @Test

@@ -21,8 +21,7 @@ public final class BookKeeperProvider implements BackendProvider {
     configuration.setThrottleValue(0);
     configuration.setNumIOThreads(12);
     configuration.setNumWorkerThreads(16);
-    configuration.setZkTimeout(60_000);
-    configuration.setReadEntryTimeout(30);
+    
     clientSettings.forEach(configuration::setProperty);
     return new BookKeeperBackend(configuration, uri.getAuthority());
   }
