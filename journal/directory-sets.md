@@ -52,13 +52,22 @@ A waiting node's entry expires at the pace of its requests. With a fixed timeout
 
 Each test failed without its fix.
 
+## Journals that return after an undetected rollback
+
+All three journals returned to images whose sequence numbers the leader had not yet seen exceeded, ran there, and then returned to the current state. No replica counted again, also on 0.4.0.
+An invalid member counts again with a journal at or above the number on record when it was invalidated. By then the images' processes had raised that number by 2^32.
+
+The bound that matters is the number on record when the member could last ack a flush. A registration ends every stream, and a later flush needs a new `Commit`.
+So from level 5 the first registration after a commit stores the number in `ReplicaRecord.restart_sequence`, and the next commit clears it. A returning journal now passes exactly if it would have passed
+that registration, and is then as uncertain as it would have been there. A revalidation clears the field too, because the range would otherwise admit the descendants of a disk that is known to be old.
+
+Invalidating at the registration whatever the node does not report was rejected: it misses an image with a shorter replica. Tests: `flushJustBeforeTheRollbackReturnsWithTheCurrentJournals`, and two in `NodeCommandsTest`.
+
 ## Limits
 
 - A directory that is added, or a node that first starts, before its disk is mounted is formatted in the mount point. Nothing has recorded that disk. The later mount is a change, and passes the loss check.
 - A node that loses its mounts, its address and its host name at once, or whose empty record has been removed, looks new.
 - Two copies of a journal that take turns at one mount are a rollback, which sequence numbers and inventory comparison handle.
-  One case is open, and fails on 0.4.0 too. All three journals return to images whose sequence numbers the leader has not yet seen exceeded, run there, and then return to the current state.
-  From reading: the replicas are invalidated as absent under the images' sequence numbers, which the current journals are below, so none counts again. Reads fail.
 - The first registration after an upgrade can compare only what 0.4.0 recorded: the mounted paths and the journal's sequence number.
   Originals below a separate parent mount pass it if the copy has served for under about a second.
 - Nodes of 0.4.0 report no kernel boot ID, so they can share a machine unnoticed until they are upgraded.

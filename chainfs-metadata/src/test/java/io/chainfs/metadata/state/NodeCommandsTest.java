@@ -87,6 +87,36 @@ class NodeCommandsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void fromLevel5AJournalCountsAgainAfterAnUndetectedOlderImageHasRun(int level) {
+    fixture = new StateFixture(level);
+    Pipeline pipeline = fixture.createCommittedFile("/file", 10).getPipeline();
+    ReplicaReport report = reportHead(pipeline, 10);
+    recordSequence(2, registerHead(2, SEQUENCE + 2).getMinimumSequence());
+    fixture.applyCommand(Commands.invalidateReplica(pipeline.getMembers(0)));
+
+    assertThat(registerHead(3, SEQUENCE + 1, report).getInvalidReplicaIdsList()).hasSize(1);
+    assertThat(registerHead(4, SEQUENCE + 5, report).getInvalidReplicaIdsList()).hasSize(5 - level);
+  }
+
+  @Test
+  void journalFromBeforeARestartDoesNotCountOnceALaterPipelineIsCommitted() {
+    OpenWriterResponse writer = fixture.createCommittedFile("/file", 10);
+    long raisedSequence =
+        registerHead(2, SEQUENCE, reportHead(writer.getPipeline(), 10)).getMinimumSequence();
+    Pipeline rebuilt =
+        fixture
+            .applyCommand(Commands.allocatePipeline(writer.getHandle(), 0, 10, List.of(1L, 2L, 3L)))
+            .getPipeline();
+    fixture.applyCommand(Commands.commitPipeline(writer.getHandle(), 0, rebuilt, 10));
+    recordSequence(2, raisedSequence + 5);
+
+    assertThat(
+            registerHead(3, raisedSequence + 4, reportHead(rebuilt, 10)).getInvalidReplicaIdsList())
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void fromLevel3AnUnavailableReplicaDoesNotReturnWithAnOlderJournal(int level) {
     fixture = new StateFixture(level);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
-import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,7 +28,6 @@ class OldImageScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("the block has no valid replica")
   void flushJustBeforeTheRollbackReturnsWithTheCurrentJournals() {
     flushedBytesReturnWithTheCurrentJournals(false, 200);
   }

@@ -7,7 +7,9 @@ import static io.chainfs.protocol.message.ErrorCode.STALE_REPLICA;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.ReplicaRecordOrBuilder;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.protocol.ChainFsException;
@@ -130,6 +132,11 @@ public final class Blocks {
     return replica.getState() == REPLICA_VALID || isUnavailableMember(replica);
   }
 
+  /** Returns the journal sequence number on record when a member could last ack a flush. */
+  public static long getLastAckSequence(ReplicaRecordOrBuilder replica, NodeRecord node) {
+    return replica.hasRestartSequence() ? replica.getRestartSequence() : node.getDurableSequence();
+  }
+
   /** Returns whether the replica was declared lost and has not returned since. */
   public static boolean isDeclaredLost(ReplicaRecord replica) {
     return replica.getDeclaredLost() && !replica.getDeclarationWithdrawn();
@@ -167,6 +174,7 @@ public final class Blocks {
                 .setState(REPLICA_VALID)
                 .clearDeclaredLost()
                 .clearDeclarationWithdrawn()
+                .clearRestartSequence()
                 .build());
       }
     }

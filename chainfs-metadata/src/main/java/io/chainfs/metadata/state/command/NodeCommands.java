@@ -5,6 +5,7 @@ import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static io.chainfs.protocol.message.ErrorCode.NOT_REGISTERED;
 import static io.chainfs.protocol.message.ErrorCode.STALE_HISTORY;
+import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.FinishVerificationCommand;
@@ -160,6 +161,12 @@ public final class NodeCommands {
       }
     }
     nodes.updateNode(node);
+    if (tables.counters.getFeatureLevel().recordsRestartSequences()) {
+      tables
+          .blocks
+          .listOpenReplicaIds(storageId)
+          .forEach(replicaId -> recordRestart(node, replicaId));
+    }
     if (oldDisk) {
       tables
           .blocks
@@ -186,6 +193,22 @@ public final class NodeCommands {
     }
   }
 
+  /**
+   * The recorded sequence number lags, so this process may run on an image that lacks the last
+   * flushes. The numbers that it reports must not disqualify the journal that has them.
+   */
+  private void recordRestart(NodeRecord node, long replicaId) {
+    BlockRecord block =
+        requireNonNull(tables.blocks.findBlockOfReplica(node.getStorageId(), replicaId));
+    ReplicaRecord replica = Blocks.getReplica(block, replicaId);
+    if (Blocks.mayHoldFlushedBytes(replica) && !replica.hasRestartSequence()) {
+      tables.blocks.updateBlock(
+          Blocks.replaceReplica(
+                  block, replica.toBuilder().setRestartSequence(node.getDurableSequence()))
+              .build());
+    }
+  }
+
   /** The journal states from {@code minimumSequence} on descend from the old disk. */
   private void invalidateRolledBackReplica(NodeRecord node, long replicaId) {
     replicaCommands.invalidateReplica(node.getStorageId(), replicaId);
@@ -198,7 +221,7 @@ public final class NodeCommands {
       replica.getIntactSequencesBuilder().setEnd(node.getMinimumSequence());
       if (tables.counters.getFeatureLevel().reportsUnavailableReplicas()) {
         // The replica may have acked bytes after the number that was on record when it failed.
-        replica.getIntactSequencesBuilder().setStart(node.getDurableSequence());
+        replica.getIntactSequencesBuilder().setStart(Blocks.getLastAckSequence(replica, node));
       }
       tables.blocks.updateBlock(Blocks.replaceReplica(block, replica).build());
     }

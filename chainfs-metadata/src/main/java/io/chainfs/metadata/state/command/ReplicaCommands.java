@@ -66,7 +66,11 @@ public final class ReplicaCommands {
       tables.blocks.updateBlock(
           Blocks.replaceReplica(
                   block,
-                  replica.toBuilder().setState(REPLICA_VALID).clearAbsent().clearIntactSequences())
+                  replica.toBuilder()
+                      .setState(REPLICA_VALID)
+                      .clearAbsent()
+                      .clearIntactSequences()
+                      .clearRestartSequence())
               .build());
     }
   }
@@ -164,7 +168,9 @@ public final class ReplicaCommands {
     if (!block.getSealed() && replica.getState() == REPLICA_VALID && supportsRevalidation()) {
       invalid.setIntactSequences(
           SequenceRange.newBuilder()
-              .setStart(requireNonNull(tables.nodes.findNode(storageId)).getDurableSequence())
+              .setStart(
+                  Blocks.getLastAckSequence(
+                      replica, requireNonNull(tables.nodes.findNode(storageId))))
               .setEnd(Long.MAX_VALUE));
     }
     BlockRecord.Builder updated =

@@ -187,6 +187,11 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_5);
   }
 
+  /** A registration sets {@code ReplicaRecord.restart_sequence}. */
+  public boolean recordsRestartSequences() {
+    return isAtLeast(LEVEL_5);
+  }
+
   /** Each leadership skips a random number of block IDs. */
   public boolean skipsBlockIds() {
     return isAtLeast(LEVEL_5);
