@@ -31,7 +31,6 @@ import io.chainfs.simulation.cluster.MetadataHost;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.active.ReplicaTable;
 import io.chainfs.storage.replica.StoredReplica;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.rpc.RpcClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -584,8 +583,9 @@ class RestoreScenarioTest extends Scenario {
     assertThat(file.verifyReplicas()).isEqualTo(1000);
   }
 
-  @Test
-  void quarantinedSealOfAnEarlierWrongRestoreOutranksNoFlushedByte() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void quarantinedSealOfAnEarlierWrongRestoreOutranksNoFlushedByte(int lostMemberCount) {
     file.writeAndFlush(1000);
     InMemoryKeyValueStore wrongBackup = cluster.backUpMetadata();
     List<StorageHost> chain = file.locateChain();
@@ -604,8 +604,12 @@ class RestoreScenarioTest extends Scenario {
     decideUndecidedLength();
     assertThat(readFile()).hasSize(1000);
 
-    cluster.restoreMetadata(rightBackup, members.subList(1, 3));
-    members.get(0).start();
+    cluster.restoreMetadata(rightBackup, members.subList(0, lostMemberCount));
+    members.subList(lostMemberCount, 3).forEach(StorageHost::start);
+    if (lostMemberCount > 0) {
+      // A fenced writer's replica that has missed a purge gives the same evidence.
+      decideUndecidedLength();
+    }
 
     simulation.await(file.startLeaseRecovery());
     assertThat(file.verifyReplicas()).isEqualTo(2000);
@@ -747,8 +751,7 @@ class RestoreScenarioTest extends Scenario {
     chain.forEach(StorageHost::start);
     simulation.runFor(Duration.ofSeconds(3));
     cluster.restoreMetadata(wrongBackup, listStoppedHosts());
-    simulation.await(file.startLeaseRecovery());
-    simulation.runFor(Duration.ofSeconds(1));
+    decideUndecidedLength();
 
     cluster.restoreMetadata(rightBackup, listStoppedHosts());
     simulation.await(file.startLeaseRecovery());
@@ -978,7 +981,6 @@ class RestoreScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("length after the second restore")
   void bytesOfAFencedWriterStayInvisibleIfAFormerMemberAlsoReturnsAfterAPurge() {
     file.writeAndFlush(1000);
     StorageHost formerMember = file.locateChain().get(2);
@@ -988,9 +990,10 @@ class RestoreScenarioTest extends Scenario {
 
     restoreAroundPurge(List.of(formerMember));
 
-    if (readState().getOpenFiles().isEmpty()) {
-      assertThat(readFile().length).as("length after the second restore").isEqualTo(1000);
-    }
+    assertThat(readState().getOpenFiles()).as("undecided files").hasSize(1);
+    assertThat(getPendingReason())
+        .contains(
+            "length=1000 sealed (the result of an earlier restore)", "recover-lease --longest");
   }
 
   @Test

@@ -179,7 +179,7 @@ public final class RestoredFileRecovery {
     // All replicas of a block are prefixes of one content, so a stale one can supply a chunk.
     List<ReplicaLocation> sources =
         evidence.replicas().stream()
-            .filter(replica -> replica.report().getSealed() || replica.report().getStamp() != 0)
+            .filter(SourceEvidence.Replica::isFinished)
             .sorted(
                 Comparator.comparing(
                         (SourceEvidence.Replica replica) -> replica.getLength() < length)

@@ -27,13 +27,19 @@ record SourceEvidence(List<Replica> replicas, int lostHostCount, boolean directo
       return BlockIds.isReplacement(report.getBlockId());
     }
 
+    /** A replica that is still being copied has the stamp 0. */
+    boolean isFinished() {
+      return report.getSealed() || report.getStamp() != 0;
+    }
+
     String describe() {
-      return "%s has length=%d %s%s"
+      return "%s has length=%d %s%s%s"
           .formatted(
               location.getAddress(),
               getLength(),
               report.getSealed() ? "sealed" : "stamp=" + report.getStamp(),
-              report.getDamaged() ? " damaged" : "");
+              report.getDamaged() ? " damaged" : "",
+              isCopy() ? " (the result of an earlier restore)" : "");
     }
   }
 

@@ -15,7 +15,11 @@ import java.util.stream.LongStream;
  * Both facts survive the loss of two hosts.
  *
  * <p>A finished copy by an earlier restore has the length that was decided or accepted then. It is
- * the only evidence after a purge, and yields to the original's seal and to longer originals.
+ * the only evidence after a purge, and yields to the original's seal.
+ *
+ * <p>Beside a copy, or with three lost hosts, the seals may exist no more or be unreachable. Only
+ * three open replicas with the same stamp then prove that the block has none, because each rebuild
+ * and each lease recovery raises the stamp of at least one member of the preceding pipeline.
  */
 final class SourceLengthRule {
   private SourceLengthRule() {}
@@ -47,27 +51,24 @@ final class SourceLengthRule {
     if (complete && copiedLength.isPresent() && copiedLength.getAsLong() >= maxLength) {
       return copiedLength;
     }
-    // If no original has the copy's length, a purge may have deleted the seals. A longer original
-    // may then have a fenced writer's bytes, so lost hosts do not count as its peers.
-    boolean purgeSuspected =
-        copiedLength.isPresent()
-            && evidence.replicas().stream()
-                .noneMatch(
-                    replica ->
-                        !replica.isCopy() && replica.getLength() == copiedLength.getAsLong());
+    long maxStamp =
+        candidates.stream().mapToLong(replica -> replica.report().getStamp()).max().orElse(0);
+    List<Replica> newestReplicas =
+        candidates.stream().filter(replica -> replica.report().getStamp() == maxStamp).toList();
+    boolean purgePossible =
+        evidence.replicas().stream().anyMatch(replica -> replica.isCopy() && replica.isFinished());
     // On fewer hosts, the candidates may be the stale remainder of a deleted or purged block.
     long hostCount =
-        candidates.stream().map(Replica::host).distinct().count()
-            + (complete && !purgeSuspected ? evidence.lostHostCount() : 0);
+        complete && !purgePossible
+            ? countHosts(candidates) + evidence.lostHostCount()
+            : countHosts(newestReplicas);
     if (hostCount < Limits.REPLICA_COUNT) {
       return OptionalLong.empty();
     }
-    long maxStamp =
-        candidates.stream().mapToLong(replica -> replica.report().getStamp()).max().orElseThrow();
     // A longer replica with a lower stamp has either flushed bytes that an unfinished copy lacks,
     // or the bytes of a fenced writer.
-    return candidates.stream()
-        .filter(replica -> !replica.truncated() && replica.report().getStamp() == maxStamp)
+    return newestReplicas.stream()
+        .filter(replica -> !replica.truncated())
         .mapToLong(Replica::getLength)
         .filter(length -> length == maxLength)
         .findAny();
@@ -95,6 +96,10 @@ final class SourceLengthRule {
                 replica.report().getSealed()
                     || replica.report().getStamp() >= block.getSourceStamp())
         .toList();
+  }
+
+  private static long countHosts(List<Replica> replicas) {
+    return replicas.stream().map(Replica::host).distinct().count();
   }
 
   private static LongStream streamLengths(List<Replica> replicas) {

@@ -55,7 +55,13 @@ class SourceLengthRuleTest {
           20@sealed+ 10@5, 0, 2, false, 20, 20
           20@sealed+ 30@5, 0, 1, false, , 30
           20@sealed+ 30@5, 0, 2, false, , 30
-          20@sealed+ 20@4 30@5, 0, 2, false, 30, 30
+          20@sealed+ 20@4 30@5, 0, 2, false, , 30
+          20@sealed+ 20@5 20@6 30@7, 0, 0, false, , 30
+          20@sealed+ 30@5 30@5, 0, 1, false, , 30
+          5@sealed+ 30@5, 10, 2, false, , 30
+          5@0+ 30@5, 0, 2, false, 30, 30
+          10@5 15@6 20@7, 0, 3, false, , 20
+          30@sealed+ 10@5 15@6 20@7, 0, 0, true, , 30
           10@sealed+ 20@5 20@5 20@5, 0, 0, false, 20, 20
           """)
   void evidenceGivesALength(
