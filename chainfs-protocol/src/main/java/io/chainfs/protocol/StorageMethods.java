@@ -5,11 +5,15 @@ import io.chainfs.protocol.message.ChecksumReplicaResponse;
 import io.chainfs.protocol.message.CopyReplicaRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.FenceReplicaRequest;
+import io.chainfs.protocol.message.FollowReplicaRequest;
+import io.chainfs.protocol.message.FollowReplicaResponse;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
 import io.chainfs.protocol.message.ListStallsRequest;
 import io.chainfs.protocol.message.ListStallsResponse;
+import io.chainfs.protocol.message.ReadBatchRequest;
+import io.chainfs.protocol.message.ReadBatchResponse;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaResponse;
 import io.chainfs.protocol.message.ReplicaLength;
@@ -82,6 +86,18 @@ public final class StorageMethods {
   public static final RpcMethod<SurveyNodeRequest, SurveyNodeResponse> SURVEY_NODE =
       new RpcMethod<>(
           570, "SurveyNode", Role.NODE, SurveyNodeRequest.parser(), SurveyNodeResponse.parser());
+
+  public static final RpcMethod<FollowReplicaRequest, FollowReplicaResponse> FOLLOW_REPLICA =
+      new RpcMethod<>(
+          580,
+          "FollowReplica",
+          Role.NODE,
+          FollowReplicaRequest.parser(),
+          FollowReplicaResponse.parser());
+
+  public static final RpcMethod<ReadBatchRequest, ReadBatchResponse> READ_BATCH =
+      new RpcMethod<>(
+          581, "ReadBatch", Role.NODE, ReadBatchRequest.parser(), ReadBatchResponse.parser());
 
   private StorageMethods() {}
 }
