@@ -175,7 +175,7 @@ public final class AsyncClient {
         .thenCompose(writeSession::openWriter);
   }
 
-  private static CreateRequest.Builder buildCreateRequest(String path, CreateOptions options) {
+  static CreateRequest.Builder buildCreateRequest(String path, CreateOptions options) {
     return CreateRequest.newBuilder()
         .setPath(path)
         .setOverwrite(options.overwrite())

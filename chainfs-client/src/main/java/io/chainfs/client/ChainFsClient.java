@@ -181,6 +181,30 @@ public final class ChainFsClient implements Closeable {
             FileWriter::close));
   }
 
+  /** Like {@link #create}, so that {@link #resume} can continue the file. */
+  public ChainFsOutputStream createResumable(String path, CreateOptions options, UUID writerId)
+      throws IOException {
+    PathArguments.checkNewPath(path);
+    return new ChainFsOutputStream(
+        LoopCalls.callCancelable(
+            client,
+            scope ->
+                new ResumableWriters(scope, metadataTimeout)
+                    .createFile(path, options, writerId.toString()),
+            FileWriter::close));
+  }
+
+  /** Like {@link #append}, so that {@link #resume} can continue the file. */
+  public ChainFsOutputStream appendResumable(String path, UUID writerId) throws IOException {
+    PathArguments.checkEncoding(path);
+    return new ChainFsOutputStream(
+        LoopCalls.callCancelable(
+            client,
+            scope ->
+                new ResumableWriters(scope, metadataTimeout).appendFile(path, writerId.toString()),
+            FileWriter::close));
+  }
+
   /** Returns a number that orders {@link #takeOver} against the writers that open a file later. */
   public long getLastStamp() throws IOException {
     return getAdmin()

@@ -74,7 +74,7 @@ record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
         attempt,
         () ->
             handleError(
-                createFile(request.getPath(), request.getWriterId()),
+                createFile(request.getPath(), CreateOptions.DEFAULT, request.getWriterId()),
                 ErrorCode.FILE_ALREADY_EXISTS,
                 attempt,
                 () -> openFile(request, attempt + 1)));
@@ -106,6 +106,10 @@ record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
     return AppendRequest.newBuilder().setPath(path).setWriterId(writerId);
   }
 
+  CompletableFuture<FileWriter> appendFile(String path, String writerId) {
+    return appendFile(NamespaceMethods.APPEND, createRequest(path, writerId));
+  }
+
   private CompletableFuture<FileWriter> appendFile(
       RpcMethod<AppendRequest, OpenWriterResponse> method, AppendRequest.Builder request) {
     return client
@@ -113,9 +117,9 @@ record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
         .thenCompose(client.getWriteSession()::openWriter);
   }
 
-  private CompletableFuture<FileWriter> createFile(String path, String writerId) {
+  CompletableFuture<FileWriter> createFile(String path, CreateOptions options, String writerId) {
     CreateRequest.Builder request =
-        CreateRequest.newBuilder().setPath(path).setCreateParents(true).setWriterId(writerId);
+        AsyncClient.buildCreateRequest(path, options).setWriterId(writerId);
     return client
         .mutate(NamespaceMethods.CREATE, call -> request.setCall(call).build())
         .thenCompose(client.getWriteSession()::openWriter);
