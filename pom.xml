@@ -28,6 +28,7 @@
     <module>chainfs-storage</module>
     <module>chainfs-metadata</module>
     <module>chainfs-gateway</module>
+    <module>chainfs-mount</module>
     <module>chainfs-bench</module>
     <module>chainfs-cli</module>
     <module>chainfs-hadoop</module>

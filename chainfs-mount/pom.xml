@@ -24,9 +24,9 @@
       <artifactId>chainfs-transport</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.serceman</groupId>
-      <artifactId>jnr-fuse</artifactId>
-      <version>0.5.8</version>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+      <version>5.19.1</version>
     </dependency>
   </dependencies>
 </project>

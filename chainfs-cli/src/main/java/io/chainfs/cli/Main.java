@@ -28,6 +28,7 @@ import io.chainfs.cli.lifecycle.RetentionCommand;
 import io.chainfs.cli.lifecycle.TrashCommand;
 import io.chainfs.cli.server.GatewayCommand;
 import io.chainfs.cli.server.MetadataCommand;
+import io.chainfs.cli.server.MountCommand;
 import io.chainfs.cli.server.StorageCommand;
 import io.chainfs.cli.support.ErrorReporter;
 import io.chainfs.cli.transfer.AppendCommand;
@@ -147,6 +148,7 @@ public final class Main {
     factories.put("metadata", MetadataCommand::new);
     factories.put("storage", StorageCommand::new);
     factories.put("gateway", GatewayCommand::new);
+    factories.put("mount", MountCommand::new);
     factories.put("put", PutCommand::new);
     factories.put("get", GetCommand::new);
     factories.put("cat", CatCommand::new);

@@ -1,0 +1,113 @@
+package io.chainfs.mount;
+
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsInputStream;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+
+/** Reads an open file by its ID, across appends, renames and truncations. Thread-safe. */
+final class ContentReader {
+  private final ChainFsClient client;
+  private final Node node;
+
+  /** Reads share it, and the replacement of the stream excludes them. */
+  private final ReadWriteLock streamLock = new ReentrantReadWriteLock();
+
+  private final Lock positionLock = new ReentrantLock();
+  private @Nullable ChainFsInputStream input;
+  private long contentVersion;
+
+  /** A read that continues the previous one uses the stream's position, and so its read-ahead. */
+  private volatile long nextOffset;
+
+  ContentReader(ChainFsClient client, Node node) {
+    this.client = client;
+    this.node = node;
+  }
+
+  /** Opens the file, unless its stream is current. Fails without read permission. */
+  void openStream() throws IOException {
+    streamLock.writeLock().lock();
+    try {
+      long currentVersion = node.contentVersion.get();
+      if (input == null || contentVersion != currentVersion) {
+        close();
+        input = client.open(node.id);
+        contentVersion = currentVersion;
+      }
+    } finally {
+      streamLock.writeLock().unlock();
+    }
+  }
+
+  /** Fills {@code target}, unless the file ends first: programs take a short read for the end. */
+  void readData(long offset, ByteBuffer target) throws IOException {
+    long requiredVersion = node.contentVersion.get();
+    while (true) {
+      streamLock.readLock().lock();
+      try {
+        if (input != null && contentVersion >= requiredVersion) {
+          readFromStream(input, offset, target.clear());
+          return;
+        }
+      } catch (ChainFsException e) {
+        if (e.getCode() != ErrorCode.FILE_TRUNCATED) {
+          throw e;
+        }
+        requiredVersion = node.contentVersion.incrementAndGet();
+      } finally {
+        streamLock.readLock().unlock();
+      }
+      openStream();
+    }
+  }
+
+  void close() {
+    streamLock.writeLock().lock();
+    try {
+      if (input != null) {
+        input.close();
+        input = null;
+      }
+    } finally {
+      streamLock.writeLock().unlock();
+    }
+  }
+
+  private void readFromStream(ChainFsInputStream stream, long offset, ByteBuffer target)
+      throws IOException {
+    if (target.remaining() > stream.getLength() - offset) {
+      // A local program expects to read what another has written, even without fsync.
+      LeasedWriter writer = node.writer;
+      if (writer != null && writer.hasUnflushedBytes()) {
+        writer.flushAsync().exceptionally(error -> null).join();
+      }
+      stream.refreshLength();
+    }
+    if (offset >= stream.getLength()) {
+      return;
+    }
+    target.limit((int) Math.min(target.limit(), stream.getLength() - offset));
+    if (offset == nextOffset && positionLock.tryLock()) {
+      try {
+        stream.seek(offset);
+        int byteCount = 0;
+        while (target.hasRemaining() && byteCount >= 0) {
+          byteCount = stream.read(target);
+        }
+      } finally {
+        positionLock.unlock();
+      }
+    } else {
+      stream.read(offset, target);
+    }
+    nextOffset = offset + target.position();
+  }
+}

@@ -1,0 +1,69 @@
+package io.chainfs.mount;
+
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.FileStatus;
+import io.chainfs.mount.fuse.FuseConnection;
+import io.chainfs.mount.fuse.MountPoint;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A directory of a cluster as a local file system. The process must exit after {@link #close}, and
+ * must never access its own mount: if it were killed during such a call, it could not exit.
+ */
+public final class Mount implements Closeable {
+  private static final long WRITE_BACK_INTERVAL_SECONDS = 1;
+  private static final long CLOSE_TIMEOUT_SECONDS = 60;
+
+  private final FuseConnection connection;
+  private final Leases leases;
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+  /**
+   * Mounts the directory {@code path}.
+   *
+   * @param allowOther gives all local users the access of {@code client}
+   */
+  public Mount(
+      ChainFsClient client, String path, Path localDirectory, boolean readOnly, boolean allowOther)
+      throws IOException {
+    FileStatus root = client.getStatus(path);
+    if (!root.directory()) {
+      throw new IOException(path + " is not a directory");
+    }
+    MountPoint mountPoint = MountPoint.acquire(localDirectory);
+    NodeTable nodes = new NodeTable(root.path(), PathResolver.convertStatus(root));
+    PathResolver resolver = new PathResolver(client, nodes);
+    leases = new Leases(client, nodes, resolver, mountPoint.getIdentity());
+    connection = new FuseConnection(mountPoint, readOnly, allowOther);
+    connection.startWorkers(new RequestDispatcher(connection, client, nodes, resolver, leases));
+    timer.scheduleWithFixedDelay(
+        leases::writeBack,
+        WRITE_BACK_INTERVAL_SECONDS,
+        WRITE_BACK_INTERVAL_SECONDS,
+        TimeUnit.SECONDS);
+  }
+
+  /** Returns once the file system is unmounted and no program uses it. */
+  public void awaitUnmount() throws IOException {
+    Errnos.awaitResult(connection.whenDisconnected());
+  }
+
+  /** Closes the open files, and unmounts even if the cluster does not answer. */
+  @Override
+  public void close() throws IOException {
+    try {
+      Errnos.awaitResult(
+          CompletableFuture.runAsync(leases::releaseAllWriters, timer)
+              .orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    } finally {
+      timer.shutdown();
+      connection.unmount();
+    }
+  }
+}

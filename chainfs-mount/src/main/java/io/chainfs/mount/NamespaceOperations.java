@@ -1,0 +1,109 @@
+package io.chainfs.mount;
+
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.FileStatus;
+import io.chainfs.client.LengthMode;
+import io.chainfs.mount.fuse.AttributeChange;
+import io.chainfs.mount.fuse.Attributes;
+import io.chainfs.mount.fuse.Errno;
+import io.chainfs.mount.fuse.ErrnoException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of names and attributes. Thread-safe. */
+record NamespaceOperations(
+    ChainFsClient client, NodeTable nodes, PathResolver resolver, Leases leases) {
+  Attributes createDirectory(Node parent, String name, int mode) throws IOException {
+    resolver.mutateAtPath(
+        parent,
+        directory -> client.createDirectory(NodeTable.joinPath(directory.path(), name), mode));
+    return resolver.lookUpEntry(parent, name);
+  }
+
+  /** The kernel has checked the type of the entry. Deleting an open file fences its writer. */
+  void deleteEntry(Node parent, String name) throws IOException {
+    resolver.mutateAtPath(
+        parent, directory -> client.delete(NodeTable.joinPath(directory.path(), name)));
+  }
+
+  void renameEntry(Node.Location source, Node.Location destination, boolean overwrite)
+      throws IOException {
+    Node node = acquireNode(source);
+    // A writer that is ending may be about to use the old path.
+    node.lock.lock();
+    try {
+      String path =
+          NodeTable.joinPath(
+              resolver.runAtPath(destination.parent(), FileStatus::path), destination.name());
+      PathResolver.PathOperation<FileStatus> rename =
+          status -> {
+            resolver.renameNode(node, status.path(), destination, path, overwrite);
+            return status;
+          };
+      FileStatus replaced = overwrite ? resolver.findStatus(path, LengthMode.SEALED) : null;
+      Node replacedNode =
+          replaced != null && replaced.open() ? nodes.findNode(replaced.fileId()) : null;
+      if (replacedNode == null) {
+        resolver.runAtPath(node, rename);
+      } else {
+        leases.runWithoutWriter(replacedNode, closed -> resolver.runAtPath(node, rename));
+      }
+    } finally {
+      node.lock.unlock();
+      nodes.removeReferences(node.id, 1);
+    }
+  }
+
+  /**
+   * Applies {@code change}.
+   *
+   * @param writer that of the descriptor in an {@code ftruncate}
+   */
+  Attributes changeAttributes(Node node, AttributeChange change, @Nullable LeasedWriter writer)
+      throws IOException {
+    if (change.changesOwner()) {
+      throw new ErrnoException(Errno.EPERM, "local user IDs name no owner; use chainfs chown");
+    }
+    Long length = change.length();
+    if (length != null && writer != null) {
+      leases.truncateFile(writer, length);
+    } else if (length != null) {
+      leases.truncateFile(node, length);
+    }
+    node.lock.lock();
+    try {
+      Integer mode = change.mode();
+      if (mode != null) {
+        resolver.mutateAtPath(node, status -> client.setMode(status.path(), mode));
+      }
+      // A truncation has set the time.
+      if (length == null && (change.modificationTime() != null || change.accessTime() != null)) {
+        setTimes(node, change);
+      }
+    } finally {
+      node.lock.unlock();
+    }
+    return resolver.readAttributes(node);
+  }
+
+  private void setTimes(Node node, AttributeChange change) throws IOException {
+    resolver.mutateAtPath(
+        node,
+        status -> client.setTimes(status.path(), change.modificationTime(), change.accessTime()));
+    LeasedWriter writer = node.writer;
+    if (writer != null && change.modificationTime() != null) {
+      writer.finalModificationTime = change.modificationTime();
+    }
+  }
+
+  /** Returns the node of an entry with an added reference. Needs no storage node. */
+  private Node acquireNode(Node.Location location) throws IOException {
+    FileStatus status =
+        resolver.runAtPath(
+            location.parent(),
+            directory ->
+                client.getStatus(
+                    NodeTable.joinPath(directory.path(), location.name()), LengthMode.SEALED));
+    return nodes.registerEntry(location, PathResolver.convertStatus(status));
+  }
+}

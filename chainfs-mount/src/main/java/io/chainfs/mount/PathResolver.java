@@ -1,0 +1,185 @@
+package io.chainfs.mount;
+
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsInputStream;
+import io.chainfs.client.FileStatus;
+import io.chainfs.client.LengthMode;
+import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.mount.fuse.Attributes;
+import io.chainfs.mount.fuse.Errno;
+import io.chainfs.mount.fuse.ErrnoException;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates between the kernel's nodes and the cluster's paths. Thread-safe.
+ *
+ * <p>A descriptor or working directory must not come to name another file. So a path is used only
+ * after the cluster has confirmed that it has the node's file ID; otherwise the call fails with
+ * {@code ESTALE}. If the caller named a path, the kernel then resolves it again.
+ */
+final class PathResolver {
+  /** Receives a status whose path is confirmed. */
+  interface PathOperation<T> {
+    T run(FileStatus status) throws IOException;
+  }
+
+  /** A {@link PathOperation} without a result. */
+  interface PathMutation {
+    void run(FileStatus status) throws IOException;
+  }
+
+  private final ChainFsClient client;
+  private final NodeTable nodes;
+  private final Set<CompletableFuture<Void>> pendingRenames = ConcurrentHashMap.newKeySet();
+
+  PathResolver(ChainFsClient client, NodeTable nodes) {
+    this.client = client;
+    this.nodes = nodes;
+  }
+
+  static Attributes convertStatus(FileStatus status) {
+    return new Attributes(
+        status.fileId(),
+        status.directory(),
+        status.length(),
+        status.mode(),
+        /* deleted= */ false,
+        status.modificationTime(),
+        status.accessTime());
+  }
+
+  /** Runs {@code operation}, and repeats it if this mount has renamed the path meanwhile. */
+  <T> T runAtPath(Node node, PathOperation<T> operation) throws IOException {
+    return runAtPath(node, LengthMode.SEALED, operation);
+  }
+
+  void mutateAtPath(Node node, PathMutation mutation) throws IOException {
+    runAtPath(
+        node,
+        status -> {
+          mutation.run(status);
+          return status;
+        });
+  }
+
+  /** Returns the entry's attributes and adds a reference to its node. */
+  Attributes lookUpEntry(Node parent, String name) throws IOException {
+    Node.Location location = new Node.Location(parent, name);
+    while (true) {
+      String parentPath = nodes.getPath(parent);
+      FileStatus status = findStatus(NodeTable.joinPath(parentPath, name), LengthMode.FLUSHED);
+      Node known = status == null ? null : nodes.findNode(status.fileId());
+      // An entry that is where it was needs no confirmation of its parent.
+      if (parent.id == NodeTable.ROOT_ID
+          || (known != null && location.equals(known.location))
+          || runAtPath(parent, FileStatus::path).equals(parentPath)) {
+        if (status == null) {
+          throw new ErrnoException(Errno.ENOENT, "no such entry");
+        }
+        Attributes stored = convertStatus(client.resolveLength(status));
+        LeasedWriter writer = nodes.registerEntry(location, stored).writer;
+        return writer == null ? stored : writer.addLocalChanges(stored, status.open());
+      }
+    }
+  }
+
+  /** Returns attributes that cover every earlier flush, and every earlier write of this mount. */
+  Attributes readAttributes(Node node) throws IOException {
+    // Read first: a writer that ends during the call may not have restored its time yet.
+    LeasedWriter writer = node.writer;
+    boolean leased = true;
+    Attributes stored;
+    try {
+      FileStatus status = runAtPath(node, LengthMode.FLUSHED, client::resolveLength);
+      leased = status.open();
+      stored = convertStatus(status);
+    } catch (ErrnoException e) {
+      if (node.attributes.directory()) {
+        throw e;
+      }
+      stored = readAttributesById(node);
+    }
+    node.updateAttributes(stored);
+    return writer == null ? stored : writer.addLocalChanges(stored, leased);
+  }
+
+  /** Renames {@code node}. The caller has confirmed both paths. */
+  void renameNode(
+      Node node, String source, Node.Location location, String destination, boolean overwrite)
+      throws IOException {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    pendingRenames.add(completion);
+    try {
+      client.rename(source, destination, overwrite);
+      node.location = location;
+    } finally {
+      pendingRenames.remove(completion);
+      completion.complete(null);
+    }
+  }
+
+  @Nullable FileStatus findStatus(String path, LengthMode lengthMode) throws IOException {
+    try {
+      return client.getStatus(path, lengthMode);
+    } catch (ChainFsException e) {
+      if (e.getCode() == ErrorCode.FILE_NOT_FOUND || e.getCode() == ErrorCode.NOT_A_DIRECTORY) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  private <T> T runAtPath(Node node, LengthMode lengthMode, PathOperation<T> operation)
+      throws IOException {
+    while (true) {
+      String path = nodes.getPath(node);
+      FileStatus status = findStatus(path, lengthMode);
+      IOException error;
+      // The root follows its path, so that a mount survives the replacement of its directory.
+      if (status != null
+          && (node.id == NodeTable.ROOT_ID ? status.directory() : status.fileId() == node.id)) {
+        try {
+          return operation.run(status);
+        } catch (PathNotFoundException e) {
+          error = e;
+        }
+      } else {
+        error = new ErrnoException(Errno.ESTALE, "fileId=" + node.id + " is no longer at " + path);
+      }
+      CompletableFuture.allOf(pendingRenames.toArray(CompletableFuture<?>[]::new)).join();
+      if (nodes.getPath(node).equals(path)) {
+        throw error;
+      }
+    }
+  }
+
+  /** For a file that was deleted, or renamed by another machine. */
+  private Attributes readAttributesById(Node node) throws IOException {
+    Attributes last = node.attributes;
+    try (ChainFsInputStream input = client.open(node.id)) {
+      return new Attributes(
+          node.id,
+          /* directory= */ false,
+          input.getLength(),
+          last.mode(),
+          /* deleted= */ false,
+          input.getModificationTime(),
+          last.accessTime());
+    } catch (PathNotFoundException e) {
+      return new Attributes(
+          node.id,
+          /* directory= */ false,
+          last.length(),
+          last.mode(),
+          /* deleted= */ true,
+          last.modificationTime(),
+          last.accessTime());
+    }
+  }
+}

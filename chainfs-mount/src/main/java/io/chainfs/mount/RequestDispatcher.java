@@ -1,0 +1,254 @@
+package io.chainfs.mount;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.mount.OpenFiles.OpenFile;
+import io.chainfs.mount.fuse.AttributeChange;
+import io.chainfs.mount.fuse.Attributes;
+import io.chainfs.mount.fuse.Errno;
+import io.chainfs.mount.fuse.ErrnoException;
+import io.chainfs.mount.fuse.FuseConnection;
+import io.chainfs.mount.fuse.FuseConnection.Worker;
+import io.chainfs.mount.fuse.Replies;
+import io.chainfs.mount.fuse.Request;
+import io.chainfs.protocol.message.ClusterSummary;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decodes and answers requests. The offsets are those of the structures in {@code linux/fuse.h}.
+ */
+final class RequestDispatcher implements FuseConnection.Handler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
+
+  /** These error numbers hide their cause. */
+  private static final Set<Errno> LOGGED_ERRNOS =
+      EnumSet.of(Errno.EIO, Errno.ESTALE, Errno.EBUSY, Errno.EOPNOTSUPP, Errno.EINVAL);
+
+  private static final int O_APPEND = 02000;
+
+  /** {@code O_SYNC} includes this bit. */
+  private static final int O_DSYNC = 010000;
+
+  private static final int X_OK = 1;
+  private static final int RENAME_NOREPLACE = 1;
+  private static final int FUSE_GETATTR_FH = 1;
+  private static final int MODE_MASK = 07777;
+  private static final int REPLICA_COUNT = 3;
+
+  private final FuseConnection connection;
+  private final ChainFsClient client;
+  private final NodeTable nodes;
+  private final PathResolver resolver;
+  private final NamespaceOperations namespace;
+  private final OpenFiles files;
+
+  RequestDispatcher(
+      FuseConnection connection,
+      ChainFsClient client,
+      NodeTable nodes,
+      PathResolver resolver,
+      Leases leases) {
+    this.connection = connection;
+    this.client = client;
+    this.nodes = nodes;
+    this.resolver = resolver;
+    namespace = new NamespaceOperations(client, nodes, resolver, leases);
+    files = new OpenFiles(client, nodes, resolver, leases);
+  }
+
+  @Override
+  public void handleRequest(Request request, Worker worker) {
+    try {
+      dispatchRequest(request, worker);
+    } catch (IOException e) {
+      sendError(request, e);
+    } catch (RuntimeException e) {
+      LOGGER.error("{} of nodeId={} failed", request.opcode(), request.nodeId(), e);
+      connection.sendError(request, Errno.EIO);
+    }
+  }
+
+  private void dispatchRequest(Request request, Worker worker) throws IOException {
+    ByteBuffer body = request.body();
+    switch (request.opcode()) {
+      case WRITE -> writeData(request, worker);
+      // Every close sends FLUSH. That of a reader must not wait for the file's writer.
+      case FLUSH -> replyWhenDurable(request, getFile(request).writer(), Replies.encodeEmpty());
+      case FSYNC -> {
+        OpenFile file = getFile(request);
+        LeasedWriter writer = file.writer() != null ? file.writer() : file.node().writer;
+        replyWhenDurable(request, writer, Replies.encodeEmpty());
+      }
+      case READ -> readData(request, worker);
+      case RELEASE -> {
+        connection.sendReply(request, Replies.encodeEmpty());
+        worker.prepareToBlock();
+        files.releaseFile(body.getLong(0));
+      }
+      case OPENDIR ->
+          connection.sendReply(
+              request, Replies.encodeOpen(files.openDirectory(nodes.getNode(request.nodeId()))));
+      case RELEASEDIR -> {
+        files.releaseDirectory(body.getLong(0));
+        connection.sendReply(request, Replies.encodeEmpty());
+      }
+      // A namespace operation is durable when it returns.
+      case FSYNCDIR -> connection.sendReply(request, Replies.encodeEmpty());
+      case FORGET -> nodes.removeReferences(request.nodeId(), body.getLong(0));
+      case BATCH_FORGET -> {
+        for (int index = 0; index < body.getInt(0); index++) {
+          nodes.removeReferences(body.getLong(8 + 16 * index), body.getLong(16 + 16 * index));
+        }
+      }
+      case INIT -> connection.sendReply(request, Replies.encodeInit(body));
+      case LINK, SYMLINK, MKNOD -> connection.sendError(request, Errno.EPERM);
+      case IOCTL -> connection.sendError(request, Errno.ENOTTY);
+      // The kernel then uses a default, or fails such calls itself. This includes interrupts.
+      case UNKNOWN -> connection.sendError(request, Errno.ENOSYS);
+      default -> {
+        worker.prepareToBlock();
+        connection.sendReply(request, runNodeOperation(request, nodes.getNode(request.nodeId())));
+      }
+    }
+  }
+
+  private ByteBuffer runNodeOperation(Request request, Node node) throws IOException {
+    ByteBuffer body = request.body();
+    return switch (request.opcode()) {
+      case LOOKUP -> Replies.encodeEntry(resolver.lookUpEntry(node, request.readName(0)));
+      case GETATTR -> Replies.encodeAttributes(readAttributes(node, body));
+      case SETATTR -> {
+        AttributeChange change = AttributeChange.parse(body);
+        Long handleId = change.length() == null ? null : change.handleId();
+        LeasedWriter writer = handleId == null ? null : files.getFile(handleId).writer();
+        yield Replies.encodeAttributes(namespace.changeAttributes(node, change, writer));
+      }
+      case ACCESS -> checkAccess(node.attributes, body.getInt(0));
+      case OPEN -> Replies.encodeOpen(files.openFile(node, body.getInt(0)).handleId());
+      case CREATE -> {
+        OpenFile file =
+            files.createFile(
+                node, request.readName(16), body.getInt(0), body.getInt(4) & MODE_MASK);
+        yield Replies.encodeCreate(file.node().attributes, file.handleId());
+      }
+      case MKDIR ->
+          Replies.encodeEntry(
+              namespace.createDirectory(node, request.readName(8), body.getInt(0) & MODE_MASK));
+      case UNLINK, RMDIR -> {
+        namespace.deleteEntry(node, request.readName(0));
+        yield Replies.encodeEmpty();
+      }
+      case RENAME -> renameEntry(request, node, 8, 0);
+      case RENAME2 -> renameEntry(request, node, 16, body.getInt(8));
+      case READDIR -> {
+        ByteBuffer reply = FuseConnection.allocateReply(body.getInt(16));
+        files.getDirectory(body.getLong(0)).readEntries(body.getLong(8), reply);
+        yield reply;
+      }
+      case STATFS -> {
+        ClusterSummary summary = client.getAdmin().getClusterSummary();
+        yield Replies.encodeCapacity(
+            summary.getCapacityBytes() / REPLICA_COUNT,
+            summary.getUsedBytes() / REPLICA_COUNT,
+            summary.getAvailableBytes() / REPLICA_COUNT);
+      }
+      default -> throw new IllegalArgumentException("opcode=" + request.opcode());
+    };
+  }
+
+  private void writeData(Request request, Worker worker) throws IOException {
+    ByteBuffer body = request.body();
+    LeasedWriter writer = requireNonNull(getFile(request).writer());
+    int byteCount = body.getInt(16);
+    int flags = body.getInt(32);
+    // The kernel computes the offset of an append from a length that may be outdated.
+    Long offset = (flags & O_APPEND) != 0 ? null : body.getLong(8);
+    writer.writeData(offset, body.slice(40, byteCount), worker::prepareToBlock);
+    // Without the page cache, the kernel sends no FSYNC for O_SYNC.
+    replyWhenDurable(
+        request, (flags & O_DSYNC) != 0 ? writer : null, Replies.encodeWrite(byteCount));
+  }
+
+  private void readData(Request request, Worker worker) throws IOException {
+    ContentReader reader = getFile(request).reader();
+    long offset = request.body().getLong(8);
+    ByteBuffer target = worker.getDataBuffer(request.body().getInt(16));
+    worker.prepareToBlock();
+    reader.readData(offset, target);
+    worker.sendData(request, target.position());
+  }
+
+  private Attributes readAttributes(Node node, ByteBuffer body) throws IOException {
+    // A log's lseek to its end must not wait for the metadata service, since its flush does not.
+    if ((body.getInt(0) & FUSE_GETATTR_FH) != 0 && !node.attributes.directory()) {
+      LeasedWriter writer = files.getFile(body.getLong(8)).writer();
+      if (writer != null && !writer.hasFailed()) {
+        return writer.addLocalChanges(node.attributes, /* leased= */ true);
+      }
+    }
+    return resolver.readAttributes(node);
+  }
+
+  /** The cluster checks reads and writes when they happen, but knows nothing of execution. */
+  private static ByteBuffer checkAccess(Attributes attributes, int access) throws ErrnoException {
+    if ((access & X_OK) != 0 && !attributes.directory() && (attributes.mode() & 0111) == 0) {
+      throw new ErrnoException(Errno.EACCES, "the file is not executable");
+    }
+    return Replies.encodeEmpty();
+  }
+
+  private ByteBuffer renameEntry(Request request, Node parent, int nameOffset, int flags)
+      throws IOException {
+    if ((flags & ~RENAME_NOREPLACE) != 0) {
+      throw new ErrnoException(Errno.EINVAL, "rename does not support flags=" + flags);
+    }
+    Node newParent = nodes.getNode(request.body().getLong(0));
+    Node.Location source = new Node.Location(parent, request.readName(nameOffset));
+    Node.Location destination =
+        new Node.Location(newParent, request.readName(request.body().position()));
+    namespace.renameEntry(source, destination, /* overwrite= */ flags == 0);
+    return Replies.encodeEmpty();
+  }
+
+  /** Replies at once if {@code writer} is null. */
+  private void replyWhenDurable(Request request, @Nullable LeasedWriter writer, ByteBuffer reply) {
+    if (writer == null) {
+      connection.sendReply(request, reply);
+      return;
+    }
+    writer
+        .flushAsync()
+        .whenComplete(
+            (length, error) -> {
+              if (error == null) {
+                connection.sendReply(request, reply);
+              } else {
+                sendError(request, Errnos.unwrapError(error));
+              }
+            });
+  }
+
+  private OpenFile getFile(Request request) throws ErrnoException {
+    return files.getFile(request.body().getLong(0));
+  }
+
+  private void sendError(Request request, IOException error) {
+    Errno errno = Errnos.convertError(request.opcode(), error);
+    connection.sendError(request, errno);
+    if (LOGGED_ERRNOS.contains(errno)) {
+      LOGGER.warn(
+          "{} of fileId={} failed with {}: {}",
+          request.opcode(),
+          request.nodeId(),
+          errno,
+          error.getMessage());
+    }
+  }
+}
