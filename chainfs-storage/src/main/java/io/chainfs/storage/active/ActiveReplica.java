@@ -2,6 +2,7 @@ package io.chainfs.storage.active;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
@@ -19,6 +20,13 @@ public final class ActiveReplica {
 
     /** Keeps the replicated length current from now on. */
     default void requestReplicatedLength() {}
+
+    default boolean isBulkStream() {
+      return false;
+    }
+
+    /** The block's standby is about to receive every visible byte. */
+    default void onStandbyCaughtUp(ReplicaLocation standby) {}
   }
 
   private final Replica replica;
@@ -93,6 +101,10 @@ public final class ActiveReplica {
         notifyFollowers();
       }
     }
+  }
+
+  public @Nullable Appender getAppender() {
+    return appender;
   }
 
   /** The previous appender must have been canceled. */

@@ -179,6 +179,31 @@ public final class ReplicaTable {
     return store.createReplica(replicaId, blockId, stamp);
   }
 
+  /**
+   * Turns a member that has left before {@code committedStamp} into the standby {@code replicaId}.
+   * Has no effect if the member is unusable, or if the standby exists or has been deleted.
+   *
+   * <p>An evicted tombstone is no obstacle, so a restarted node keeps its bytes. The caller has
+   * checked that its authority is not older than any deletion.
+   */
+  public void demoteReplica(long memberReplicaId, long replicaId, long blockId, long committedStamp)
+      throws ChainFsException {
+    Replica member = store.getReplica(memberReplicaId);
+    if (member == null
+        || member.getBlockId() != blockId
+        || member.isSealed()
+        || !member.isAvailable()
+        || member.getStamp() >= committedStamp
+        || store.getReplica(replicaId) != null
+        || tombstones.contains(replicaId)) {
+      return;
+    }
+    member.demote(replicaId);
+    addTombstone(memberReplicaId);
+    deactivate(memberReplicaId, ErrorCode.STALE_STAMP, "is demoted");
+    witness.removeReplica(memberReplicaId);
+  }
+
   /** Checks that a writer with {@code stamp} is newer than the replica, and stops its appender. */
   public void supersede(Replica replica, long stamp) throws ChainFsException {
     if (replica.isSealed() || replica.getStamp() >= stamp) {
@@ -212,17 +237,21 @@ public final class ReplicaTable {
 
   CompletableFuture<Void> deleteReplica(long replicaId) {
     Replica replica = store.getReplica(replicaId);
-    if ((replica == null || !replica.isSealed())
-        && tombstones.add(replicaId)
-        && tombstones.size() > MAX_TOMBSTONE_COUNT) {
-      long evictedId = tombstones.iterator().next();
-      tombstones.remove(evictedId);
-      maxEvictedTombstoneId = Math.max(maxEvictedTombstoneId, evictedId);
+    if (replica == null || !replica.isSealed()) {
+      addTombstone(replicaId);
     }
     CompletableFuture<Void> result = store.deleteReplica(replicaId);
     deactivate(replicaId, ErrorCode.STALE_STAMP, "is deleted");
     witness.removeReplica(replicaId);
     return result;
+  }
+
+  private void addTombstone(long replicaId) {
+    if (tombstones.add(replicaId) && tombstones.size() > MAX_TOMBSTONE_COUNT) {
+      long evictedId = tombstones.iterator().next();
+      tombstones.remove(evictedId);
+      maxEvictedTombstoneId = Math.max(maxEvictedTombstoneId, evictedId);
+    }
   }
 
   /** Applies deletions and seals. A failed seal is reported as damage, not through the result. */

@@ -51,6 +51,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private final int memberIndex;
   private final boolean forwarding;
   private final ReplicatedLength replicatedLength;
+  private final StandbyLink standbyLink;
   private UpstreamLink upstream;
   private @Nullable ChainLink downstream;
   private Runnable standbyRelease = () -> {};
@@ -89,6 +90,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     memberIndex = request.getMemberIndex();
     forwarding = !request.getFanOut() && memberIndex + 1 < pipeline.getMembersCount();
     replicatedLength = new ReplicatedLength(request, active);
+    standbyLink = new StandbyLink(context.loop(), context.links(), request);
     window = context.flowControl().createWindow(request, this::onAdmitted);
     windowStart = request.getStartLength();
     sendLimit = windowStart + Limits.INITIAL_CREDIT_BYTES;
@@ -201,6 +203,22 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     if (replicatedLength.markFollowed()) {
       requestAck();
     }
+  }
+
+  @Override
+  public boolean isBulkStream() {
+    return bulk && !ended;
+  }
+
+  @Override
+  public void onStandbyCaughtUp(ReplicaLocation standby) {
+    if (!ended) {
+      standbyLink.recordCatchUp(standby);
+    }
+  }
+
+  boolean hasReadyStandby() {
+    return standbyLink.isStandbyReady();
   }
 
   @Override
@@ -485,6 +503,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     }
     ended = true;
     appender.stop();
+    standbyLink.close();
     standbyRelease.run();
     window.release();
     setCreditWithheld(false);

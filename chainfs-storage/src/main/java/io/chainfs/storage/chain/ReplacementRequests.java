@@ -12,7 +12,7 @@ import java.util.Set;
 /**
  * Asks writers to replace this node while it is leaving, the next member behind a slow link, the
  * members that the leader does not count, and the tail of a chain in one rack. Only a few chains
- * move at a time, because hundreds would overload the nodes that receive them.
+ * without a ready standby move at a time, because hundreds of copies would overload their targets.
  */
 final class ReplacementRequests {
   /** Twice the chains of a node in production, which therefore all move at once. */
@@ -54,8 +54,12 @@ final class ReplacementRequests {
     if (!stream.hasEnded()
         && getMemberMask(stream) != 0
         && !deadlineNanosByStream.containsKey(stream)) {
-      waitingStreams.add(stream);
-      startRequests();
+      if (stream.hasReadyStandby()) {
+        startRequest(stream);
+      } else {
+        waitingStreams.add(stream);
+        startRequests();
+      }
     }
   }
 
@@ -67,14 +71,13 @@ final class ReplacementRequests {
 
   private void startRequests() {
     while (deadlineNanosByStream.size() < maxRequestCount && !waitingStreams.isEmpty()) {
-      ChainStream stream = waitingStreams.iterator().next();
-      waitingStreams.remove(stream);
-      deadlineNanosByStream.put(stream, loop.nanoTime() + REQUEST_TIMEOUT.toNanos());
-      sendRequest(stream);
+      startRequest(waitingStreams.iterator().next());
     }
   }
 
-  private void sendRequest(ChainStream stream) {
+  private void startRequest(ChainStream stream) {
+    waitingStreams.remove(stream);
+    deadlineNanosByStream.put(stream, loop.nanoTime() + REQUEST_TIMEOUT.toNanos());
     stream.requestReplacement(getMemberMask(stream));
   }
 

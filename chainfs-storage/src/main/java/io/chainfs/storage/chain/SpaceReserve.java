@@ -13,8 +13,12 @@ final class SpaceReserve {
     this.reserveBytes = reserveBytes;
   }
 
+  boolean isInUse() {
+    return availableBytes < reserveBytes;
+  }
+
   void checkBatchWrite() throws ChainFsException {
-    if (availableBytes < reserveBytes) {
+    if (isInUse()) {
       throw new ChainFsException(
           ErrorCode.NO_SPACE,
           "the node is full for streams that never flush: availableBytes=%d is below reserveBytes=%d of placement.reserve.percent"

@@ -128,6 +128,16 @@ public final class StreamService {
     context.spaceReserve().setSpace(availableBytes, reserveBytes);
   }
 
+  /** Returns whether the node has only the space left that is reserved for flushed logs. */
+  public boolean isReserveInUse() {
+    return context.spaceReserve().isInUse();
+  }
+
+  /** Returns whether logs wait for this shard's CPU, disk or network. */
+  public boolean isOverloaded() {
+    return context.flowControl().getOverloadNanos() > 0;
+  }
+
   public void cancelStreams(ChainFsException cause) {
     listStreams().forEach(stream -> stream.cancel(cause));
   }

@@ -267,6 +267,8 @@ final class Membership {
             .setRequestsProbe(!access.hasReceivedCommand())
             .addAllDamagedReplicaIds(mergeIds(reports, HeartbeatRequest::getDamagedReplicaIdsList))
             .addAllIdleOpenBlockIds(mergeIds(reports, HeartbeatRequest::getIdleOpenBlockIdsList))
+            .addAllLaggingStandbyBlockIds(
+                mergeIds(reports, HeartbeatRequest::getLaggingStandbyBlockIdsList))
             .build();
     reportedIdle =
         request.getLoad().getStreamCount() == 0 && request.getLoad().getPacketCount() == 0;

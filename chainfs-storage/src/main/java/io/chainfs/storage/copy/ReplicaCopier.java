@@ -26,6 +26,7 @@ public final class ReplicaCopier {
   private final RepairPacer repairPacer;
   private final CopyQueue recoveryQueue;
   private final CopyQueue repairQueue;
+  private final CopyQueue standbyQueue;
 
   public ReplicaCopier(
       Network network,
@@ -42,6 +43,9 @@ public final class ReplicaCopier {
     repairQueue =
         new CopyQueue(
             bufferBytes / 4, meters.counter("chainfs.storage.copied.bytes", "purpose", "repair"));
+    standbyQueue =
+        new CopyQueue(
+            bufferBytes / 8, meters.counter("chainfs.storage.copied.bytes", "purpose", "standby"));
   }
 
   public ReplicaCopy copyPrefix(Replica replica, Pipeline pipeline, long length) {
@@ -55,9 +59,18 @@ public final class ReplicaCopier {
   }
 
   public ReplicaCopy copyForRepair(ReplicaCopy.Task task) {
+    return startPacedCopy(task, repairQueue);
+  }
+
+  /** Shares the rate of repair, but does not wait behind its copies of whole blocks. */
+  public ReplicaCopy copyForStandby(ReplicaCopy.Task task) {
+    return startPacedCopy(task, standbyQueue);
+  }
+
+  private ReplicaCopy startPacedCopy(ReplicaCopy.Task task, CopyQueue queue) {
     task.replica().markAsRepair();
     var policy = new ReplicaCopy.Policy(REPAIR_READ_TIMEOUT, repairPacer::reserveBandwidth, false);
-    return repairQueue.add(new ReplicaCopy(loop, sources, task, policy), /* rank= */ 0);
+    return queue.add(new ReplicaCopy(loop, sources, task, policy), /* rank= */ 0);
   }
 
   private record WaitingCopy(long rank, long sequence, ReplicaCopy copy) {}

@@ -26,6 +26,7 @@ final class RecordCodec implements RecordHandler {
   private static final int EXTENT = 13;
   private static final int NODE = 14;
   private static final int SHARD = 15;
+  private static final int DEMOTE = 16;
 
   private final Output output;
 
@@ -41,6 +42,11 @@ final class RecordCodec implements RecordHandler {
   @Override
   public void setStamp(long instanceId, long stamp) {
     startRecord(STAMP, instanceId, 8).writeLong(stamp);
+  }
+
+  @Override
+  public void demoteReplica(long instanceId, long replicaId) {
+    startRecord(DEMOTE, instanceId, 8).writeLong(replicaId);
   }
 
   @Override
@@ -154,6 +160,10 @@ final class RecordCodec implements RecordHandler {
       case STAMP -> {
         long stamp = input.readLong();
         yield () -> handler.setStamp(key, stamp);
+      }
+      case DEMOTE -> {
+        long replicaId = input.readLong();
+        yield () -> handler.demoteReplica(key, replicaId);
       }
       case VERSION_1_APPEND -> {
         int offset = input.readInt();

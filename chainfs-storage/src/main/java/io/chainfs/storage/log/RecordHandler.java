@@ -21,6 +21,12 @@ public interface RecordHandler {
 
   void setStamp(long instanceId, long stamp);
 
+  /**
+   * Gives an open replica another ID and the stamp 0. Its file keeps its name until it is
+   * finalized. Releases up to 0.4.0 cannot read this record, so it needs feature level 5.
+   */
+  void demoteReplica(long instanceId, long replicaId);
+
   /** Occurs only in checkpoints. See {@link ExtentIndex}. */
   void addExtent(long instanceId, long lastAddress, int endOffset);
 

@@ -1,5 +1,6 @@
 package io.chainfs.storage.read;
 
+import com.google.protobuf.MessageLite;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.Limits;
@@ -7,6 +8,8 @@ import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ChecksumReplicaResponse;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
+import io.chainfs.protocol.message.ReadBatchRequest;
+import io.chainfs.protocol.message.ReadBatchResponse;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReadReplicaResponse;
 import io.chainfs.protocol.message.ReplicaLength;
@@ -51,18 +54,15 @@ public final class ReadService {
   public CompletableFuture<RpcReply<ReadReplicaResponse>> exportReplica(ReadReplicaRequest request)
       throws ChainFsException {
     access.checkServing();
-    checkRange(request);
+    checkRange(request.getOffset(), request.getLength());
     Replica replica = replicas.getStored(request.getReplicaId());
     long length = Math.min(request.getLength(), replica.getDurableLength() - request.getOffset());
     return length > 0
         ? replica.read(request.getOffset(), (int) length).thenApply(ReadService::createReply)
-        : CompletableFuture.completedFuture(
-            new RpcReply<>(ReadReplicaResponse.getDefaultInstance(), Unpooled.EMPTY_BUFFER));
+        : createEmptyReply(ReadReplicaResponse.getDefaultInstance());
   }
 
-  private static void checkRange(ReadReplicaRequest request) throws ChainFsException {
-    long offset = request.getOffset();
-    int length = request.getLength();
+  private static void checkRange(long offset, int length) throws ChainFsException {
     if (offset < 0 || length <= 0 || length > Limits.MAX_READ_BYTES) {
       throw new ChainFsException(
           ErrorCode.INVALID_ARGUMENT,
@@ -74,7 +74,7 @@ public final class ReadService {
   public CompletableFuture<RpcReply<ReadReplicaResponse>> readReplica(
       PeerIdentity peer, ReadReplicaRequest request) throws ChainFsException {
     long readableLength = access.checkRead(peer, request.getBlockId(), request.getToken());
-    checkRange(request);
+    checkRange(request.getOffset(), request.getLength());
     long offset = request.getOffset();
     int length = request.getLength();
     if (offset > readableLength - length) {
@@ -98,6 +98,47 @@ public final class ReadService {
     return replica
         .read(offset, length)
         .thenApply(chunks -> createReply(truncateChunks(chunks, readableLength)));
+  }
+
+  /**
+   * Omits the bytes if they exceed the request's limit, because the standby then paces its copy.
+   */
+  public CompletableFuture<RpcReply<ReadBatchResponse>> readBatch(ReadBatchRequest request)
+      throws ChainFsException {
+    access.checkServing();
+    long offset = request.getOffset();
+    checkRange(offset, request.getMaxLength());
+    getReplicaOfBlock(request.getReplicaId(), request.getBlockId());
+    Replica replica = replicas.getTrusted(request.getReplicaId(), request.getStamp());
+    ReadBatchResponse.Builder response = ReadBatchResponse.newBuilder();
+    if (replica.isSealed()) {
+      return createEmptyReply(response.setSealed(true).build());
+    }
+    ActiveReplica active = replicas.activate(replica);
+    ActiveReplica.Appender stream = active.getAppender();
+    long length = active.getVisibleLength() - offset;
+    response.setVisibleLength(active.getVisibleLength());
+    response.setBulk(stream != null && stream.isBulkStream());
+    if (response.getBulk() || length > request.getMaxLength()) {
+      return createEmptyReply(response.build());
+    }
+    if (stream != null && request.hasStandby()) {
+      stream.onStandbyCaughtUp(request.getStandby());
+    }
+    if (length <= 0) {
+      return createEmptyReply(response.build());
+    }
+    return replica
+        .read(offset, (int) length)
+        .thenApply(
+            chunks ->
+                new RpcReply<>(
+                    response.setChunks(createReply(chunks).message()).build(), chunks.data()));
+  }
+
+  private static <R extends MessageLite> CompletableFuture<RpcReply<R>> createEmptyReply(
+      R message) {
+    return CompletableFuture.completedFuture(new RpcReply<>(message, Unpooled.EMPTY_BUFFER));
   }
 
   /** The last chunk can hold bytes that a truncation has removed from the file. */

@@ -88,6 +88,15 @@ public final class ReplayedState implements ReplayHandler {
   }
 
   @Override
+  public void demoteReplica(long instanceId, long replicaId) {
+    ReplayedReplica replica = replicasByInstanceId.get(instanceId);
+    if (replica != null) {
+      replica.name = replica.name.withReplicaId(replicaId);
+      replica.content.stamp = 0;
+    }
+  }
+
+  @Override
   public void appendBytes(
       long instanceId, int blockOffset, ByteBuf data, long address, boolean startsExtent) {
     updateContent(

@@ -59,6 +59,15 @@ public interface Replica {
   void adoptStamp(long stamp);
 
   /**
+   * Gives an open, available replica an ID that the store lacks, and the stamp 0. A crash keeps
+   * both changes or neither. {@link #sync} awaits their durability.
+   */
+  void demote(long replicaId) throws ChainFsException;
+
+  /** Frees the cached bytes that are durable, because nobody is expected to read them. */
+  void evictDurableBytes();
+
+  /**
    * Appends a range of {@code data}, which is copied or retained.
    *
    * @param unlogged false logs the bytes in the next group commit. True writes them to the replica
@@ -77,7 +86,7 @@ public interface Replica {
    */
   void markAsFenced();
 
-  /** Gives all unlogged appends the disk share of repair instead of that of bulk streams. */
+  /** Until the next stamp, unlogged appends get the disk share of repair, not of bulk streams. */
   void markAsRepair();
 
   /**

@@ -55,7 +55,13 @@ public final class ReplicaContent {
     int[] capturedChecksums = pendingChecksums;
     Consumer<RecordHandler> extentWriter = extents.captureRecords(instanceId);
     return records -> {
-      records.createReplica(instanceId, name.replicaId(), name.blockId(), capturedStamp);
+      boolean demoted = name.replicaId() != name.originalReplicaId();
+      records.createReplica(
+          instanceId, name.originalReplicaId(), name.blockId(), demoted ? 0 : capturedStamp);
+      if (demoted) {
+        records.demoteReplica(instanceId, name.replicaId());
+        records.setStamp(instanceId, capturedStamp);
+      }
       if (capturedFileLength > 0) {
         records.setFileLength(instanceId, capturedFileLength, capturedChecksums);
       }

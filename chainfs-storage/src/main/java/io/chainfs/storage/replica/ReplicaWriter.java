@@ -132,7 +132,14 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
 
   void setStamp(long stamp) {
     content.stamp = stamp;
+    unloggedClass = WorkClass.BULK;
     log.getEncoder().setStamp(instanceId, stamp);
+    requestNotification();
+  }
+
+  void recordDemotion() {
+    content.stamp = 0;
+    log.getEncoder().demoteReplica(instanceId, replica.getReplicaId());
     requestNotification();
   }
 

@@ -260,6 +260,25 @@ public final class StoredReplica implements Replica {
   }
 
   @Override
+  public void demote(long replicaId) throws ChainFsException {
+    requireIntact();
+    if (writer == null || isSealed()) {
+      throw createError(ErrorCode.INVALID_ARGUMENT, "is sealed");
+    }
+    removeFromPartition();
+    name = name.withReplicaId(replicaId);
+    addToPartition();
+    writer.recordDemotion();
+  }
+
+  @Override
+  public void evictDurableBytes() {
+    if (writer != null && !writer.isRetired()) {
+      writer.evictBytes(/* includeLogged= */ true);
+    }
+  }
+
+  @Override
   public void append(ByteBuf data, int index, int length, boolean unlogged)
       throws ChainFsException {
     requireIntact();

@@ -69,9 +69,12 @@ public final class UnfinalizedReplicas {
   }
 
   /** Each open replica can keep a page for its partial last chunk, which no eviction frees. */
+  public long getOpenReplicaLimit() {
+    return Math.max(MIN_OPEN_REPLICA_LIMIT, cacheBytes / PagePool.PAGE_BYTES);
+  }
+
   public boolean isOpenReplicaLimitReached() {
-    return countOpenReplicas()
-        >= Math.max(MIN_OPEN_REPLICA_LIMIT, cacheBytes / PagePool.PAGE_BYTES);
+    return countOpenReplicas() >= getOpenReplicaLimit();
   }
 
   /** Returns the bytes in whole chunks that the log holds and no file does. */

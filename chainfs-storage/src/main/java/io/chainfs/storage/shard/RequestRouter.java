@@ -10,6 +10,7 @@ import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
 import io.chainfs.protocol.message.ListStallsRequest;
 import io.chainfs.protocol.message.ListStallsResponse;
+import io.chainfs.protocol.message.ReadBatchRequest;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.ReplicaReport;
@@ -68,6 +69,15 @@ public final class RequestRouter {
             toEmpty(
                 callShard(
                     request.getBlockId(), shard -> shard.getCommands().copyReplica(request))));
+    server.register(
+        StorageMethods.FOLLOW_REPLICA,
+        (peer, request) ->
+            callShard(request.getBlockId(), shard -> shard.getStandbys().followReplica(request)));
+    server.registerWithAttachment(
+        StorageMethods.READ_BATCH,
+        ReadBatchRequest::getMaxLength,
+        (peer, request) ->
+            callShard(request.getBlockId(), shard -> shard.getReads().readBatch(request)));
     server.register(StorageMethods.FENCE_REPLICA, (peer, request) -> fenceReplica(request));
     server.register(
         StorageMethods.UPDATE_REPLICAS, (peer, request) -> toEmpty(updateReplicas(request)));

@@ -18,6 +18,7 @@ import io.chainfs.storage.load.LinkMonitor;
 import io.chainfs.storage.load.LoadMonitor;
 import io.chainfs.storage.read.ReadService;
 import io.chainfs.storage.replica.Replica;
+import io.chainfs.storage.standby.StandbyService;
 import io.chainfs.storage.store.ReplicaStore;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
@@ -61,6 +62,7 @@ public final class Shard {
   private final StreamService streams;
   private final ReadService reads;
   private final CommandService commands;
+  private final StandbyService standbys;
   private final LoadMonitor monitor;
   private long idleBlockCursor;
 
@@ -103,6 +105,7 @@ public final class Shard {
             environment.shardCount());
     reads = new ReadService(loop, access, replicas, meters);
     commands = new CommandService(access, store, replicas, copier);
+    standbys = new StandbyService(network, rpc, access, store, replicas, streams, copier, meters);
     monitor = new LoadMonitor(loop, store, streams, links, statistics);
   }
 
@@ -165,6 +168,10 @@ public final class Shard {
     return commands;
   }
 
+  public StandbyService getStandbys() {
+    return standbys;
+  }
+
   /** Returns the load since the previous call. */
   public NodeLoad collectLoad() {
     return monitor.collectLoad();
@@ -175,7 +182,8 @@ public final class Shard {
     HeartbeatRequest.Builder report =
         HeartbeatRequest.newBuilder()
             .setLoad(collectLoad())
-            .addAllDamagedReplicaIds(replicas.listUnreportedDamage());
+            .addAllDamagedReplicaIds(replicas.listUnreportedDamage())
+            .addAllLaggingStandbyBlockIds(standbys.listLaggingBlockIds());
     if (includeIdleBlocks) {
       report.addAllIdleOpenBlockIds(listNextIdleBlocks());
     }
@@ -187,6 +195,7 @@ public final class Shard {
     List<Long> blockIds =
         store.listOpenReplicas().stream()
             .filter(replica -> replica.isAvailable() && !streams.hasStream(replica.getStamp()))
+            .filter(replica -> !standbys.isFollowing(replica))
             .map(Replica::getBlockId)
             .filter(blockId -> blockId > idleBlockCursor)
             .sorted()
@@ -211,6 +220,7 @@ public final class Shard {
   /** Stops all network activity, but leaves the store open. */
   public void close() {
     monitor.close();
+    standbys.close();
     links.getLinks().close();
     rpc.close();
   }

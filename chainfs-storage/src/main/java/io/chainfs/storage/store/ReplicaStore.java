@@ -116,6 +116,12 @@ public interface ReplicaStore {
    */
   boolean isReplicaMissing(long replicaId);
 
+  /** Returns whether few more open replicas can be created. */
+  boolean isOpenReplicaLimitNear();
+
+  /** Returns whether the log is so full that flushes will soon wait for rewrites. */
+  boolean isLogNearlyFull();
+
   /** Moves the replica to the front of the scrubber's queue. */
   void scrubReplica(long replicaId);
 

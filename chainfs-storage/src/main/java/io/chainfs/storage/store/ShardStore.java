@@ -366,6 +366,16 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   @Override
+  public boolean isOpenReplicaLimitNear() {
+    return unfinalized.countOpenReplicas() >= unfinalized.getOpenReplicaLimit() / 8 * 7;
+  }
+
+  @Override
+  public boolean isLogNearlyFull() {
+    return compactor.isUrgent();
+  }
+
+  @Override
   public void scrubReplica(long replicaId) {
     partitions.scrubReplica(replicaId);
   }

@@ -72,6 +72,7 @@ class RecordCodecTest {
     RecordHandler records = new RecordCodec(output::ensureWritable);
     records.createReplica(1, 2, 3, 4);
     records.setStamp(1, 5);
+    records.demoteReplica(1, 9);
     records.addExtent(1, 6, 7);
     records.setShardSequence(2, 8);
     records.setFileLength(1, 8192, new int[] {9, -10});

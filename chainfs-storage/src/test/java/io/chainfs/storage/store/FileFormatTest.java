@@ -77,7 +77,8 @@ class FileFormatTest {
 
   @Test
   void mutatedFileNameIsIgnoredOrHasValidLengths() {
-    ReplicaFileName original = new ReplicaFileName(Long.MAX_VALUE, 2, -3, 1 << 29, 1 << 30);
+    ReplicaFileName original =
+        ReplicaFileName.createOpen(Long.MAX_VALUE, 2, -3).toSealed(1 << 29, 1 << 30);
     assertThat(ReplicaFileName.parse(original.toString())).isEqualTo(original);
     assertThat(ReplicaFileName.parse(original.toOpen().toString())).isEqualTo(original.toOpen());
     SplittableRandom random = new SplittableRandom(1);

@@ -86,10 +86,17 @@ public final class ChainLinkPool {
    * @param memberIndex the participant, or {@link Spares#WRITER}
    */
   public Runnable keepStandbyLinks(OpenStream request, int memberIndex) {
-    long blockId = request.getPipeline().getBlockId();
+    return keepStandbyLinks(
+        Spares.listStandbyPeers(request, memberIndex),
+        request.getPipeline().getBlockId(),
+        request.getBulk());
+  }
+
+  /** Keeps links for a block to {@code locations} until the result has run. It must run once. */
+  public Runnable keepStandbyLinks(List<ReplicaLocation> locations, long blockId, boolean bulk) {
     List<Peer> standbyPeers = new ArrayList<>(2);
-    for (ReplicaLocation location : Spares.listStandbyPeers(request, memberIndex)) {
-      Peer peer = getPeer(location, Shards.getShardAddress(location, blockId), request.getBulk());
+    for (ReplicaLocation location : locations) {
+      Peer peer = getPeer(location, Shards.getShardAddress(location, blockId), bulk);
       peer.addStandbyStream();
       standbyPeers.add(peer);
     }
