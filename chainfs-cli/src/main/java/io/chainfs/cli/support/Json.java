@@ -26,6 +26,8 @@ public final class Json {
           .addModule(
               new SimpleModule()
                   .addSerializer(Instant.class, ToStringSerializer.instance)
+                  .addSerializer(long.class, new LongSerializer())
+                  .addSerializer(Long.class, new LongSerializer())
                   .addSerializer(Message.class, new MessageSerializer()))
           .build();
 
