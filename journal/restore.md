@@ -77,6 +77,20 @@ A random offset would separate the IDs, but half of the returning nodes would th
 The increment therefore grows by 256 for each millisecond since 2026. A wrong clock cannot lower it below 2^40, and block IDs differ anyway, because [each leadership skips some](bugs/forked-metadata-history.md#a-restore-mixed-two-forks).
 `RepeatedRestoreScenarioTest` failed before.
 
+## A wrong clock stopped the leader
+
+If the clock went back between two restores that share no node, the first had the higher floor, and its returning node stopped the leader of the second.
+
+| Option | Result |
+|---|---|
+| Let the node forget its witnessed entry | Rejected. Its volume markers, its order of deletions, its replica IDs and its stamps all assume that indexes only rise. A disk that returned later would stop the leader again. |
+| Raise the leader's index above the node's | Rejected. A restarting member compares that index with its Raft log before it has applied the raise. |
+| Take the median of the clocks of the command and of the nodes that answer | Chosen. One wrong clock no longer matters. |
+| Refuse a node that missed the restore and has an unknown entry, instead of stopping | Chosen for the case that most clocks were wrong. Its error names the two ways back. |
+
+The two restores are symmetric: each has declared the other's nodes lost, and only clocks say which is the later. Such a node is therefore no evidence that a log is old.
+The cost is that it no longer stops members that were wrongly started on old directories; every node that answered the restore still does. Both new cases of `RestoreClockScenarioTest` failed before.
+
 ## A returned original outranked the copy
 
 A fenced writer's head missed a restore and its purge, which deleted the seals. In the next restore, two lost hosts made it look like the last of three, and the file closed with its 2,000 bytes instead of 1,000.
@@ -89,8 +103,8 @@ A complete fix must record the purge on the nodes, or leave both cases to the op
 
 - A purge gives up the sources that are newer than the restored one. A block that they have sealed does not adopt its replacement's replicas.
 - After a purge, a longer original that returns together with one of the copy's length can decide the length, if other hosts are lost in the next restore. This is a known issue.
-- If the clock has gone back between two restores that share no node, a returning node stops the leader. A restore from a member's directory, with that node running, cures it. This is a known issue, in `RestoreClockScenarioTest`.
-- Replacement IDs exceed 2^53, so a JSON parser that uses doubles rounds them.
+- If most clocks have gone back between two restores that share no node, the nodes of the first are refused until they are emptied or another restore includes them.
+- Replacement IDs exceed 2^53, so `--json` prints them as strings. Bit 52 would keep them numbers, but leave room for only about 30 restores in ten years, or 200,000 leaderships.
 - With three lost hosts no rule can work: a head with 2,000 bytes looks the same whether 2,000 or 1,000 were flushed.
 - Three running nodes that neither the list nor the source names are indistinguishable from none, and can acknowledge flushes.
 - A backup lacks later names and modes. Only a member's directory has them.

@@ -8,7 +8,8 @@ public interface ClusterView {
   /** Returns an empty string until the first entry has been applied. */
   String getClusterUuid();
 
-  List<String> getStorageAddresses();
+  /** Returns the storage nodes whose witnessed entries the log must have. */
+  List<String> getWitnessAddresses();
 
   /** Returns the feature level that the log entries use, including uncommitted ones. */
   int getFeatureLevel();

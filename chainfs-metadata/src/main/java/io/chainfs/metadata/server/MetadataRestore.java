@@ -181,7 +181,8 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
       Tasks.await(
           Tasks.startCall(network.getEventLoop(), () -> survey.queryNodes(new RpcClient(network))));
     }
-    return survey.createResult(getFloorIncrement(System.currentTimeMillis()));
+    return survey.createResult(
+        getFloorIncrement(survey.getMedianTimeMillis(System.currentTimeMillis())));
   }
 
   /**

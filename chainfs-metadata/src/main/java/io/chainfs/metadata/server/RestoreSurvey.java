@@ -136,6 +136,17 @@ public final class RestoreSurvey {
     return result;
   }
 
+  /** Follows {@link #queryNodes}. A minority of wrong clocks does not affect the result. */
+  public long getMedianTimeMillis(long localTimeMillis) {
+    long[] timesMillis =
+        LongStream.concat(
+                LongStream.of(localTimeMillis),
+                answersByStorageId.values().stream().mapToLong(SurveyNodeResponse::getTimeMillis))
+            .sorted()
+            .toArray();
+    return timesMillis[timesMillis.length / 2];
+  }
+
   private void recordAnswer(String address, SurveyNodeResponse answer) {
     Authority history = answer.getHistory();
     long storageId = history.getStorageId();

@@ -135,12 +135,12 @@ final class ServiceHost implements GroupMember.Service {
   private void resolveHosts(GroupMember member) {
     resolutionTimer = loop.schedule(RESOLUTION_INTERVAL, () -> resolveHosts(member));
     GroupPeers.resolveRaftHosts(member.getLog().getMemberAddresses(), network.getHostCache());
-    getStorageAddresses().forEach(network.getHostCache()::findIpAddress);
+    requireNonNull(service).getStorageAddresses().forEach(network.getHostCache()::findIpAddress);
   }
 
   @Override
-  public List<String> getStorageAddresses() {
-    return requireNonNull(service).getStorageAddresses();
+  public List<String> getWitnessAddresses() {
+    return requireNonNull(service).getWitnessAddresses();
   }
 
   @Override

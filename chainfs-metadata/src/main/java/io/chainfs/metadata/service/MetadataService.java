@@ -21,6 +21,7 @@ import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.service.runtime.ServiceMetrics;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.MetadataState;
+import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.metadata.state.store.ClusterIdentity;
 import io.chainfs.metadata.state.store.StateListener;
 import io.chainfs.protocol.ChainFsException;
@@ -182,6 +183,15 @@ public final class MetadataService {
   /** Returns the addresses of the storage nodes in this member's applied state. */
   public List<String> getStorageAddresses() {
     return getState().getNodes().stream().map(NodeRecord::getAddress).distinct().toList();
+  }
+
+  /** Omits the nodes that missed the restore, which may have witnessed another one. */
+  public List<String> getWitnessAddresses() {
+    return getState().getNodes().stream()
+        .filter(node -> !NodeTable.hasMissedRestore(node))
+        .map(NodeRecord::getAddress)
+        .distinct()
+        .toList();
   }
 
   /** Returns an empty string until this member has applied the cluster's first log entry. */

@@ -278,8 +278,8 @@ class FinalizationDuringJoinTest {
     }
 
     @Override
-    public List<String> getStorageAddresses() {
-      return service.getStorageAddresses();
+    public List<String> getWitnessAddresses() {
+      return service.getWitnessAddresses();
     }
 
     @Override

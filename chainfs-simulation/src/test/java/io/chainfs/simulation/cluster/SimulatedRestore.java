@@ -39,7 +39,7 @@ public final class SimulatedRestore {
     return prepareStore(nodeList, Duration.ZERO);
   }
 
-  /** Derives the floor from a clock that is ahead by {@code clockOffset}. */
+  /** Runs on a machine whose clock is ahead by {@code clockOffset}. */
   public InMemoryKeyValueStore prepareStore(RestoreSurvey.NodeList nodeList, Duration clockOffset)
       throws ChainFsException {
     RestoreSurvey survey =
@@ -47,7 +47,11 @@ public final class SimulatedRestore {
     RpcClient client = new RpcClient(operator.getProcess());
     simulation.await(survey.queryNodes(client));
     client.close();
-    long clockNanos = simulation.nanoTime() + clockOffset.toNanos();
+    long localTimeMillis = operator.getProcess().getEventLoop().currentTimeMillis();
+    long offsetMillis =
+        survey.getMedianTimeMillis(localTimeMillis + clockOffset.toMillis()) - localTimeMillis;
+    long clockNanos =
+        Math.max(0, simulation.nanoTime() + Duration.ofMillis(offsetMillis).toNanos());
     RestoreSurvey.Result result =
         survey.createResult(FLOOR_INCREMENT + clockNanos / NANOS_PER_IDENTIFIER);
     RestorePreparation.prepareStore(

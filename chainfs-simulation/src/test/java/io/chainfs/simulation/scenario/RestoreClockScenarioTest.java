@@ -8,12 +8,11 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.simulation.cluster.MetadataHost;
 import io.chainfs.simulation.cluster.SimulatedRestore;
 import io.chainfs.simulation.cluster.StorageHost;
-import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Only the clock orders two restores of one backup that share no node. */
+/** Only clocks order two restores of one backup that share no node. */
 class RestoreClockScenarioTest extends Scenario {
   private final List<StorageHost> firstHosts = cluster.getStorageHosts().subList(0, 3);
   private final List<StorageHost> secondHosts = cluster.getStorageHosts().subList(3, 6);
@@ -24,9 +23,36 @@ class RestoreClockScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("which the leader lacks")
   void nodeReturnsIfTheClockHasGoneBack() throws ChainFsException {
     verifyNodeReturns(Duration.ofMinutes(10));
+  }
+
+  @Test
+  void leaderContinuesIfAllClocksHaveGoneBackAndAnotherRestoreAdmitsTheNode()
+      throws ChainFsException {
+    Duration clockOffset = Duration.ofMinutes(10);
+    InMemoryKeyValueStore backup = cluster.backUpMetadata();
+    firstHosts.forEach(host -> host.getProcess().jumpClock(clockOffset));
+    restoreMetadata(backup, secondHosts, clockOffset);
+    secondHosts.forEach(StorageHost::start);
+    restoreMetadata(backup, firstHosts, Duration.ZERO);
+
+    firstHosts.forEach(StorageHost::start);
+    simulation.runFor(Duration.ofSeconds(30));
+    cluster.getMetadataHosts().forEach(MetadataHost::crash);
+    cluster.getMetadataHosts().forEach(MetadataHost::start);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(firstHosts).noneMatch(StorageHost::isReady);
+    ScenarioFile written = new ScenarioFile(cluster, "current");
+    written.writeAndFlush(1000);
+    written.closeAndVerify();
+
+    restoreMetadata(cluster.backUpMetadata(), List.of(), Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getStorageHosts()).allMatch(StorageHost::isReady);
+    written.verifyContent();
   }
 
   private void verifyNodeReturns(Duration firstClockOffset) throws ChainFsException {

@@ -21,6 +21,7 @@ import io.chainfs.storage.shard.Shard;
 import io.chainfs.storage.shard.ShardSet;
 import io.chainfs.storage.store.NodeDirectories;
 import io.chainfs.storage.store.ReplicaStore;
+import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.rpc.MetadataChannel;
 import java.time.Duration;
@@ -37,6 +38,7 @@ final class Registration {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final int REPLICAS_PER_PAGE = 4096;
 
+  private final EventLoop loop;
   private final MetadataChannel metadata;
   private final ReplicaStore store;
   private final ShardSet shards;
@@ -46,12 +48,14 @@ final class Registration {
   private final NodeDirectories directories;
 
   Registration(
+      EventLoop loop,
       MetadataChannel metadata,
       ReplicaStore store,
       ShardSet shards,
       AccessControl access,
       Settings settings,
       String kernelBootId) {
+    this.loop = loop;
     this.metadata = metadata;
     this.store = store;
     this.shards = shards;
@@ -93,6 +97,7 @@ final class Registration {
                   .setMaxBlockId(
                       parts.stream().mapToLong(SurveyNodeResponse::getMaxBlockId).max().orElse(0))
                   .setHistory(access.getWitnessedHistory())
+                  .setTimeMillis(loop.currentTimeMillis())
                   .setAddress(TransportSettings.getAdvertisedAddress(settings))
                   .setHost(getHost())
                   .setRack(settings.get(NodeSettings.RACK))

@@ -112,7 +112,7 @@ public final class StorageNode {
               PEER_PING_TIMEOUT);
         });
     var registration =
-        new Registration(metadata, firstStore, shards, access, settings, kernelBootId);
+        new Registration(loop, metadata, firstStore, shards, access, settings, kernelBootId);
     registerHandler(
         StorageMethods.SURVEY_NODE, (peer, request) -> registration.surveyNode(request));
     membership =

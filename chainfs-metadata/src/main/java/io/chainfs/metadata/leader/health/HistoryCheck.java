@@ -2,6 +2,7 @@ package io.chainfs.metadata.leader.health;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.protocol.ChainFsException;
@@ -85,6 +86,14 @@ public final class HistoryCheck {
       long storageId, long witnessedLogIndex, long witnessedLogTerm, boolean journalLost)
       throws ChainFsException {
     long appliedIndex = runtime.getView().getAppliedIndex();
+    if (hasMissedRestore(storageId)
+        && !runtime.getView().containsEntry(witnessedLogIndex, witnessedLogTerm)) {
+      runtime.countEvent(LeaderEvent.NODE_AHEAD_OF_LEADER);
+      throw new ChainFsException(
+          ErrorCode.NOT_LEADER,
+          "storageId=%d missed the restore of this metadata, and has witnessedLogIndex=%d of another history; empty its directories, or keep it running and run 'chainfs metadata --restore' on the directory of the member to keep"
+              .formatted(storageId, witnessedLogIndex));
+    }
     if (witnessedLogIndex > appliedIndex) {
       runtime.countEvent(LeaderEvent.NODE_AHEAD_OF_LEADER);
       context.reportWitnessedIndex(witnessedLogIndex, "storageId=" + storageId);
@@ -107,6 +116,17 @@ public final class HistoryCheck {
     if (tryConfirm() && !round.isDone()) {
       runtime.execute(() -> round.complete(null));
     }
+  }
+
+  /**
+   * Such a node may have served another restore of the source, which only clocks order against this
+   * one. Its entry is then no evidence that this log is old.
+   */
+  private boolean hasMissedRestore(long storageId) {
+    NodeRecord node = runtime.getView().getNode(storageId);
+    return node == null
+        ? runtime.getView().getSummary().getRestoreFloor() != 0
+        : NodeTable.hasMissedRestore(node);
   }
 
   private boolean tryConfirm() {

@@ -142,7 +142,7 @@ final class NodeMaintenance {
   /** Ordering by a hash gives a stable sample that is spread over hosts and racks. */
   private List<String> sampleWitnesses() throws IOException {
     Map<UUID, String> addressesByHash = new TreeMap<>();
-    for (String address : context.queryState(ClusterView::getStorageAddresses)) {
+    for (String address : context.queryState(ClusterView::getWitnessAddresses)) {
       addressesByHash.put(UUID.nameUUIDFromBytes(address.getBytes(UTF_8)), address);
     }
     return addressesByHash.values().stream().limit(WitnessCheck.MAX_WITNESS_COUNT).toList();

@@ -194,6 +194,11 @@ public final class NodeTable {
     return isRetired(node) && getAbsence(node) != NodeAbsence.ABSENCE_RETIRED;
   }
 
+  /** Returns whether the node has been silent since before the latest restore. */
+  public static boolean hasMissedRestore(NodeRecord node) {
+    return getAbsence(node) != NodeAbsence.ABSENCE_NONE;
+  }
+
   private static NodeAbsence getAbsence(NodeRecord node) {
     return needsRegistration(node) ? node.getAbsence() : NodeAbsence.ABSENCE_NONE;
   }

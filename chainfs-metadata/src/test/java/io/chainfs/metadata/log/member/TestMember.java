@@ -92,7 +92,7 @@ final class TestMember {
           }
 
           @Override
-          public List<String> getStorageAddresses() {
+          public List<String> getWitnessAddresses() {
             return storageAddresses;
           }
 
