@@ -14,6 +14,15 @@
   </files>
   <fileSets>
     <fileSet>
+      <directory>${project.parent.basedir}/clients/python</directory>
+      <outputDirectory>python</outputDirectory>
+      <includes>
+        <include>pyproject.toml</include>
+        <include>src/chainfs/*.py</include>
+        <include>src/chainfs/py.typed</include>
+      </includes>
+    </fileSet>
+    <fileSet>
       <directory>${project.parent.basedir}/chainfs-examples/src/main/python</directory>
       <outputDirectory>examples</outputDirectory>
       <includes>

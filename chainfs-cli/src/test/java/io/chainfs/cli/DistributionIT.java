@@ -30,6 +30,7 @@ class DistributionIT {
   void containsTheChangelogAndTheExample() throws IOException {
     Process tar = new ProcessBuilder(List.of("tar", "-tzf", TARBALL)).start();
     assertThat(new String(tar.getInputStream().readAllBytes(), UTF_8))
-        .contains("/CHANGELOG.md\n", "/examples/append_log.py\n");
+        .contains(
+            "/CHANGELOG.md\n", "/examples/consistent_webhdfs.py\n", "/python/pyproject.toml\n");
   }
 }

@@ -227,6 +227,11 @@ public final class ChainFsInputStream extends InputStream {
     return reader.getFile().getFileId();
   }
 
+  /** Returns the path that the file had when this stream last read its metadata. */
+  public String getPath() {
+    return reader.getFile().getPath();
+  }
+
   /** Returns the time at which the file was last closed or edited. A flush does not change it. */
   public Instant getModificationTime() {
     return Instant.ofEpochMilli(reader.getFile().getModificationTimeMillis());

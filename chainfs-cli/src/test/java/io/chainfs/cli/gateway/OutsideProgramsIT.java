@@ -7,17 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.testing.GatewayProcess;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
-import java.io.OutputStream;
-import java.io.Writer;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -77,110 +68,6 @@ class OutsideProgramsIT extends GatewayTestBase {
               runProgram("node", "--no-deprecation", script, Integer.toString(failing.getPort())))
           .isEqualTo("write failed\nread failed\n");
     }
-  }
-
-  @Test
-  void pythonExampleSurvivesGatewayCrash() throws Exception {
-    Process process =
-        createExample("/example")
-            .redirectInput(Files.writeString(directory.resolve("input"), LINES).toFile())
-            .start();
-    try (BufferedReader output = process.inputReader(UTF_8)) {
-      assertThat(output.readLine()).isEqualTo("9");
-      gateway.kill();
-      assertThat(client.getStatus("/example").length()).isLessThan(LINES.length());
-      gateway.start();
-      List<String> acks = output.lines().toList();
-      assertThat(acks).last().isEqualTo(Integer.toString(LINES.length()));
-      assertThat(process.waitFor()).isZero();
-    } finally {
-      process.destroyForcibly();
-    }
-    assertThat(readText("/example")).isEqualTo(LINES);
-  }
-
-  @Test
-  void pythonExampleStopsWhenFenced() throws Exception {
-    Process process = createExample("/fenced").start();
-    try (BufferedReader output = process.inputReader(UTF_8);
-        Writer input = process.outputWriter(UTF_8)) {
-      input.append("first\n").flush();
-      assertThat(output.readLine()).isEqualTo("6");
-      gateway.kill();
-      client.recoverLease("/fenced");
-      input.append("fenced\n").flush();
-      gateway.start();
-      assertThat(output.readLine()).startsWith("LEASE_LOST: cannot resume");
-      assertThat(process.waitFor()).isOne();
-    } finally {
-      process.destroyForcibly();
-    }
-    assertThat(readText("/fenced")).isEqualTo("first\n");
-  }
-
-  @Test
-  void pythonExampleSurvivesLossOfItsFirstAnswer() throws Exception {
-    gateway.kill();
-    Process process =
-        createExample("/unanswered")
-            .redirectInput(Files.writeString(directory.resolve("input"), "record\n").toFile())
-            .start();
-    try {
-      // This server opens the file as the gateway would, and ends before it answers.
-      try (ServerSocket server =
-              new ServerSocket(gateway.getPort(), 1, InetAddress.getLoopbackAddress());
-          Socket socket = server.accept()) {
-        String requestLine =
-            new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
-        client
-            .openResumable(
-                "/unanswered", UUID.fromString(requestLine.replaceAll(".*writer=| .*", "")))
-            .abort();
-      }
-      gateway.start();
-      assertThat(process.waitFor()).isZero();
-    } finally {
-      process.destroyForcibly();
-    }
-    assertThat(readText("/unanswered")).isEqualTo("record\n");
-  }
-
-  @Test
-  void pythonFollowerFinishesAFileThatIsRotatedWhileItIsDisconnected() throws Exception {
-    writeText("/followed", "first\n");
-    Process process =
-        new ProcessBuilder(
-                PYTHON,
-                "../chainfs-examples/src/main/python/follow_log.py",
-                "ws://" + gateway.getAddress() + "/stream/v1/followed")
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    try (BufferedReader output = process.inputReader(UTF_8)) {
-      assertThat(output.readLine()).isEqualTo("first");
-      gateway.kill();
-      try (OutputStream log = client.append("/followed")) {
-        log.write("last\n".getBytes(UTF_8));
-      }
-      client.rename("/followed", "/followed.1");
-      writeText("/followed", "second file\n");
-      client.rename("/followed", "/followed.2");
-      writeText("/followed", "third file\n");
-      gateway.start();
-
-      assertThat(output.readLine()).isEqualTo("last");
-      assertThat(output.readLine()).isNull();
-      assertThat(process.waitFor()).isZero();
-    } finally {
-      process.destroyForcibly();
-    }
-  }
-
-  private static ProcessBuilder createExample(String path) {
-    return new ProcessBuilder(
-            PYTHON,
-            "../chainfs-examples/src/main/python/append_log.py",
-            "ws://" + gateway.getAddress() + "/stream/v1" + path)
-        .redirectErrorStream(true);
   }
 
   private static String runProgram(String... command) throws Exception {

@@ -108,6 +108,9 @@ public final class AppendSocket extends StreamSocket {
     }
     synchronized (this) {
       file = new OpenFile(output, resentBytes, new AckSender(this, output));
+      if (target.sendsFileId()) {
+        getSession().sendText("{\"file_id\":" + output.getFileId() + "}", Callback.NOOP);
+      }
       file.acks().acknowledgeLength(resentBytes.getOffset());
     }
     return disconnection.thenComposeAsync(

@@ -1,0 +1,53 @@
+import ssl
+from contextlib import closing
+from http.client import HTTPSConnection
+
+import pytest
+from conftest import TIMEOUT, run_command, start_cluster
+
+import chainfs
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with start_cluster(tls=True) as secure_cluster:
+        secure_cluster.start_gateways()
+        yield secure_cluster
+
+
+def test_acts_as_the_user_of_its_certificate(cluster, path):
+    administrator = cluster.issue_certificate("admin", "operator")
+    with (
+        chainfs.LogWriter(cluster.urls, path, tls_directory=administrator) as writer,
+        chainfs.follow(cluster.urls, path, tls_directory=administrator) as stream,
+    ):
+        for gateway in cluster.gateways:
+            gateway.kill()
+            writer.write(b"x")
+            assert stream.poll(TIMEOUT) == b"x"
+            gateway.start()
+    with pytest.raises(PermissionError, match="user=guest"):
+        chainfs.LogWriter(
+            cluster.urls, path, tls_directory=cluster.issue_certificate("user", "guest")
+        )
+
+
+def test_gateway_exports_the_expiry_of_its_certificate(cluster):
+    directory = cluster.issue_certificate("user", "monitoring")
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+    with closing(HTTPSConnection("127.0.0.1", cluster.gateways[0].port, context=context)) as http:
+        http.request("GET", "/metrics")
+        assert b"\nchainfs_certificate_expiry_seconds " in http.getresponse().read()
+
+
+def test_refuses_a_gateway_of_another_authority(cluster, path, tmp_path):
+    run_command("certs", "ca", "-d", tmp_path)
+    run_command("certs", "user", "guest", "-d", tmp_path)
+    with pytest.raises(chainfs.UnavailableError, match="certificate verify failed"):
+        chainfs.LogWriter(cluster.urls, path, tls_directory=tmp_path / "user" / "guest")
+
+
+def test_names_a_directory_without_certificates(cluster, path, tmp_path):
+    with pytest.raises(chainfs.ChainFsError, match=f"tls_directory={tmp_path}"):
+        chainfs.LogWriter(cluster.urls, path, tls_directory=tmp_path)
