@@ -1,5 +1,5 @@
-# Expects the jobs chainfs-metadata and chainfs-storage. With several clusters, give every target
-# a "cluster" label. See docs/runbook.md.
+# Expects the jobs chainfs-metadata, chainfs-storage and, if there are gateways, chainfs-gateway.
+# With several clusters, give every target a "cluster" label. See docs/runbook.md.
 #
 # An alert resolves only when its source reports a normal value, or its target is removed. The
 # term "or ... ALERTS" of each rule keeps it active while the source is down.
@@ -12,7 +12,7 @@ groups:
           group by (cluster) (up{job=~"chainfs-(metadata|storage)"})
           unless on (cluster) (chainfs_leader_missing_blocks and chainfs_raft_leader == 1)
       - record: instance:chainfs_down
-        expr: up{job=~"chainfs-(metadata|storage)"} == 0
+        expr: up{job=~"chainfs-(metadata|storage|gateway)"} == 0
       - alert: ChainFsNoLeader
         expr: cluster:chainfs_no_leader or group(absent(up{job="chainfs-metadata"}))
         for: 1m
@@ -194,6 +194,33 @@ groups:
         annotations:
           summary: A metadata queue is full.
           description: Reduce the load of the labelled request class.
+      - alert: ChainFsGatewayDown
+        expr: up{job="chainfs-gateway"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway does not answer.
+          description: Restart it, and read journalctl -u chainfs-gateway. Its writers fail unless they reach another gateway within lease.timeout.
+      - alert: ChainFsGatewayNotReady
+        expr: |
+          chainfs_gateway_ready == 0 unless on (cluster) cluster:chainfs_no_leader
+          or max without (alertname, alertstate, severity) (ALERTS{alertname="ChainFsGatewayNotReady"})
+            and on (job, instance) (instance:chainfs_down or chainfs_gateway_ready == 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway cannot reach the metadata leader.
+          description: Check its network and its certificate.
+      - alert: ChainFsGatewayNearLimit
+        expr: |
+          sum without (kind) (chainfs_gateway_transfers) > 0.8 * chainfs_gateway_transfer_limit
+          or max without (alertname, alertstate, severity) (ALERTS{alertname="ChainFsGatewayNearLimit"})
+            and on (job, instance) instance:chainfs_down
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway runs over 80% of the streams and requests that it admits.
+          description: Add a gateway or raise its heap, so that it can take over the streams of a failed one.
       - alert: ChainFsUpgradeNotFinalized
         expr: |
           max by (cluster) (chainfs_supported_feature_level) > max by (cluster) (chainfs_feature_level)

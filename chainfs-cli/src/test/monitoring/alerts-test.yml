@@ -32,6 +32,26 @@ tests:
       - {expr: 'count(ALERTS{alertname="ChainFsTooFewWritableNodes", alertstate="firing"})', eval_time: 102m, exp_samples: [{value: 1}]}
       - {expr: 'count(ALERTS{alertname="ChainFsTooFewWritableNodes", alertstate="firing"})', eval_time: 299m, exp_samples: [{value: 1}]}
       - {expr: ALERTS, eval_time: 302m, exp_samples: []}
+  - name: gateways
+    interval: 1m
+    input_series:
+      - *member_up
+      - *node_up
+      - *leader
+      - *no_missing_blocks
+      - {series: 'up{job="chainfs-gateway",instance="g",cluster="c"}', values: '1+0x199 0+0x99 1+0x99'}
+      - {series: 'chainfs_gateway_ready{job="chainfs-gateway",instance="g",cluster="c"}', values: '1+0x99 0+0x99 stale _x99 1+0x99'}
+      - {series: 'chainfs_gateway_transfer_limit{job="chainfs-gateway",instance="g",cluster="c"}', values: '100+0x199 stale _x99 100+0x99'}
+      - {series: 'chainfs_gateway_transfers{job="chainfs-gateway",instance="g",cluster="c",kind="appender"}', values: '70+0x199 stale _x99 70+0x99'}
+      - {series: 'chainfs_gateway_transfers{job="chainfs-gateway",instance="g",cluster="c",kind="request"}', values: '10+0x99 11+0x99 stale _x99 10+0x99'}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 99m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="ChainFsGatewayNotReady", alertstate="firing"})', eval_time: 102m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="ChainFsGatewayNotReady", alertstate="firing"})', eval_time: 299m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="ChainFsGatewayNearLimit", alertstate="firing"})', eval_time: 106m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="ChainFsGatewayNearLimit", alertstate="firing"})', eval_time: 299m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="ChainFsGatewayDown", alertstate="firing"})', eval_time: 202m, exp_samples: [{value: 1}]}
+      - {expr: ALERTS, eval_time: 302m, exp_samples: []}
   - name: MissingBlocks
     interval: 1m
     input_series:

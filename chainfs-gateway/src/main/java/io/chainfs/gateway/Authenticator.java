@@ -14,7 +14,6 @@ import java.util.Objects;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Determines the user of a request: its certificate with TLS, and otherwise its own claim. */
@@ -30,7 +29,7 @@ final class Authenticator {
     insecure = settings.get(TransportSettings.INSECURE);
   }
 
-  SslContextFactory.@Nullable Server getSslContextFactory() {
+  @Nullable GatewayTls getSslContextFactory() {
     return sslContextFactory;
   }
 

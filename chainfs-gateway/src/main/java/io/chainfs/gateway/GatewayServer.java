@@ -13,6 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
@@ -57,6 +58,8 @@ public final class GatewayServer implements Closeable {
     connector = new BoundedConnector(server, authenticator.getSslContextFactory(), limits);
     server.addConnector(connector);
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    Optional.ofNullable(authenticator.getSslContextFactory())
+        .ifPresent(tls -> tls.registerMetrics(meters));
     GatewayContext context =
         new GatewayContext(server, limits, new Admission(limits), clients, meters);
     streams = new StreamEndpoint(context, pingInterval);

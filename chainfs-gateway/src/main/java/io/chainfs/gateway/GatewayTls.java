@@ -1,6 +1,8 @@
 package io.chainfs.gateway;
 
 import io.chainfs.transport.netty.TlsContext;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -23,6 +25,11 @@ final class GatewayTls extends SslContextFactory.Server implements SslHandshakeL
     setSslContext(context.getJdkServerContext());
     setIncludeProtocols("TLSv1.3");
     setNeedClientAuth(true);
+  }
+
+  void registerMetrics(MeterRegistry registry) {
+    Gauge.builder("chainfs.certificate.expiry.seconds", () -> context.getExpiry().getEpochSecond())
+        .register(registry);
   }
 
   @Override
