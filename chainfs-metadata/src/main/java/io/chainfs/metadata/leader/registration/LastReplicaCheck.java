@@ -10,6 +10,7 @@ import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.state.block.Standbys;
 import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.StorageMethods;
@@ -61,7 +62,9 @@ record LastReplicaCheck(
     // Invalid replicas are included: one on an unmounted disk may be all that remains of its block.
     for (IndexedReplica entry : page) {
       BlockRecord block = runtime.getView().getBlock(entry.blockId());
-      if (block != null && block.getStamp() != 0) {
+      if (block != null
+          && block.getStamp() != 0
+          && !Standbys.isOutsidePipeline(block, entry.replicaId())) {
         blocks.add(block);
         block.getReplicasList().stream()
             .filter(replica -> isTrusted(block, replica))

@@ -133,13 +133,15 @@ public final class BlockTable {
   }
 
   private void updateIndexes(BlockRecord previous, BlockRecord block) {
-    for (ReplicaRecord replica : previous.getReplicasList()) {
-      if (Blocks.findReplica(block.getReplicasList(), replica.getReplicaId()) == null) {
+    List<ReplicaRecord> previousReplicas = Blocks.listReferencedReplicas(previous);
+    List<ReplicaRecord> currentReplicas = Blocks.listReferencedReplicas(block);
+    for (ReplicaRecord replica : previousReplicas) {
+      if (Blocks.findReplica(currentReplicas, replica.getReplicaId()) == null) {
         releaseReplica(previous, replica, /* blockRemoved= */ block.getBlockId() == 0);
       }
     }
-    for (ReplicaRecord replica : block.getReplicasList()) {
-      if (Blocks.findReplica(previous.getReplicasList(), replica.getReplicaId()) == null) {
+    for (ReplicaRecord replica : currentReplicas) {
+      if (Blocks.findReplica(previousReplicas, replica.getReplicaId()) == null) {
         replicas.addReplica(replica, block.getBlockId());
       }
     }
@@ -198,12 +200,12 @@ public final class BlockTable {
   private void updateOpenBlockIndexes(BlockRecord previous, BlockRecord block) {
     leases.updateReservation(previous, block);
     if (!previous.getSealed()) {
-      for (ReplicaRecord replica : previous.getReplicasList()) {
+      for (ReplicaRecord replica : Blocks.listReferencedReplicas(previous)) {
         getOpenReplicaIds(replica.getStorageId()).remove(replica.getReplicaId());
       }
     }
     if (!block.getSealed()) {
-      for (ReplicaRecord replica : block.getReplicasList()) {
+      for (ReplicaRecord replica : Blocks.listReferencedReplicas(block)) {
         getOpenReplicaIds(replica.getStorageId()).add(replica.getReplicaId());
       }
     }

@@ -63,7 +63,20 @@ public final class Blocks {
 
   /** Returns a replica that the block references. */
   public static ReplicaRecord getReplica(BlockRecord block, long replicaId) {
-    return requireNonNull(findReplica(block.getReplicasList(), replicaId));
+    return requireNonNull(findReplica(listReferencedReplicas(block), replicaId));
+  }
+
+  /** Returns the replicas of the replica index. The standby and a demoted member are pending. */
+  public static List<ReplicaRecord> listReferencedReplicas(BlockRecord block) {
+    if (!block.hasStandby()) {
+      return block.getReplicasList();
+    }
+    List<ReplicaRecord> replicas = new ArrayList<>(block.getReplicasList());
+    replicas.add(block.getStandby());
+    if (block.hasDemoted()) {
+      replicas.add(block.getDemoted());
+    }
+    return replicas;
   }
 
   /** Returns the block with a new record for one of its replicas. */
@@ -174,6 +187,7 @@ public final class Blocks {
                 .setState(REPLICA_VALID)
                 .clearDeclaredLost()
                 .clearDeclarationWithdrawn()
+                .clearPromoted()
                 .clearRestartSequence()
                 .build());
       }

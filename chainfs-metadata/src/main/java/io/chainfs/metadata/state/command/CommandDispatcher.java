@@ -116,6 +116,7 @@ public final class CommandDispatcher {
           result.mergeFrom(namespace.deletePath(caller, command.getDelete(), timeMillis));
       case SET_ATTRIBUTES -> namespace.setAttributes(caller, command.getSetAttributes());
       case FORBID_CONTINUATION -> writers.forbidContinuation(command.getForbidContinuation());
+      case SET_STANDBY -> new StandbyCommands(tables).setStandby(command.getSetStandby());
       case RECORD_VISIBLE_LENGTH ->
           VisibleLengths.recordLength(tables.blocks, command.getRecordVisibleLength());
       case TRUNCATE -> extents.truncateFile(caller, command.getTruncate(), timeMillis);

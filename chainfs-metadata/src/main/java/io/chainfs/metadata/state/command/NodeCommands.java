@@ -14,6 +14,7 @@ import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.message.SetDecommissioningCommand;
 import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.block.Standbys;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.metadata.state.store.ClusterIdentity;
@@ -213,7 +214,7 @@ public final class NodeCommands {
   private void invalidateRolledBackReplica(NodeRecord node, long replicaId) {
     replicaCommands.invalidateReplica(node.getStorageId(), replicaId);
     BlockRecord block = tables.blocks.findBlockOfReplica(node.getStorageId(), replicaId);
-    if (block == null) {
+    if (block == null || Standbys.isOutsidePipeline(block, replicaId)) {
       return;
     }
     ReplicaRecord.Builder replica = Blocks.getReplica(block, replicaId).toBuilder();
@@ -298,7 +299,8 @@ public final class NodeCommands {
         if (!isRecoverySource(report)) {
           response.addUnknownReplicaIds(report.getReplicaId());
         }
-      } else if (getState(block, report) == REPLICA_INVALID) {
+      } else if (getState(block, report) == REPLICA_INVALID
+          || report.getReplicaId() == block.getDemoted().getReplicaId()) {
         response.addInvalidReplicaIds(report.getReplicaId());
       } else if (block.getSealed() && getState(block, report) == REPLICA_VALID) {
         response.addSeals(

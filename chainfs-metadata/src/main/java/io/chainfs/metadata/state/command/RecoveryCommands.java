@@ -20,6 +20,7 @@ import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.message.StartRecoveryCommand;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.block.Standbys;
 import io.chainfs.metadata.state.lease.WriterRecords;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
@@ -285,7 +286,8 @@ public final class RecoveryCommands {
         FeatureLevel.of(summary).replacesRestoredBlocks()
             && Blocks.areRestored(committedBlocks, summary);
     for (BlockRecord block : committedBlocks) {
-      tables.blocks.updateBlock(Blocks.dropUncommittedReplicas(block));
+      // A standby may have bytes that no surviving member has, so it must not get the new stamp.
+      tables.blocks.updateBlock(Standbys.dropStandby(Blocks.dropUncommittedReplicas(block)));
       builder.addBlockIds(
           restored && Blocks.isRestored(block, summary)
               ? replaceRestoredBlock(block, stamp)

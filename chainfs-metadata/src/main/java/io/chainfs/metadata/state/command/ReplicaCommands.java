@@ -19,6 +19,7 @@ import io.chainfs.metadata.message.UpdateBlocksCommand;
 import io.chainfs.metadata.message.UpdateReplicationCommand;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.block.Quarantine;
+import io.chainfs.metadata.state.block.Standbys;
 import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
@@ -99,6 +100,7 @@ public final class ReplicaCommands {
     for (long replicaId : command.getIntactReplicaIdsList()) {
       BlockRecord block = tables.blocks.findBlockOfReplica(storageId, replicaId);
       if (block != null
+          && !Standbys.isOutsidePipeline(block, replicaId)
           && (block.getSealed()
               || tables.counters.getFeatureLevel().reportsUnavailableReplicas())) {
         revalidateReplica(block, Blocks.getReplica(block, replicaId));
@@ -159,7 +161,12 @@ public final class ReplicaCommands {
   private void invalidateReplica(
       long storageId, long replicaId, Predicate<ReplicaRecord> isAbsent) {
     BlockRecord block = tables.blocks.findBlockOfReplica(storageId, replicaId);
-    if (block == null) {
+    // A demoted member is absent once the standby has its bytes.
+    if (block == null || replicaId == block.getDemoted().getReplicaId()) {
+      return;
+    }
+    if (replicaId == block.getStandby().getReplicaId()) {
+      tables.blocks.updateBlock(Standbys.dropStandby(block));
       return;
     }
     ReplicaRecord replica = Blocks.getReplica(block, replicaId);

@@ -1,6 +1,5 @@
 package io.chainfs.metadata.state.command;
 
-import static io.chainfs.metadata.message.ReplicaState.REPLICA_PENDING;
 import static io.chainfs.protocol.message.ErrorCode.BLOCK_UNAVAILABLE;
 import static io.chainfs.protocol.message.ErrorCode.INSUFFICIENT_NODES;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
@@ -17,6 +16,7 @@ import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.Staging;
 import io.chainfs.metadata.state.block.BlockTable;
 import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.block.Standbys;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.Namespace;
@@ -44,12 +44,14 @@ public final class WriterCommands {
   private final BlockTable blocks;
   private final ReplicaCommands replicaCommands;
   private final Continuations continuations;
+  private final StandbyCommands standbys;
 
   public WriterCommands(Tables tables, ReplicaCommands replicaCommands) {
     this.tables = tables;
     this.blocks = tables.blocks;
     this.replicaCommands = replicaCommands;
     continuations = new Continuations(tables, this);
+    standbys = new StandbyCommands(tables);
   }
 
   /**
@@ -156,7 +158,11 @@ public final class WriterCommands {
           .setCapacity(block.getCapacity() - request.getAckedLength())
           .build();
     }
-    BlockRecord updated = addPendingPipeline(committed, storageIds);
+    BlockRecord updated =
+        addPendingPipeline(
+            committed,
+            storageIds,
+            command.getDiscardStandby() ? null : Standbys.findPromoted(block));
     blocks.updateBlock(updated);
     // The upstream end of a failed link may be the one that is cut off, so it is no first choice.
     return describePendingPipeline(
@@ -205,8 +211,9 @@ public final class WriterCommands {
     if (block != null && seal) {
       sealBlock(file, block);
     } else if (block != null) {
-      blocks.updateBlock(block);
-      tables.notifications.add(listener -> listener.onPipelineCommitted(block));
+      BlockRecord committed = standbys.demoteMember(blocks.getBlock(block.getBlockId()), block);
+      blocks.updateBlock(committed);
+      tables.notifications.add(listener -> listener.onPipelineCommitted(committed));
     }
     if (request.getCloseFile()) {
       closeFile(file, remainingBlockIds, timeMillis);
@@ -233,7 +240,7 @@ public final class WriterCommands {
   void sealBlock(OpenFile file, BlockRecord block) {
     BlockRecord sealed =
         replicaCommands.escalateRepair(
-            block.toBuilder()
+            Standbys.dropStandby(block).toBuilder()
                 .setSealed(true)
                 .clearCapacity()
                 .clearContinuable()
@@ -391,7 +398,7 @@ public final class WriterCommands {
         .setFileId(file.getFileId())
         .setContinuable(tables.counters.getFeatureLevel().allowsContinuations())
         .setBlockIndex(tables.getEntry(file).inode().getSealedBlockCount() + position);
-    BlockRecord block = addPendingPipeline(empty.build(), storageIds);
+    BlockRecord block = addPendingPipeline(empty.build(), storageIds, null);
     blocks.addBlock(block);
     List<Long> blockIds = new ArrayList<>(file.getBlockIdsList());
     blockIds.add(position, block.getBlockId());
@@ -399,12 +406,13 @@ public final class WriterCommands {
     return describePendingPipeline(block, /* useDamagedSources= */ false, List.of());
   }
 
-  private BlockRecord addPendingPipeline(BlockRecord committed, List<Long> storageIds) {
+  private BlockRecord addPendingPipeline(
+      BlockRecord committed, List<Long> storageIds, @Nullable ReplicaRecord promoted) {
     BlockRecord.Builder block = committed.toBuilder().setPendingStamp(tables.counters.issueStamp());
     for (long storageId : storageIds) {
       ReplicaRecord member = Blocks.findUsableReplica(committed.getReplicasList(), storageId);
       if (member == null) {
-        member = blocks.createReplica(storageId, REPLICA_PENDING);
+        member = standbys.takeMember(block, storageId, promoted);
         block.addReplicas(member);
       }
       block.addPendingReplicaIds(member.getReplicaId());

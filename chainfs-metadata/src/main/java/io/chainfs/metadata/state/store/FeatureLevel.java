@@ -40,7 +40,7 @@ public enum FeatureLevel {
   /** Omits what levels 2 to 4 have added, because no leader serves below level 4. */
   public static FeatureLevel getRequiredLevel(Command command) {
     return switch (command.getOperationCase()) {
-      case APPEND_STAGED, UPDATE_REPLICATION -> LEVEL_5;
+      case APPEND_STAGED, SET_STANDBY, UPDATE_REPLICATION -> LEVEL_5;
       case APPEND -> command.getAppend().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
       case START_RECOVERY -> command.getStartRecovery().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
       default -> LEVEL_1;
@@ -189,6 +189,16 @@ public enum FeatureLevel {
 
   /** A registration sets {@code ReplicaRecord.restart_sequence}. */
   public boolean recordsRestartSequences() {
+    return isAtLeast(LEVEL_5);
+  }
+
+  /** The tombstone of a removed node has its address and directories. */
+  public boolean recordsVacatedLocations() {
+    return isAtLeast(LEVEL_5);
+  }
+
+  /** An open block can have a standby replica. */
+  public boolean allowsStandbys() {
     return isAtLeast(LEVEL_5);
   }
 

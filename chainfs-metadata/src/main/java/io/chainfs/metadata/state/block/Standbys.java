@@ -1,0 +1,38 @@
+package io.chainfs.metadata.state.block;
+
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.ReplicaRecord;
+import io.chainfs.metadata.message.ReplicaState;
+import org.jspecify.annotations.Nullable;
+
+/** Pure functions on the standby of an open block. See journal/standby-replica.md. */
+public final class Standbys {
+  private Standbys() {}
+
+  /**
+   * Returns the replica that trails the committed pipeline. A promoted one still does, because the
+   * writer may never open its pipeline.
+   */
+  public static @Nullable ReplicaRecord findStandby(BlockRecord block) {
+    return block.hasStandby() ? block.getStandby() : findPromoted(block);
+  }
+
+  public static @Nullable ReplicaRecord findPromoted(BlockRecord block) {
+    for (ReplicaRecord replica : block.getReplicasList()) {
+      if (replica.getPromoted() && replica.getState() == ReplicaState.REPLICA_PENDING) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  public static BlockRecord dropStandby(BlockRecord block) {
+    return block.toBuilder().clearStandby().clearDemoted().build();
+  }
+
+  /** Returns whether the block references the replica as its standby or its demoted member. */
+  public static boolean isOutsidePipeline(BlockRecord block, long replicaId) {
+    return replicaId == block.getStandby().getReplicaId()
+        || replicaId == block.getDemoted().getReplicaId();
+  }
+}
