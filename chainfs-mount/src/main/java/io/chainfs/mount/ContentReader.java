@@ -6,6 +6,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -22,7 +23,9 @@ final class ContentReader {
 
   private final Lock positionLock = new ReentrantLock();
   private @Nullable ChainFsInputStream input;
-  private long contentVersion;
+
+  /** The {@link Node#contentVersion} up to which the stream has checked for truncations. */
+  private volatile long checkedVersion;
 
   /** A read that continues the previous one uses the stream's position, and so its read-ahead. */
   private volatile long nextOffset;
@@ -32,40 +35,30 @@ final class ContentReader {
     this.node = node;
   }
 
-  /** Opens the file, unless its stream is current. Fails without read permission. */
+  /** Fails without read permission. */
   void openStream() throws IOException {
-    streamLock.writeLock().lock();
-    try {
-      long currentVersion = node.contentVersion.get();
-      if (input == null || contentVersion != currentVersion) {
-        close();
-        input = client.open(node.id);
-        contentVersion = currentVersion;
-      }
-    } finally {
-      streamLock.writeLock().unlock();
-    }
+    replaceStream(null);
   }
 
   /** Fills {@code target}, unless the file ends first: programs take a short read for the end. */
   void readData(long offset, ByteBuffer target) throws IOException {
-    long requiredVersion = node.contentVersion.get();
     while (true) {
       streamLock.readLock().lock();
+      ChainFsInputStream stream = input;
       try {
-        if (input != null && contentVersion >= requiredVersion) {
-          readFromStream(input, offset, target.clear());
+        if (stream != null) {
+          readFromStream(stream, offset, target.clear());
           return;
         }
       } catch (ChainFsException e) {
+        // After other errors, a new stream could continue discarded bytes with a later writer's.
         if (e.getCode() != ErrorCode.FILE_TRUNCATED) {
           throw e;
         }
-        requiredVersion = node.contentVersion.incrementAndGet();
       } finally {
         streamLock.readLock().unlock();
       }
-      openStream();
+      replaceStream(stream);
     }
   }
 
@@ -81,15 +74,30 @@ final class ContentReader {
     }
   }
 
+  private void replaceStream(@Nullable ChainFsInputStream previous) throws IOException {
+    streamLock.writeLock().lock();
+    try {
+      if (Objects.equals(input, previous)) {
+        close();
+        checkedVersion = node.contentVersion.get();
+        input = client.open(node.id);
+      }
+    } finally {
+      streamLock.writeLock().unlock();
+    }
+  }
+
   private void readFromStream(ChainFsInputStream stream, long offset, ByteBuffer target)
       throws IOException {
-    if (target.remaining() > stream.getLength() - offset) {
+    long version = node.contentVersion.get();
+    if (version != checkedVersion || target.remaining() > stream.getLength() - offset) {
       // A local program expects to read what another has written, even without fsync.
       LeasedWriter writer = node.writer;
       if (writer != null && writer.hasUnflushedBytes()) {
         writer.flushAsync().exceptionally(error -> null).join();
       }
       stream.refreshLength();
+      checkedVersion = version;
     }
     if (offset >= stream.getLength()) {
       return;

@@ -15,7 +15,7 @@ final class Node {
   /** Orders the changes of the node's lease, name and attributes. Writes do not take it. */
   final ReentrantLock lock = new ReentrantLock();
 
-  /** Increases when the content may have been replaced, so that readers open the file again. */
+  /** Increases when the content may have been replaced, so that readers check for a truncation. */
   final AtomicLong contentVersion = new AtomicLong();
 
   /** Null for the root. */

@@ -11,9 +11,10 @@ import io.chainfs.mount.fuse.ErrnoException;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,8 @@ final class PathResolver {
 
   private final ChainFsClient client;
   private final NodeTable nodes;
-  private final Set<CompletableFuture<Void>> pendingRenames = ConcurrentHashMap.newKeySet();
+  private final Set<CompletableFuture<Void>> pendingRenames =
+      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
 
   PathResolver(ChainFsClient client, NodeTable nodes) {
     this.client = client;

@@ -94,7 +94,9 @@ final class RequestDispatcher implements FuseConnection.Handler {
       }
       case OPENDIR ->
           connection.sendReply(
-              request, Replies.encodeOpen(files.openDirectory(nodes.getNode(request.nodeId()))));
+              request,
+              Replies.encodeOpen(
+                  files.openDirectory(nodes.getNode(request.nodeId())), /* writable= */ false));
       case RELEASEDIR -> {
         files.releaseDirectory(body.getLong(0));
         connection.sendReply(request, Replies.encodeEmpty());
@@ -131,12 +133,15 @@ final class RequestDispatcher implements FuseConnection.Handler {
         yield Replies.encodeAttributes(namespace.changeAttributes(node, change, writer));
       }
       case ACCESS -> checkAccess(node.attributes, body.getInt(0));
-      case OPEN -> Replies.encodeOpen(files.openFile(node, body.getInt(0)).handleId());
+      case OPEN -> {
+        OpenFile file = files.openFile(node, body.getInt(0));
+        yield Replies.encodeOpen(file.handleId(), file.writer() != null);
+      }
       case CREATE -> {
         OpenFile file =
             files.createFile(
                 node, request.readName(16), body.getInt(0), body.getInt(4) & MODE_MASK);
-        yield Replies.encodeCreate(file.node().attributes, file.handleId());
+        yield Replies.encodeCreate(file.node().attributes, file.handleId(), file.writer() != null);
       }
       case MKDIR ->
           Replies.encodeEntry(

@@ -6,6 +6,7 @@ import io.chainfs.bench.fault.Fault;
 import io.chainfs.bench.proxy.ProxyNetwork;
 import io.chainfs.bench.support.ClusterControl;
 import io.chainfs.bench.support.ClusterLauncher;
+import io.chainfs.bench.support.MountProcess;
 import io.chainfs.bench.support.Report;
 import io.chainfs.transport.TransportSettings;
 import java.io.IOException;
@@ -73,7 +74,12 @@ public abstract class WorkloadCommand implements Callable<Integer> {
   @Option(names = "--client-set", paramLabel = "KEY=VALUE", description = "A client setting.")
   private Map<String, String> clientSettings = new LinkedHashMap<>();
 
-  @Option(names = "--backend", hidden = true, defaultValue = BackendConfiguration.CHAINFS)
+  @Option(
+      names = "--backend",
+      defaultValue = BackendConfiguration.CHAINFS,
+      paramLabel = "NAME",
+      description =
+          "chainfs: the Java client; gateway: the gateway at --uri; mount: a new mount, with a Python process per writer.")
   private String backendName;
 
   @Option(
@@ -158,8 +164,9 @@ public abstract class WorkloadCommand implements Callable<Integer> {
   private Report runAgainst(
       URI clusterUri, @Nullable ClusterControl cluster, @Nullable ProxyNetwork network)
       throws IOException, InterruptedException {
+    boolean mounted = backendName.equals(BackendConfiguration.MOUNT);
     Map<String, String> settings = new HashMap<>(clientSettings);
-    if (cluster != null && backendName.equals(BackendConfiguration.CHAINFS)) {
+    if (cluster != null && (mounted || backendName.equals(BackendConfiguration.CHAINFS))) {
       // The URI names one member, which a fault may stop before a client's first call.
       settings.putIfAbsent(
           TransportSettings.METADATA_ADDRESSES.key(),
@@ -168,11 +175,21 @@ public abstract class WorkloadCommand implements Callable<Integer> {
               .map(ClusterControl.Node::address)
               .collect(Collectors.joining(",")));
     }
-    BackendConfiguration configuration =
-        new BackendConfiguration(backendName, clusterUri, settings);
-    return runWorkload(
-        Target.create(configuration, cluster, network, serverPids),
-        configuration.createBackend(),
-        spec.commandLine().getErr());
+    try (MountProcess mount =
+        mounted && !settings.containsKey(BackendConfiguration.MOUNT_DIRECTORY)
+            ? new MountProcess(clusterUri.toString(), "/", settings)
+            : null) {
+      List<Long> pids = new ArrayList<>(serverPids);
+      if (mount != null) {
+        settings.put(BackendConfiguration.MOUNT_DIRECTORY, mount.getDirectory().toString());
+        pids.add(mount.getProcess().pid());
+      }
+      BackendConfiguration configuration =
+          new BackendConfiguration(backendName, clusterUri, settings);
+      return runWorkload(
+          Target.create(configuration, cluster, network, pids),
+          configuration.createBackend(),
+          spec.commandLine().getErr());
+    }
   }
 }

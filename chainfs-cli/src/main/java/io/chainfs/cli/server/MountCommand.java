@@ -8,7 +8,6 @@ import io.chainfs.mount.Mount;
 import io.chainfs.transport.netty.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,7 +38,7 @@ public final class MountCommand extends ClientCommand {
     RemotePath root = parsePath(path);
     Mount mount = new Mount(root.client(), root.path(), mountPoint, readOnly, allowOther);
     try (Cleanup unused = Cleanup.register(mount)) {
-      LoggerFactory.getLogger(MountCommand.class).info("Mounted {} at {}", root, mountPoint);
+      getErrorWriter().println("Mounted " + root + " at " + mountPoint);
       mount.awaitUnmount();
     }
   }

@@ -19,6 +19,7 @@ public final class Replies {
   private static final int FUSE_PARALLEL_DIROPS = 1 << 18;
   private static final int FUSE_MAX_PAGES = 1 << 22;
   private static final int FOPEN_DIRECT_IO = 1;
+  private static final int FOPEN_NOFLUSH = 1 << 5;
   private static final int S_IFDIR = 0040000;
   private static final int S_IFREG = 0100000;
   private static final int DT_DIR = 4;
@@ -64,12 +65,12 @@ public final class Replies {
     return putEntry(allocateReply(ENTRY_SIZE), attributes);
   }
 
-  public static ByteBuffer encodeOpen(long handleId) {
-    return putOpen(allocateReply(OPEN_SIZE), handleId);
+  public static ByteBuffer encodeOpen(long handleId, boolean writable) {
+    return putOpen(allocateReply(OPEN_SIZE), handleId, writable);
   }
 
-  public static ByteBuffer encodeCreate(Attributes attributes, long handleId) {
-    return putOpen(putEntry(allocateReply(ENTRY_SIZE + OPEN_SIZE), attributes), handleId);
+  public static ByteBuffer encodeCreate(Attributes attributes, long handleId, boolean writable) {
+    return putOpen(putEntry(allocateReply(ENTRY_SIZE + OPEN_SIZE), attributes), handleId, writable);
   }
 
   public static ByteBuffer encodeWrite(int byteCount) {
@@ -106,8 +107,12 @@ public final class Replies {
     return putAttributes(reply, attributes);
   }
 
-  private static ByteBuffer putOpen(ByteBuffer reply, long handleId) {
-    return reply.putLong(handleId).putInt(FOPEN_DIRECT_IO).putInt(0);
+  private static ByteBuffer putOpen(ByteBuffer reply, long handleId, boolean writable) {
+    // FLUSH takes the inode's lock, so the close of a reader would wait for a stalled fsync.
+    return reply
+        .putLong(handleId)
+        .putInt(FOPEN_DIRECT_IO | (writable ? 0 : FOPEN_NOFLUSH))
+        .putInt(0);
   }
 
   private static ByteBuffer putAttributes(ByteBuffer reply, Attributes attributes) {

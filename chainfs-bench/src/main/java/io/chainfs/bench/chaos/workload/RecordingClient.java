@@ -8,9 +8,6 @@ import io.chainfs.bench.chaos.history.Event.LengthObserved;
 import io.chainfs.bench.chaos.history.FileOperation;
 import io.chainfs.bench.chaos.history.Recorder;
 import io.chainfs.client.ChainFsClient;
-import io.chainfs.client.ChainFsInputStream;
-import io.chainfs.client.CreateOptions;
-import io.chainfs.client.FileStatus;
 import io.chainfs.client.error.PathNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,26 +33,28 @@ final class RecordingClient {
   private static final int READ_BUFFER_BYTES = 64 << 10;
 
   private final ChainFsClient client;
+  private final FileAccess access;
   private final Recorder recorder;
 
-  RecordingClient(ChainFsClient client, Recorder recorder) {
+  /** Only lease recoveries use {@code client} directly. */
+  RecordingClient(ChainFsClient client, FileAccess access, Recorder recorder) {
+    this.access = access;
     this.client = client;
     this.recorder = recorder;
   }
 
   @Nullable RecordingWriter createFile(String path, long blockSize) {
-    CreateOptions options = CreateOptions.DEFAULT.withBlockSize(blockSize);
     return recordCall(
         FileOperation.CREATE,
         path,
-        call -> new RecordingWriter(recorder, call, client.create(path, options)));
+        call -> new RecordingWriter(recorder, call, access.create(path, blockSize)));
   }
 
   @Nullable RecordingWriter appendToFile(String path) {
     return recordCall(
         FileOperation.APPEND,
         path,
-        call -> new RecordingWriter(recorder, call, client.append(path)));
+        call -> new RecordingWriter(recorder, call, access.append(path)));
   }
 
   boolean recoverLease(String path) {
@@ -70,7 +69,7 @@ final class RecordingClient {
             path,
             call -> {
               try {
-                client.delete(path);
+                access.delete(path);
               } catch (PathNotFoundException e) {
                 absent.set(true);
                 throw e;
@@ -84,9 +83,9 @@ final class RecordingClient {
         FileOperation.GET_STATUS,
         path,
         call -> {
-          FileStatus status = client.getStatus(path);
+          FileAccess.Length length = access.getLength(path);
           recorder.recordFileEvent(
-              path, new LengthObserved(call.callId(), status.length(), status.open()));
+              path, new LengthObserved(call.callId(), length.byteCount(), length.fileOpen()));
         });
   }
 
@@ -100,11 +99,13 @@ final class RecordingClient {
         followDuration.isZero() ? FileOperation.READ : FileOperation.FOLLOW,
         path,
         call -> {
-          try (ChainFsInputStream input = client.open(path)) {
+          try (FileAccess.Input input = access.open(path)) {
+            FileAccess.Length length = input.getLength();
             recorder.recordFileEvent(
-                path, new LengthObserved(call.callId(), input.getLength(), input.isFileOpen()));
-            input.seek(Math.max(0, input.getLength() - tailBytes));
-            readData(call, input, System.nanoTime() + followDuration.toNanos());
+                path, new LengthObserved(call.callId(), length.byteCount(), length.fileOpen()));
+            long startOffset = Math.max(0, length.byteCount() - tailBytes);
+            input.seek(startOffset);
+            readData(call, input, startOffset, System.nanoTime() + followDuration.toNanos());
           }
         });
   }
@@ -132,11 +133,11 @@ final class RecordingClient {
   }
 
   /** Records the bytes that precede an error too. */
-  private void readData(FileCall call, ChainFsInputStream input, long followDeadline)
+  private void readData(
+      FileCall call, FileAccess.Input input, long startOffset, long followDeadline)
       throws IOException {
     byte[] buffer = new byte[READ_BUFFER_BYTES];
     CRC32C checksum = new CRC32C();
-    long startOffset = input.getPosition();
     long endOffset = startOffset;
     boolean endOfFile = false;
     try {

@@ -7,7 +7,6 @@ import io.chainfs.bench.chaos.history.Recorder;
 import io.chainfs.bench.chaos.history.WriterContent;
 import io.chainfs.bench.chaos.history.WriterCounters;
 import io.chainfs.bench.support.Content;
-import io.chainfs.client.ChainFsOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordingWriter {
   private final Recorder recorder;
-  private final ChainFsOutputStream output;
+  private final FileAccess.Output output;
   private final WriterCounters counters;
   private final Content content;
   private final AtomicInteger pendingFlushCount = new AtomicInteger();
@@ -29,10 +28,10 @@ final class RecordingWriter {
   private long length;
   private long offeredLength;
 
-  RecordingWriter(Recorder recorder, FileCall openCall, ChainFsOutputStream output) {
+  RecordingWriter(Recorder recorder, FileCall openCall, FileAccess.Output output) {
     this.recorder = recorder;
     this.output = output;
-    length = output.getLength();
+    length = output.getStartOffset();
     counters = recorder.recordWriterOpened(openCall, length);
     content = WriterContent.create(openCall.path(), openCall.callId());
   }
@@ -80,6 +79,9 @@ final class RecordingWriter {
   /** Returns whether the file was closed. */
   boolean closeFile() {
     recorder.recordFileEvent(getPath(), new WriterClosing(counters.getOpenCall().callId()));
+    if (!output.closeChecksLease()) {
+      writeBytes(new byte[1], 1);
+    }
     recordFlush(output.closeAsync()).join();
     recorder.recordWriterEnded(counters, failure.get());
     return !hasFailed();
@@ -88,9 +90,7 @@ final class RecordingWriter {
   /** Stops as a crashed writer would. */
   void abandonFile() {
     Failure earlierFailure = failure.get();
-    output.abort();
-    // The close of an aborted stream fails after all pending flushes have completed.
-    output.closeAsync().exceptionally(error -> 0L).join();
+    output.abandon();
     recorder.recordWriterEnded(counters, earlierFailure);
   }
 

@@ -44,7 +44,7 @@ final class ReplicaAuditor {
     this.files = files;
     recorder = context.getRecorder();
     client = context.connectClient();
-    recordingClient = new RecordingClient(client, recorder);
+    recordingClient = new RecordingClient(client, new ClientAccess(client), recorder);
   }
 
   void auditNextFile() {

@@ -37,6 +37,9 @@ public final class Workload implements AutoCloseable {
       throws IOException {
     this.options = options;
     context = new WorkloadContext(uri, clientSettings, runDirectory, recorder, errors);
+    if (options.mount) {
+      context.startMounts();
+    }
     files = new FilePool(context);
   }
 
@@ -94,7 +97,7 @@ public final class Workload implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     context.close();
   }
 

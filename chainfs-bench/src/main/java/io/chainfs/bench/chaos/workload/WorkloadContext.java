@@ -2,6 +2,7 @@ package io.chainfs.bench.chaos.workload;
 
 import io.chainfs.bench.chaos.history.Recorder;
 import io.chainfs.bench.support.ErrorLog;
+import io.chainfs.bench.support.MountProcess;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.client.ChainFsClient;
 import java.io.IOException;
@@ -26,6 +27,8 @@ final class WorkloadContext implements AutoCloseable {
   private final ErrorLog errors;
   private final List<ChainFsClient> clients = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
+  private final List<MountProcess> mounts = new CopyOnWriteArrayList<>();
+  private final AtomicLong recordingClientCount = new AtomicLong();
   private final AtomicLong pathCount = new AtomicLong();
   private final CountDownLatch stopSignal = new CountDownLatch(1);
 
@@ -56,8 +59,19 @@ final class WorkloadContext implements AutoCloseable {
     return client;
   }
 
+  /** Makes every second recording client use mounts. */
+  void startMounts() throws IOException {
+    mounts.add(new MountProcess(uri, "/", clientSettings));
+    mounts.add(new MountProcess(uri, "/", clientSettings, "--read-only"));
+  }
+
   RecordingClient connectRecordingClient() throws IOException {
-    return new RecordingClient(connectClient(), recorder);
+    ChainFsClient client = connectClient();
+    FileAccess access =
+        mounts.isEmpty() || recordingClientCount.getAndIncrement() % 2 == 0
+            ? new ClientAccess(client)
+            : new MountAccess(mounts.get(0).getDirectory(), mounts.get(1).getDirectory());
+    return new RecordingClient(client, access, recorder);
   }
 
   /** A client that has never reached a member fails early, because its address may be wrong. */
@@ -108,8 +122,12 @@ final class WorkloadContext implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     stopSignal.countDown();
+    // Interrupting a read of a mount waits for that read.
+    for (MountProcess mount : mounts) {
+      mount.close();
+    }
     threads.forEach(Thread::interrupt);
     clients.forEach(ChainFsClient::close);
   }

@@ -63,6 +63,11 @@ public final class WorkloadOptions {
       description = "Pairs of directories, each with four clients of namespace operations.")
   int namespaceGroupCount = 2;
 
+  @Option(
+      names = "--mount",
+      description = "Every second writer and reader uses a mount. Needs FUSE and python3.")
+  boolean mount;
+
   /** Throws {@link IllegalArgumentException} if a value is out of range. */
   public void validateValues() {
     OptionValues.checkRange("--writers", logWriterCount, 0, 10_000);

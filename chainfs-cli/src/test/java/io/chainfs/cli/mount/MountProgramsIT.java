@@ -1,0 +1,246 @@
+package io.chainfs.cli.mount;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.bench.support.MountProcess;
+import io.chainfs.bench.support.Tasks;
+import io.chainfs.cli.testing.ClusterFixture;
+import io.chainfs.cli.testing.RequiresFuse;
+import io.chainfs.cli.testing.Shell;
+import io.chainfs.client.ChainFsClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs unchanged programs in {@code $FIRST}, and checks the results through a second mount of that
+ * directory, {@code $SECOND}. {@code .ci/install-mount-programs} installs the programs.
+ */
+@ExtendWith(RequiresFuse.class)
+class MountProgramsIT {
+  @RegisterExtension
+  static final ClusterFixture CLUSTER = new ClusterFixture(3, 1, Map.of("block.size", "1MiB"));
+
+  private static final String CREATE_TREE =
+      """
+      mkdir -p "$LOCAL/tree/a b/empty" "$LOCAL/tree/é"
+      seq 400000 >"$LOCAL/tree/a b/large"
+      for index in {1..20}; do echo "line $index" >"$LOCAL/tree/é/$index"; done
+      : >"$LOCAL/tree/empty"
+      chmod 444 "$LOCAL/tree/é/1"
+      chmod 700 "$LOCAL/tree/é"
+      find "$LOCAL/tree" -exec touch -d @1700000000 {} +
+      list_tree() { (cd "$1" && find . -printf '%p %y %m %T@\\n' | sort); }
+      compare_tree() {
+        diff -r "$LOCAL/tree" "$SECOND/$1"
+        diff <(list_tree "$LOCAL/tree") <(list_tree "$SECOND/$1")
+      }
+      """;
+
+  private static MountProcess first;
+  private static MountProcess second;
+
+  @TempDir Path localDirectory;
+  private String name;
+
+  @BeforeAll
+  static void startMounts() throws IOException {
+    first = new MountProcess(CLUSTER.getUri().toString(), "/", Map.of());
+    second = new MountProcess(CLUSTER.getUri().toString(), "/", Map.of());
+  }
+
+  @AfterAll
+  static void stopMounts() throws IOException {
+    first.close();
+    second.close();
+  }
+
+  @BeforeEach
+  void selectDirectory(TestInfo test) {
+    name = test.getTestMethod().orElseThrow().getName();
+  }
+
+  @Test
+  void systemCallsBehaveAsDocumented() throws IOException {
+    Path script = Path.of("src/test/python/check_mount.py").toAbsolutePath();
+    assertThat(runScript("python3 '" + script + "'")).endsWith("\nOK\n");
+  }
+
+  @Test
+  void coreutilsCopyEditAndDeleteFiles() throws IOException {
+    String script =
+        """
+        cp -a "$LOCAL/tree" copy
+        mv copy moved
+        compare_tree moved
+        printf 'b\\nc\\na\\n' >list
+        echo d | tee -a list >/dev/null
+        sort -o list list
+        truncate -s 6 list
+        printf z | dd of=list oflag=append,dsync conv=notrunc status=none
+        cp list copy
+        install -m 600 copy installed
+        sed -i s/a/A/ installed
+        touch installed
+        sync installed
+        rm -r moved list copy
+        ls "$SECOND"
+        cat "$SECOND/installed"
+        """;
+    assertThat(runScript(CREATE_TREE + script)).isEqualTo("installed\nA\nb\nc\nz");
+  }
+
+  @Test
+  void tarAndGrepReadAndWriteTrees() throws IOException {
+    String script =
+        """
+        tar -czf archive.tgz -C "$LOCAL" tree
+        tar -xpzf "$SECOND/archive.tgz"
+        compare_tree tree
+        tar -df archive.tgz -C "$SECOND"
+        cd "$SECOND"
+        grep -rx -e 'line 17' -e 399999 tree | sort
+        """;
+    assertThat(runScript(CREATE_TREE + script))
+        .isEqualTo("tree/a b/large:399999\ntree/é/17:line 17\n");
+  }
+
+  @Test
+  void rsyncTransfersOnlyChanges() throws IOException {
+    String script =
+        """
+        rsync -a "$LOCAL/tree" .
+        compare_tree tree
+        seq 10 >>"$LOCAL/tree/a b/large"
+        rm "$LOCAL/tree/empty"
+        touch -d @1700000001 "$LOCAL/tree" "$LOCAL/tree/a b/large"
+        rsync -a --delete --no-whole-file "$LOCAL/tree" .
+        compare_tree tree
+        rsync -ai "$LOCAL/tree" "$SECOND"
+        """;
+    assertThat(runScript(CREATE_TREE + script)).isEmpty();
+  }
+
+  @Test
+  void tailFollowsLogOfAnotherMountAcrossRotation() throws IOException {
+    String script =
+        """
+        exec 3>>log
+        tail -s 0.05 --pid $$ -n +1 -f "$SECOND/log" >"$LOCAL/descriptor" 3>&- &
+        tail -s 0.05 --pid $$ -n +1 -F "$SECOND/log" >"$LOCAL/name" 2>/dev/null 3>&- &
+        wait_for_line() { until grep -qx "$1" "$LOCAL/$2"; do sleep 0.05; done; }
+        echo one >&3
+        wait_for_line one descriptor
+        wait_for_line one name
+        mv log log.1
+        echo new >log
+        wait_for_line new name
+        echo two >&3
+        wait_for_line two descriptor
+        cat "$LOCAL/descriptor" "$LOCAL/name"
+        """;
+    assertThat(runScript(script)).isEqualTo("one\ntwo\none\nnew\n");
+  }
+
+  @Test
+  void logrotateRotatesLogOfRunningProgram() throws IOException {
+    String script =
+        """
+        cat >"$LOCAL/configuration" <<END
+        $FIRST/app.log {
+          rotate 5
+          create 0640
+          compress
+          delaycompress
+        }
+        END
+        python3 - <<'END'
+        import logging, logging.handlers, os, subprocess
+        logging.basicConfig(format="%(message)s", handlers=[logging.handlers.WatchedFileHandler("app.log")])
+        local = os.environ["LOCAL"]
+        for index in range(400):
+            logging.warning(index)
+            if index % 100 == 50:
+                subprocess.run(["logrotate", "-f", "-s", local + "/state", local + "/configuration"], check=True)
+        END
+        cd "$SECOND"
+        zcat -f app.log.{4,3,2}.gz app.log.1 app.log | diff - <(seq 0 399)
+        stat -c %a app.log
+        """;
+    assertThat(runScript("umask 022; chmod 755 .\n" + script)).isEqualTo("640\n");
+  }
+
+  @Test
+  void pythonLoggingRotatesItsOwnFiles() throws IOException {
+    String script =
+        """
+        python3 - <<'END'
+        import logging, logging.handlers
+        handler = logging.handlers.RotatingFileHandler("app.log", maxBytes=1000, backupCount=9)
+        logging.basicConfig(format="%(message)s", handlers=[handler])
+        for index in range(1000):
+            logging.warning(index)
+        END
+        cd "$SECOND"
+        cat app.log.{3,2,1} app.log | diff - <(seq 0 999)
+        """;
+    assertThat(runScript(script)).isEmpty();
+  }
+
+  @Test
+  void fioVerifiesItsWrites() throws IOException {
+    String script =
+        """
+        options=(--rw=write --fallocate=none --verify=crc32c --verify_state_save=0 --output=/dev/null)
+        jobs=(--name=log --numjobs=4 --bs=512 --size=64k --fdatasync=1 --name=bulk --bs=2m --size=24m)
+        fio --directory="$FIRST" --create_on_open=1 "${options[@]}" "${jobs[@]}"
+        fio --directory="$SECOND" --verify_only "${options[@]}" "${jobs[@]}"
+        stat -c %s log.3.0 bulk.0.0
+        """;
+    assertThat(runScript(script)).isEqualTo("65536\n25165824\n");
+  }
+
+  @Test
+  void pyarrowReadsAndWritesParquet() throws IOException {
+    String script =
+        """
+        PATH=$HOME/.cache/chainfs/pyarrow/bin:$PATH python3 - <<'END'
+        import os, pyarrow, pyarrow.parquet as parquet
+        table = pyarrow.table({"id": range(300000), "part": [index % 3 for index in range(300000)]})
+        parquet.write_table(table, "table.parquet", row_group_size=50000)
+        parquet.write_to_dataset(table, "dataset", partition_cols=["part"])
+        os.chdir(os.environ["SECOND"])
+        for memory_map in (False, True):
+            print(parquet.read_table("table.parquet", memory_map=memory_map).equals(table))
+        print(parquet.read_table("dataset", filters=[("part", "=", 1)]).num_rows)
+        END
+        """;
+    assertThat(runScript(script)).isEqualTo("True\nTrue\n100000\n");
+  }
+
+  @Test
+  void directoryOfSeveralPagesIsListed() throws Exception {
+    try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri())) {
+      Tasks.runSetup(2100, 64, index -> client.createDirectories("/" + name + "/entry-" + index));
+    }
+    assertThat(runScript("ls -f | sort | uniq -u | wc -l; rmdir entry-1??; ls \"$SECOND\" | wc -l"))
+        .isEqualTo("2102\n2000\n");
+  }
+
+  private String runScript(String script) throws IOException {
+    return Shell.runScript(
+        Map.of(
+            "FIRST", first.getDirectory().resolve(name),
+            "SECOND", second.getDirectory().resolve(name),
+            "LOCAL", localDirectory),
+        "mkdir -p \"$FIRST\"; cd \"$FIRST\"; " + script);
+  }
+}

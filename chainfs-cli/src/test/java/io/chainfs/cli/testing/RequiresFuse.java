@@ -1,0 +1,28 @@
+package io.chainfs.cli.testing;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.ConditionEvaluationResult;
+import org.junit.jupiter.api.extension.ExecutionCondition;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** Skips tests on a machine without FUSE. */
+public final class RequiresFuse implements ExecutionCondition {
+  @Override
+  public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
+    if (Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+        .noneMatch(directory -> Files.isExecutable(Path.of(directory, "fusermount3")))) {
+      return ConditionEvaluationResult.disabled("FUSE is unavailable: fusermount3 is not on PATH");
+    }
+    try {
+      new RandomAccessFile("/dev/fuse", "r").close();
+      return ConditionEvaluationResult.enabled("FUSE is available");
+    } catch (IOException e) {
+      return ConditionEvaluationResult.disabled("FUSE is unavailable: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,260 @@
+"""Checks system calls on two mounts of one directory, $FIRST and $SECOND. MountProgramsIT runs it."""
+
+import contextlib
+import errno
+import mmap
+import os
+import random
+import subprocess
+import time
+import unittest
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+APPEND = os.O_WRONLY | os.O_CREAT | os.O_APPEND
+
+
+class MountTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.first = Path(os.environ["FIRST"], self.id())
+        self.second = Path(os.environ["SECOND"], self.id())
+        self.first.mkdir()
+        self.file = self.first / "file"
+        self.remote_file = self.second / "file"
+
+    def open_file(self, path: Path, flags: int) -> int:
+        descriptor = os.open(path, flags, 0o644)
+        self.addCleanup(os.close, descriptor)
+        return descriptor
+
+    @contextlib.contextmanager
+    def expect_errno(self, expected: int) -> Iterator[None]:
+        with self.assertRaises(OSError) as context:
+            yield
+        self.assertEqual(context.exception.errno, expected, context.exception)
+
+    def test_reads_at_any_offset(self) -> None:
+        generator = random.Random(1)
+        content = generator.randbytes(5_000_003)
+        self.file.write_bytes(content)
+        descriptor = self.open_file(self.remote_file, os.O_RDONLY)
+
+        def check_range(bounds: tuple[int, int]) -> None:
+            offset, size = bounds
+            self.assertTrue(os.pread(descriptor, size, offset) == content[offset : offset + size])
+
+        ranges = [(generator.randrange(5_200_000), 2 ** generator.randrange(22)) for _ in range(200)]
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(check_range, ranges))
+        self.assertTrue(self.remote_file.read_bytes() == content)
+
+    def test_no_cache_hides_a_flush(self) -> None:
+        self.assertFalse(self.remote_file.exists())
+        writer = self.open_file(self.file, APPEND)
+        reader = self.open_file(self.remote_file, os.O_RDONLY)
+        content = b""
+        for index in range(50):
+            record = b"record %d\n" % index
+            self.assertEqual(os.read(reader, 100), b"")
+            os.write(writer, record)
+            os.fdatasync(writer)
+            content += record
+            self.assertEqual(os.read(reader, 100), record)
+            self.assertEqual(os.fstat(reader).st_size, len(content))
+            self.assertEqual(self.remote_file.stat().st_size, len(content))
+            self.assertEqual(self.remote_file.read_bytes(), content)
+
+    def test_sendfile_sees_a_flush_after_stat(self) -> None:
+        """The kernel splices from its page cache, up to the length that it knows."""
+        writer = self.open_file(self.file, APPEND | os.O_SYNC)
+        readers = [self.open_file(path, os.O_RDONLY) for path in (self.file, self.remote_file)]
+        pipe_output, pipe_input = os.pipe()
+        for record in (b"one", b"two", b"three"):
+            os.write(writer, record)
+            for reader in readers:
+                os.fstat(reader)
+                self.assertEqual(os.sendfile(pipe_input, reader, None, 100), len(record))
+                self.assertEqual(os.read(pipe_output, 100), record)
+
+    def test_local_reader_sees_unsynced_writes(self) -> None:
+        descriptor = self.open_file(self.file, os.O_RDWR | os.O_CREAT)
+        os.write(descriptor, b"abc")
+        self.assertEqual(self.file.stat().st_size, 3)
+        self.assertEqual(os.lseek(descriptor, 0, os.SEEK_END), 3)
+        self.assertEqual(self.file.read_bytes(), b"abc")
+        os.write(descriptor, b"def")
+        self.assertEqual(os.pread(descriptor, 10, 1), b"bcdef")
+
+    def test_unsynced_writes_are_written_back(self) -> None:
+        os.write(self.open_file(self.file, APPEND), b"abc")
+        while self.remote_file.read_bytes() != b"abc":
+            time.sleep(0.05)
+
+    def test_write_at_another_offset_changes_nothing(self) -> None:
+        self.file.write_bytes(b"abcdef")
+        os.utime(self.file, (1000, 2000))
+        descriptor = os.open(self.file, os.O_WRONLY)
+        for offset in (0, 5, 7):
+            with self.expect_errno(errno.EOPNOTSUPP):
+                os.pwrite(descriptor, b"x", offset)
+        os.close(descriptor)
+        descriptor = self.open_file(self.file, os.O_WRONLY)
+        self.assertEqual(self.remote_file.stat().st_mtime, 2000)
+        os.pwrite(descriptor, b"g", 6)
+        os.fsync(descriptor)
+        self.assertEqual(self.remote_file.read_bytes(), b"abcdefg")
+
+    def test_unsupported_calls_change_nothing(self) -> None:
+        descriptor = self.open_file(self.file, os.O_RDWR | os.O_CREAT)
+        os.write(descriptor, b"abc")
+        with self.expect_errno(errno.ENODEV):
+            mmap.mmap(descriptor, 3)
+        with self.expect_errno(errno.EPERM):
+            os.link(self.file, self.first / "link")
+        with self.expect_errno(errno.EPERM):
+            os.symlink("file", self.first / "link")
+        with self.expect_errno(errno.EPERM):
+            os.mkfifo(self.first / "fifo")
+        with self.expect_errno(errno.EPERM):
+            os.ftruncate(descriptor, 4)
+        with self.expect_errno(errno.EPERM):
+            os.chown(self.file, os.getuid() + 1, -1)
+        with self.expect_errno(errno.EOPNOTSUPP):
+            os.setxattr(self.file, "user.key", b"value")
+        with mmap.mmap(descriptor, 3, access=mmap.ACCESS_COPY) as mapping:
+            self.assertEqual(mapping[:], b"abc")
+            mapping[0] = 0
+        os.fsync(descriptor)
+        self.assertEqual(os.listdir(self.second), ["file"])
+        self.assertEqual(self.remote_file.read_bytes(), b"abc")
+
+    def test_second_writer_changes_nothing(self) -> None:
+        descriptor = self.open_file(self.file, APPEND)
+        os.write(descriptor, b"abc")
+        (self.first / "other").write_bytes(b"other")
+        for path in (self.file, self.remote_file):
+            with self.expect_errno(errno.EBUSY):
+                os.open(path, os.O_WRONLY | os.O_TRUNC)
+            with self.expect_errno(errno.EBUSY):
+                os.truncate(path, 0)
+            with self.expect_errno(errno.EBUSY):
+                os.rename(path.with_name("other"), path)
+        os.write(descriptor, b"def")
+        os.fsync(descriptor)
+        self.assertEqual(self.remote_file.read_bytes(), b"abcdef")
+
+    def test_lease_ends_with_the_last_descriptor(self) -> None:
+        descriptor = os.open(self.file, APPEND)
+        duplicate = os.dup(descriptor)
+        os.close(descriptor)
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=duplicate) as child:
+            os.write(duplicate, b"a")
+            os.close(duplicate)
+            self.assertEqual(self.remote_file.read_bytes(), b"a")
+            with self.expect_errno(errno.EBUSY):
+                os.open(self.remote_file, APPEND)
+            child.communicate(b"b")
+        for index in range(60):
+            with open(self.remote_file if index % 20 == 19 else self.file, "ab") as output:
+                output.write(b"c")
+        self.assertEqual(self.file.read_bytes(), b"ab" + b"c" * 60)
+
+    def test_truncation(self) -> None:
+        self.file.write_bytes(b"0123456789")
+        inode_number = self.file.stat().st_ino
+        local_reader = self.open_file(self.file, os.O_RDONLY)
+        remote_reader = self.open_file(self.remote_file, os.O_RDONLY)
+        self.assertEqual(os.pread(local_reader, 2, 0), b"01")
+        os.truncate(self.file, 4)
+        self.assertEqual(os.pread(remote_reader, 100, 0), b"0123")
+        self.file.write_bytes(b"abc")
+        self.assertEqual(os.pread(local_reader, 2, 0), b"ab")
+        descriptor = self.open_file(self.file, APPEND)
+        os.write(descriptor, b"def")
+        os.ftruncate(descriptor, 5)
+        os.write(descriptor, b"!")
+        os.fsync(descriptor)
+        self.assertEqual(os.pread(remote_reader, 100, 0), b"abcde!")
+        self.assertEqual(self.remote_file.stat().st_ino, inode_number)
+
+    def test_descriptors_keep_their_file_across_a_remote_rotation(self) -> None:
+        writer = self.open_file(self.file, APPEND | os.O_DSYNC)
+        reader = self.open_file(self.file, os.O_RDONLY)
+        inode_number = os.fstat(reader).st_ino
+        self.remote_file.rename(self.second / "rotated")
+        self.remote_file.write_bytes(b"new")
+        os.write(writer, b"old content")
+        self.assertEqual((os.fstat(reader).st_ino, os.fstat(reader).st_size), (inode_number, 11))
+        self.assertEqual(os.read(reader, 100), b"old content")
+        with self.expect_errno(errno.ESTALE):
+            os.ftruncate(writer, 0)
+        with self.expect_errno(errno.ESTALE):
+            os.fchmod(writer, 0o600)
+        self.assertEqual(self.file.read_bytes(), b"new")
+
+    def test_directory_descriptor_never_names_a_replacement(self) -> None:
+        (self.first / "old").mkdir()
+        directory = self.open_file(self.first / "old", os.O_RDONLY)
+        (self.first / "old").rename(self.first / "directory")
+        os.mkdir("child", dir_fd=directory)
+        (self.second / "directory").rename(self.second / "moved")
+        (self.second / "directory").mkdir()
+        (self.second / "directory/file").write_bytes(b"abc")
+        with self.expect_errno(errno.ESTALE):
+            os.unlink("file", dir_fd=directory)
+        with self.expect_errno(errno.ESTALE):
+            os.listdir(directory)
+        self.assertEqual(os.listdir(self.first / "directory"), ["file"])
+
+    def test_deletion_fences_the_writer(self) -> None:
+        descriptor = os.open(self.file, APPEND | os.O_SYNC)
+        os.write(descriptor, b"abc")
+        self.remote_file.unlink()
+        self.assertEqual(os.fstat(descriptor).st_nlink, 0)
+        with self.expect_errno(errno.ESTALE):
+            os.write(descriptor, b"def")
+        with self.expect_errno(errno.ESTALE):
+            os.fsync(descriptor)
+        with self.expect_errno(errno.ESTALE):
+            os.close(descriptor)
+
+    def test_time_set_before_or_after_close_remains(self) -> None:
+        for index in range(20):
+            path = self.first / str(index)
+            with open(path, "wb", buffering=0) as output:
+                output.write(b"abc")
+                if index % 2:
+                    os.utime(output.fileno(), (1000, 2000))
+            if not index % 2:
+                os.utime(path, (1000, 2000))
+            path.rename(self.file)
+            self.assertEqual(self.file.stat().st_mtime, 2000)
+        os.truncate(self.file, 3)
+
+    def test_namespace(self) -> None:
+        os.close(os.open(self.file, os.O_CREAT | os.O_EXCL, 0o600))
+        self.assertEqual(self.remote_file.stat().st_mode, 0o100600)
+        self.assertFalse(os.access(self.file, os.X_OK))
+        self.file.chmod(0o750)
+        self.assertEqual(self.remote_file.stat().st_mode, 0o100750)
+        with self.expect_errno(errno.EEXIST):
+            os.open(self.remote_file, os.O_CREAT | os.O_EXCL)
+        with self.expect_errno(errno.ENOTEMPTY):
+            self.first.rmdir()
+        with self.expect_errno(errno.ENOENT):
+            (self.first / "absent/file").touch()
+        with self.expect_errno(errno.EILSEQ):
+            os.mkdir(bytes(self.first) + b"/\xff")
+        with self.expect_errno(errno.ENAMETOOLONG):
+            (self.first / ("x" * 1025)).mkdir()
+        names = ["a b\n%s\\", "é€😀", "x" * 1023]
+        for name in names:
+            (self.first / name).mkdir(0o700)
+        self.file.unlink()
+        self.assertCountEqual(os.listdir(self.second), names)
+        capacity = os.statvfs(self.first)
+        self.assertTrue(0 < capacity.f_bavail <= capacity.f_blocks)
+
+
+unittest.main()
