@@ -35,6 +35,7 @@
     <module>chainfs-flink</module>
     <module>chainfs-examples</module>
     <module>chainfs-simulation</module>
+    <module>chainfs-distribution</module>
   </modules>
 
   <properties>
@@ -304,6 +305,15 @@
         <plugin>
           <artifactId>maven-assembly-plugin</artifactId>
           <version>3.7.1</version>
+          <configuration>
+            <finalName>chainfs-${project.version}</finalName>
+            <appendAssemblyId>false</appendAssemblyId>
+            <attach>false</attach>
+            <tarLongFileMode>posix</tarLongFileMode>
+            <descriptors>
+              <descriptor>${project.parent.basedir}/chainfs-cli/src/distribution/assembly.xml</descriptor>
+            </descriptors>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-clean-plugin</artifactId>

@@ -116,15 +116,6 @@
             <goals>
               <goal>single</goal>
             </goals>
-            <configuration>
-              <finalName>chainfs-${project.version}</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <attach>false</attach>
-              <tarLongFileMode>posix</tarLongFileMode>
-              <descriptors>
-                <descriptor>src/distribution/assembly.xml</descriptor>
-              </descriptors>
-            </configuration>
           </execution>
         </executions>
       </plugin>

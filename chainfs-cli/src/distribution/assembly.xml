@@ -40,7 +40,7 @@
       </includes>
     </fileSet>
     <fileSet>
-      <directory>src/distribution</directory>
+      <directory>${project.parent.basedir}/chainfs-cli/src/distribution</directory>
       <outputDirectory/>
       <includes>
         <include>conf/**</include>
@@ -53,6 +53,12 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <scope>runtime</scope>
+    </dependencySet>
+    <!-- Empty until chainfs-distribution assembles the archive. -->
+    <dependencySet>
+      <outputDirectory>connectors</outputDirectory>
+      <scope>provided</scope>
+      <useProjectArtifact>false</useProjectArtifact>
     </dependencySet>
   </dependencySets>
 </assembly>

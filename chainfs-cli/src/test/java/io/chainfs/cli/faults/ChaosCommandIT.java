@@ -13,6 +13,7 @@ import io.chainfs.cli.cluster.ClusterSpec;
 import io.chainfs.cli.cluster.TemporaryCluster;
 import io.chainfs.cli.support.Polling;
 import io.chainfs.cli.testing.CommandRunner;
+import io.chainfs.cli.testing.RequiresFuse;
 import io.chainfs.client.ChainFsClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +61,23 @@ class ChaosCommandIT {
     assertThat(report.get("faults")).isNotEmpty();
     assertThat(runner.expectJson("chaos", "--check", report.get("history").asText()))
         .isEqualTo(report);
+  }
+
+  @Test
+  @ExtendWith(RequiresFuse.class)
+  void promisesHoldThroughMounts() throws IOException {
+    JsonNode report =
+        CommandRunner.parseJson(
+            runner.expectSuccess(
+                createArguments(
+                    "--mount",
+                    "--duration=15s",
+                    "--fault-duration=2s",
+                    "--storage-nodes=5",
+                    "--set=storage.journal.size=8MiB")));
+
+    assertWorkloadRan(report);
+    assertThat(report.get("faults")).isNotEmpty();
   }
 
   @Test
