@@ -23,6 +23,7 @@ import io.chainfs.cli.file.MoveCommand;
 import io.chainfs.cli.file.RemoveCommand;
 import io.chainfs.cli.file.StatCommand;
 import io.chainfs.cli.file.TruncateCommand;
+import io.chainfs.cli.file.WatchCommand;
 import io.chainfs.cli.lifecycle.QuotaCommand;
 import io.chainfs.cli.lifecycle.RetentionCommand;
 import io.chainfs.cli.lifecycle.TrashCommand;
@@ -154,6 +155,7 @@ public final class Main {
     factories.put("cat", CatCommand::new);
     factories.put("append", AppendCommand::new);
     factories.put("tail", TailCommand::new);
+    factories.put("watch", WatchCommand::new);
     factories.put("ls", ListCommand::new);
     factories.put("find", FindCommand::new);
     factories.put("stat", StatCommand::new);

@@ -39,6 +39,8 @@ import io.chainfs.protocol.message.SetQuotaRequest;
 import io.chainfs.protocol.message.SetRetentionRequest;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.protocol.message.TruncateRequest;
+import io.chainfs.protocol.message.WatchRequest;
+import io.chainfs.protocol.message.WatchResponse;
 import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
@@ -371,6 +373,11 @@ public final class AsyncClient {
             metadataTimeout.plusMillis(waitMillis),
             cancellation::isDone)
         .thenCompose(response -> awaitRecovery(response, deadlineNanos));
+  }
+
+  public CompletableFuture<WatchResponse> pollEvents(WatchRequest request) {
+    return call(
+        NamespaceMethods.WATCH, request, metadataTimeout.plusMillis(request.getWaitMillis()));
   }
 
   /** Sends an idempotent request to the metadata leader. */

@@ -12,6 +12,7 @@ import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.ClusterLocator;
@@ -340,6 +341,55 @@ public final class ChainFsClient implements Closeable {
               ErrorCode.FILE_NOT_FOUND, path + " was replaced during its listing"));
     }
     return page;
+  }
+
+  /** Watches an existing directory or file from now on. Needs feature level 5. */
+  public ChainFsWatch watch(String path) throws IOException {
+    return ChainFsWatch.open(client, WatchRequest.newBuilder().setPath(path).build());
+  }
+
+  /**
+   * Watches a path, which need not exist, from the cursor of any event, watch or directory page.
+   *
+   * @throws io.chainfs.client.error.CursorExpiredException if the events after {@code cursor} are
+   *     no longer stored
+   */
+  public ChainFsWatch watch(String path, String cursor) throws IOException {
+    return watch(path, cursor, /* reportAppends= */ false);
+  }
+
+  /** With {@code reportAppends}, the watch also delivers {@link WatchEvent.Type#APPEND}. */
+  public ChainFsWatch watch(String path, String cursor, boolean reportAppends) throws IOException {
+    if (cursor.isEmpty()) {
+      throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, "the cursor is empty");
+    }
+    return ChainFsWatch.open(
+        client,
+        WatchRequest.newBuilder()
+            .setPath(path)
+            .setCursor(cursor)
+            .setReportAppends(reportAppends)
+            .build());
+  }
+
+  /**
+   * Follows every file below a directory. Needs feature level 5.
+   *
+   * @param positions by file ID; any other file starts at offset 0
+   */
+  public DirectoryFollower followDirectory(String path, Map<Long, LogPosition> positions)
+      throws IOException {
+    // These calls report what would otherwise look like an empty directory.
+    listDirectory(path, "", 1, LengthMode.SEALED);
+    watch(path).close();
+    return new DirectoryFollower(client, getStatus(path, LengthMode.SEALED).path(), positions);
+  }
+
+  /** Returns a cursor that selects all changes after this call, for a watch of any path. */
+  public String getWatchCursor() throws IOException {
+    return LoopCalls.callCancelable(
+            client, scope -> scope.pollEvents(WatchRequest.getDefaultInstance()))
+        .getCursor();
   }
 
   /** Creates a directory and its missing ancestors. An existing directory is not an error. */

@@ -8,13 +8,24 @@ import java.util.List;
  * @param nextStartAfter the {@code startAfter} argument that selects the next page
  * @param directoryId the file ID of the directory
  * @param lastFileId no file of the cluster had a higher ID when the page was read
+ * @param watchCursor selects the events after the page was read; empty below feature level 5
  */
 public record DirectoryPage(
     List<FileStatus> entries,
     boolean hasMore,
     String nextStartAfter,
     long directoryId,
-    long lastFileId) {
+    long lastFileId,
+    String watchCursor) {
+  public DirectoryPage(
+      List<FileStatus> entries,
+      boolean hasMore,
+      String nextStartAfter,
+      long directoryId,
+      long lastFileId) {
+    this(entries, hasMore, nextStartAfter, directoryId, lastFileId, "");
+  }
+
   public DirectoryPage(
       List<FileStatus> entries, boolean hasMore, String nextStartAfter, long directoryId) {
     this(entries, hasMore, nextStartAfter, directoryId, Long.MAX_VALUE);

@@ -280,7 +280,8 @@ final class StatusReader {
         page.getHasMore(),
         files.isEmpty() ? request.getStartAfter() : files.get(files.size() - 1).getPath(),
         page.getDirectoryId(),
-        page.hasLastFileId() ? page.getLastFileId() : Long.MAX_VALUE);
+        page.hasLastFileId() ? page.getLastFileId() : Long.MAX_VALUE,
+        page.getWatchCursor());
   }
 
   private static FileStatus createStatus(

@@ -38,6 +38,8 @@ import io.chainfs.protocol.message.StateVersion;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.protocol.message.TruncateRequest;
 import io.chainfs.protocol.message.UsageInfo;
+import io.chainfs.protocol.message.WatchRequest;
+import io.chainfs.protocol.message.WatchResponse;
 
 /** Calls from clients to the metadata leader. */
 public final class NamespaceMethods {
@@ -173,6 +175,10 @@ public final class NamespaceMethods {
   public static final RpcMethod<RecordVisibleLengthRequest, Empty> CONFIRM_LENGTH =
       new RpcMethod<>(
           165, "ConfirmLength", Role.USER, RecordVisibleLengthRequest.parser(), Empty.parser());
+
+  /** A long poll for the events after a cursor. Needs feature level 5. */
+  public static final RpcMethod<WatchRequest, WatchResponse> WATCH =
+      new RpcMethod<>(170, "Watch", Role.USER, WatchRequest.parser(), WatchResponse.parser());
 
   private NamespaceMethods() {}
 }

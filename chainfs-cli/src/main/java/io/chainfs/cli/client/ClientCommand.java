@@ -6,6 +6,7 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ClientSettings;
 import io.chainfs.config.ConfigurationException;
 import io.chainfs.config.Settings;
+import io.chainfs.config.TerminalText;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.message.Empty;
@@ -136,6 +137,12 @@ public abstract class ClientCommand implements Callable<Integer> {
   protected final void reportError(IOException error) {
     ErrorReporter.printError(spec.commandLine(), error);
     markFailed();
+  }
+
+  /** Prints a line on standard error at once. */
+  protected final void printNotice(String message) {
+    getErrorWriter().println(TerminalText.escape(message));
+    getErrorWriter().flush();
   }
 
   protected final void markFailed() {

@@ -3,6 +3,7 @@ package io.chainfs.cli.transfer;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.client.ChainFsInputStream;
+import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.config.Setting;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,7 +18,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "tail",
     description = "Print the end of a file.",
-    footer = {"  chainfs tail -f /logs/journal", "  chainfs tail -c 4KiB /data/all"})
+    footer = {
+      "  chainfs tail -f /logs/journal",
+      "  chainfs tail -F /logs/app.log",
+      "  chainfs tail -c 4KiB /data/all"
+    })
 public final class TailCommand extends ClientCommand {
   private static final Setting<Long> BYTE_COUNT = Setting.ofSize("--bytes", "0", "");
   private static final int SCAN_BUFFER_BYTES = 64 << 10;
@@ -43,6 +48,12 @@ public final class TailCommand extends ClientCommand {
       description = "Print new bytes as they are flushed, until interrupted.")
   boolean follow;
 
+  @Option(
+      names = "-F",
+      description =
+          "Like -f, but follow the path across rotations and truncates, and wait if it is absent.")
+  boolean followPath;
+
   @Override
   protected void runCommand() throws IOException {
     // Long.parseLong would accept +5, which means "from line 5" in coreutils.
@@ -51,11 +62,11 @@ public final class TailCommand extends ClientCommand {
           "invalid value '" + lineCount + "' for --lines: expected an unsigned integer");
     }
     RemotePath file = parsePath(path);
-    try (ChainFsInputStream input = file.client().open(file.path())) {
-      input.seek(
-          byteCount == null
-              ? findLineOffset(input, Long.parseLong(lineCount))
-              : Math.max(0, input.getLength() - BYTE_COUNT.parse(byteCount)));
+    if (followPath) {
+      followRotations(file);
+      return;
+    }
+    try (ChainFsInputStream input = openTail(file)) {
       OutputStream output = Streams.getStandardOutput();
       if (!follow) {
         Streams.copy(input, output);
@@ -66,6 +77,29 @@ public final class TailCommand extends ClientCommand {
         }
       }
     }
+  }
+
+  private void followRotations(RemotePath file) throws IOException {
+    try (RotatingFileFollower follower =
+        new RotatingFileFollower(
+            file.client(), file.path(), Streams.getStandardOutput(), this::printNotice)) {
+      ChainFsInputStream first = null;
+      try {
+        first = openTail(file);
+      } catch (PathNotFoundException e) {
+        printNotice("waiting for " + file.path() + ", which does not exist");
+      }
+      follower.followPath(first);
+    }
+  }
+
+  private ChainFsInputStream openTail(RemotePath file) throws IOException {
+    ChainFsInputStream input = file.client().open(file.path());
+    input.seek(
+        byteCount == null
+            ? findLineOffset(input, Long.parseLong(lineCount))
+            : Math.max(0, input.getLength() - BYTE_COUNT.parse(byteCount)));
+    return input;
   }
 
   /** Scans backward for the start of the last {@code lineCount} lines. */

@@ -23,6 +23,7 @@ public final class Errors {
       case FILE_ALREADY_EXISTS -> new PathExistsException(cause);
       case PERMISSION_DENIED -> new PermissionDeniedException(cause);
       case QUOTA_EXCEEDED -> new QuotaExceededException(cause);
+      case CURSOR_EXPIRED -> new CursorExpiredException(cause);
       case LEASE_HELD -> new LeaseHeldException(cause);
       case LEASE_LOST -> new LeaseLostException(cause);
       case UNAVAILABLE, TIMEOUT, OVERLOADED, INSUFFICIENT_NODES, BLOCK_UNAVAILABLE ->

@@ -36,6 +36,7 @@ import io.chainfs.protocol.message.SetQuotaRequest;
 import io.chainfs.protocol.message.SetRetentionRequest;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.protocol.message.TruncateRequest;
+import io.chainfs.protocol.message.WatchRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -120,6 +121,10 @@ public final class MethodPolicies {
               NamespaceMethods.LOCATE_BLOCKS,
               NONE,
               forSubtree(LocateBlocksRequest::getPath).withFileId(LocateBlocksRequest::getFileId)),
+          declareNamespaceMethod(
+              NamespaceMethods.WATCH,
+              NONE,
+              forSubtree(WatchRequest::getPath).withSuccess(CONFIRMS_DELETION)),
           declareNamespaceMethod(
               NamespaceMethods.LIST_TRASH,
               NONE,

@@ -7,6 +7,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,19 @@ public final class FileReader {
       blocks.enlargeCache();
     }
     return new ReadCursor(context, blocks, follower, endOffset);
+  }
+
+  /** Completes with a prefix of a range below the length, which the caller releases. */
+  public CompletableFuture<ByteBuf> readRange(long offset, int byteCount) {
+    ReadCursor cursor = new ReadCursor(context, blocks, follower, offset + byteCount);
+    return cursor.read(offset, byteCount).whenComplete((data, error) -> cursor.reset());
+  }
+
+  /**
+   * Lets the polls of an idle file grow to {@code wait}, which saves calls but delays a failover.
+   */
+  public void setMaxPollWait(Duration wait) {
+    follower.setMaxPollWait(wait);
   }
 
   /** Extends the length to every flush that returned before this call, and returns it. */

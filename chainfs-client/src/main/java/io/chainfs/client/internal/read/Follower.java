@@ -9,6 +9,7 @@ import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,6 +29,8 @@ final class Follower {
   private final List<Waiter> waiters = new ArrayList<>();
   private RetrySchedule retries;
   private CompletableFuture<Void> refresh = completedFuture(null);
+  private Duration pollWait = POLL_WAIT;
+  private Duration maxPollWait = POLL_WAIT;
   private boolean blockWritable;
   private boolean polling;
 
@@ -56,6 +59,10 @@ final class Follower {
     waiter.result().whenComplete((length, error) -> timer.cancel());
     startPoll();
     return waiter.result();
+  }
+
+  void setMaxPollWait(Duration wait) {
+    maxPollWait = wait;
   }
 
   void failWaiters(Throwable error) {
@@ -125,7 +132,7 @@ final class Follower {
       return retries.awaitBackoff().thenApply(elapsed -> false);
     }
     RetrySchedule poll = new RetrySchedule(context.loop());
-    return new ReplicatedLengthPoll(context, blocks, block, POLL_WAIT)
+    return new ReplicatedLengthPoll(context, blocks, block, pollWait)
         .start()
         .thenCompose(
             writable ->
@@ -139,6 +146,9 @@ final class Follower {
     boolean open = blocks.getFile().getOpen();
     if (length > previousLength || open != wasOpen) {
       retries = new RetrySchedule(context.loop());
+      pollWait = POLL_WAIT;
+    } else if (blockWritable) {
+      pollWait = Collections.min(List.of(pollWait.multipliedBy(2), maxPollWait));
     }
     for (Waiter waiter : List.copyOf(waiters)) {
       if (length > waiter.position() || (wasOpen && !open)) {

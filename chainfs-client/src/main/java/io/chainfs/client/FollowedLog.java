@@ -1,0 +1,312 @@
+package io.chainfs.client;
+
+import static io.chainfs.client.LogPosition.UNKNOWN_TRUNCATION_COUNT;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.chainfs.client.internal.read.FileReader;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FileInfo;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one file of a {@link DirectoryFollower}, in passes. A pass opens the file by its ID and
+ * reads until it is closed or an event outdates the reader. Between passes the file costs no call.
+ */
+final class FollowedLog {
+  private static final int MAX_READ_BYTES = 1 << 20;
+
+  /** Bounds the concurrent opens to 256. */
+  private static final int OPEN_PERMIT_COUNT = 32 << 10;
+
+  private static final Duration GROWTH_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration MAX_POLL_WAIT = Duration.ofMillis(3200);
+  static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /**
+   * What all files of a follower share.
+   *
+   * @param backlog limits the closed files that are read at once, so that they delay no open one
+   * @param removalListener receives the ID of a file after its last update
+   */
+  record Context(
+      AsyncClient client, UpdateQueue queue, LoopSemaphore backlog, LongConsumer removalListener) {}
+
+  private final Context context;
+  private final long fileId;
+  private String path = "";
+
+  /** The instant at which the file was at {@link #path}. Earlier events do not apply. */
+  private String pathCursor = "";
+
+  private long offset;
+  private long truncationCount;
+  private long reportedCloseOffset = -1;
+
+  /** The length at which the latest event or listing showed the file closed, or -1. */
+  private long closedLength = -1;
+
+  /** The last pass has reached the end of a closed file. */
+  private boolean readToEnd;
+
+  private @Nullable FileReader reader;
+
+  private boolean changed;
+  private boolean running;
+  private boolean waiting;
+  private boolean holdsBacklogPermit;
+  private boolean errorReported;
+  private boolean removed;
+  private boolean stopped;
+
+  FollowedLog(Context context, long fileId, LogPosition position) {
+    this.context = context;
+    this.fileId = fileId;
+    offset = position.offset();
+    truncationCount = position.truncationCount();
+  }
+
+  String getPath() {
+    return path;
+  }
+
+  boolean isOlderThan(String cursor) {
+    return pathCursor.compareTo(cursor) < 0;
+  }
+
+  boolean hasPathCursor() {
+    return !pathCursor.isEmpty();
+  }
+
+  void forgetPathCursor() {
+    pathCursor = "";
+  }
+
+  /** Records that the file is in the tree. */
+  void setPath(String newPath, String cursor) {
+    path = newPath;
+    pathCursor = cursor;
+    removed = false;
+  }
+
+  boolean isRemoved() {
+    return removed;
+  }
+
+  /** Starts a pass, unless the listing shows that the position is the end of a closed file. */
+  void handleListing(FileInfo file) {
+    boolean complete =
+        !file.getOpen()
+            && offset == file.getSealedLength()
+            && (offset > 0 || reportedCloseOffset == 0)
+            && !isTruncated(file);
+    if (complete && !running) {
+      truncationCount = file.getTruncationCount();
+      reportedCloseOffset = offset;
+      closedLength = offset;
+    } else {
+      handleChange(file.getOpen() ? -1 : file.getSealedLength());
+    }
+  }
+
+  /** {@code newClosedLength} is -1 unless the file is known to be closed. */
+  void handleChange(long newClosedLength) {
+    closedLength = newClosedLength;
+    changed = true;
+    if (!running) {
+      startPass();
+    } else if (waiting) {
+      closeReader();
+    }
+  }
+
+  /** The writer of a rotated file may still flush, so a running pass continues to its end. */
+  void handleRemoval() {
+    removed = true;
+    if (running) {
+      handleChange(closedLength);
+    } else {
+      finishPass();
+    }
+  }
+
+  void stopReading() {
+    stopped = true;
+    closeReader();
+  }
+
+  private void startPass() {
+    running = true;
+    readToEnd = false;
+    holdsBacklogPermit = closedLength >= 0 || !hasPathCursor();
+    LoopSemaphore memory = context.queue().memory;
+    (holdsBacklogPermit ? context.backlog().acquirePermits(1) : completedFuture(null))
+        .thenCompose(admitted -> memory.acquirePermits(OPEN_PERMIT_COUNT))
+        .thenRun(
+            () -> {
+              if (stopped) {
+                return;
+              }
+              changed = false;
+              context
+                  .client()
+                  .open(fileId)
+                  .whenComplete(
+                      (opened, error) -> {
+                        memory.releasePermits(OPEN_PERMIT_COUNT);
+                        reader = opened;
+                        continuePass(error);
+                      });
+            });
+  }
+
+  private void continuePass(@Nullable Throwable error) {
+    FileReader current = reader;
+    if (stopped) {
+      closeReader();
+    } else if (error != null) {
+      handleError(ChainFsException.from(error));
+    } else if (current == null) {
+      finishPass();
+    } else {
+      readOrWait(current);
+    }
+  }
+
+  private void readOrWait(FileReader current) {
+    FileInfo file = current.getFile();
+    if (path.isEmpty()) {
+      path = file.getPath();
+    }
+    boolean truncated = isTruncated(file);
+    truncationCount = file.getTruncationCount();
+    if (truncated) {
+      offset = 0;
+      reportedCloseOffset = -1;
+      addUpdate(LogUpdate.Type.TRUNCATE);
+    }
+    if (offset < current.getReplicatedLength()) {
+      readData(current);
+      return;
+    }
+    errorReported = false;
+    readToEnd = !file.getOpen();
+    if (readToEnd && reportedCloseOffset != offset) {
+      reportedCloseOffset = offset;
+      addUpdate(LogUpdate.Type.CLOSE);
+    }
+    if (changed || !file.getOpen()) {
+      finishPass();
+      return;
+    }
+    releaseBacklogPermit();
+    waiting = true;
+    current.setMaxPollWait(MAX_POLL_WAIT);
+    current
+        .awaitGrowth(offset, GROWTH_TIMEOUT)
+        .whenCompleteAsync(
+            (length, error) -> {
+              waiting = false;
+              // Without a reader, an event has ended the wait.
+              continuePass(reader == null ? null : error);
+            },
+            context.client().getEventLoop());
+  }
+
+  private boolean isTruncated(FileInfo file) {
+    return offset > 0
+        && ((truncationCount != UNKNOWN_TRUNCATION_COUNT
+                && truncationCount != file.getTruncationCount())
+            || (!file.getOpen() && offset > file.getSealedLength()));
+  }
+
+  private void readData(FileReader current) {
+    int byteCount = (int) Math.min(current.getReplicatedLength() - offset, MAX_READ_BYTES);
+    LoopSemaphore memory = context.queue().memory;
+    memory
+        .acquirePermits(byteCount)
+        .thenCompose(admitted -> current.readRange(offset, byteCount))
+        .thenAccept(this::addData)
+        .whenComplete(
+            (added, error) -> {
+              memory.releasePermits(byteCount);
+              continuePass(error);
+            });
+  }
+
+  private void addData(ByteBuf data) {
+    ByteBuffer copy = ByteBuffer.allocate(data.readableBytes());
+    data.readBytes(copy);
+    data.release();
+    addUpdate(LogUpdate.Type.DATA, copy.flip(), "");
+    offset += copy.capacity();
+    errorReported = false;
+  }
+
+  private void handleError(ChainFsException error) {
+    ErrorCode code = error.getCode();
+    changed |= code == ErrorCode.FILE_TRUNCATED;
+    if (code == ErrorCode.FILE_TRUNCATED || code == ErrorCode.FILE_NOT_FOUND) {
+      finishPass();
+      return;
+    }
+    if (!errorReported) {
+      errorReported = true;
+      addUpdate(LogUpdate.Type.ERROR, ByteBuffer.allocate(0), error.toResponse().getMessage());
+    }
+    if (code == ErrorCode.PERMISSION_DENIED || code == ErrorCode.IS_A_DIRECTORY) {
+      finishPass();
+    } else {
+      closeReader();
+      releaseBacklogPermit();
+      context.client().getEventLoop().schedule(RETRY_DELAY, this::startPass);
+    }
+  }
+
+  private void finishPass() {
+    closeReader();
+    releaseBacklogPermit();
+    running = false;
+    if (changed) {
+      startPass();
+    } else if (removed) {
+      boolean complete = readToEnd || offset == closedLength;
+      addUpdate(
+          LogUpdate.Type.REMOVE,
+          ByteBuffer.allocate(0),
+          complete
+              ? ""
+              : "the file became unreadable at offset=" + offset + ", which may not be its end");
+      context.removalListener().accept(fileId);
+    }
+  }
+
+  private void closeReader() {
+    FileReader closed = reader;
+    reader = null;
+    if (closed != null) {
+      closed.close();
+    }
+  }
+
+  private void releaseBacklogPermit() {
+    if (holdsBacklogPermit) {
+      holdsBacklogPermit = false;
+      context.backlog().releasePermits(1);
+    }
+  }
+
+  private void addUpdate(LogUpdate.Type type) {
+    addUpdate(type, ByteBuffer.allocate(0), "");
+  }
+
+  private void addUpdate(LogUpdate.Type type, ByteBuffer data, String error) {
+    context
+        .queue()
+        .addUpdate(new LogUpdate(type, path, fileId, offset, truncationCount, data, error));
+  }
+}

@@ -1,0 +1,42 @@
+package io.chainfs.client;
+
+import java.nio.ByteBuffer;
+
+/**
+ * What a {@link DirectoryFollower} has learned about one file.
+ *
+ * @param path the last known path; {@code fileId} identifies the file across renames
+ * @param data owned by the caller, and empty unless the type is {@link Type#DATA}
+ * @param error the cause of an {@link Type#ERROR}, or why a removed file may have undelivered
+ *     bytes; otherwise empty
+ */
+public record LogUpdate(
+    Type type,
+    String path,
+    long fileId,
+    long offset,
+    long truncationCount,
+    ByteBuffer data,
+    String error) {
+  /** The kinds of updates. */
+  public enum Type {
+    /** Up to 1 MiB from the offset on, which no recovery discards. */
+    DATA,
+    /** The file is closed at the offset. An append may follow. */
+    CLOSE,
+    /** The file was truncated or the metadata was restored, so its data starts again at 0. */
+    TRUNCATE,
+    /** The file was deleted, or has left the tree and is closed. Its position can be dropped. */
+    REMOVE,
+    /**
+     * The file, or with file ID 0 the tree, is unreadable for now. The follower tries again, but
+     * after a denial only when the file changes.
+     */
+    ERROR
+  }
+
+  /** Returns the position after this update, however much of {@code data} has been consumed. */
+  public LogPosition getNextPosition() {
+    return new LogPosition(offset + data.capacity(), truncationCount);
+  }
+}
