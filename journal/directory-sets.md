@@ -47,7 +47,7 @@ A waiting node's entry expires at the pace of its requests. With a fixed timeout
 | Nodes of one machine served as different hosts, if each started while the others were paused. | The check ignored nodes that are down, but a paused one returns without a registration. Counting them would deadlock two stopped nodes that both get a `node.host`. | A heartbeat beside such a node requires a registration. `nodeThatWasPausedWhileAnotherRegisteredDoesNotServeBesideIt` |
 | `decommission --wait` never returned for a node with an unmounted disk. | `changed` replaced every other state. | Planned states stay. `changeDoesNotHideTheEndOfADecommission` |
 | All holders ran on older images of their data disks at the same mounts. When the current disks returned, a flushed file had no replica. | A rolled-back data directory needed no operator, unlike in 0.4.0, although replicas move from the journal into it. | It gets a new volume ID. `OldImageScenarioTest` |
-| Seeds 439 and 1221: a node that had just been decommissioned restarted without its disks, and served from the mount points as a new node. | Empty decommissioned nodes were left out of the comparison, so that their addresses can be reused. | They count if a configured path leads to another mount. The fix is partial: the record is removed once the node counts as dead, and the waiting process then joins as a new node on the mount points. A first test that expected a wait of 10 s showed that. Keeping the record while a node waits for it was not built. `nodeWithoutDisksWaitsWhileItsDecommissionedRecordExists` |
+| Seeds 439 and 1221: a node that had just been decommissioned restarted without its disks, and served from the mount points as a new node. | Empty decommissioned nodes were left out of the comparison, so that their addresses can be reused. | They count if a configured path leads to another mount. The record is removed once the node counts as dead, so [its tombstone keeps the location](bugs/decommissioned-node-returns.md#without-its-disks). |
 | The changelog's step failed for a node of 0.4.0. | That node checks its directories itself, before it calls the leader. | The changelog says so. |
 
 Each test failed without its fix.
@@ -66,7 +66,7 @@ Invalidating at the registration whatever the node does not report was rejected:
 ## Limits
 
 - A directory that is added, or a node that first starts, before its disk is mounted is formatted in the mount point. Nothing has recorded that disk. The later mount is a change, and passes the loss check.
-- A node that loses its mounts, its address and its host name at once, or whose empty record has been removed, looks new.
+- A node that loses its mounts, its address and its host name at once looks new.
 - Two copies of a journal that take turns at one mount are a rollback, which sequence numbers and inventory comparison handle.
 - The first registration after an upgrade can compare only what 0.4.0 recorded: the mounted paths and the journal's sequence number.
   Originals below a separate parent mount pass it if the copy has served for under about a second.

@@ -13,3 +13,12 @@
 - **Fix.** It keeps the record until level 4. `admin upgrade` omits a decommissioned node that is down, which would otherwise prevent the finalization.
 - **Test.** `NodeRetirementTest.decommissionOutlastsAnOutageBeforeFinalization` failed without the fix. `finalizationDoesNotQueryAStoppedDecommissionedNode` fails without the omission.
 - **Cost.** `admin nodes` lists such a node until the finalization.
+
+## Without its disks
+
+- **How it showed.** A decommissioned node that started without its mounts waited only until its record was removed, and then served from the mount points as a new node.
+- **Cause.** Only the record had the node's address and directories.
+- **Fix.** From feature level 5 the tombstone keeps them, until another node registers at the address. A new node there waits for an operator if a configured path leads to another mount.
+  Below level 5, a record with a mounted directory is not removed.
+- **Rejected.** Keeping the record while a node waits for it. That is soft state: a later start, or an election between two requests, finds the record gone.
+- **Test.** Both cases of `MountPointScenarioTest.decommissionedNodeWithoutDisksWaitsAfterTheRemovalOfItsRecord` failed without the fix.

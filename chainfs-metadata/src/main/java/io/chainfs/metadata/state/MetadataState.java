@@ -246,6 +246,11 @@ public final class MetadataState implements StateView {
   }
 
   @Override
+  public List<NodeRecord> listVacatedLocations() {
+    return tables.nodes.listVacatedLocations();
+  }
+
+  @Override
   public NavigableMap<Long, OpenFile> getOpenFiles() {
     return tables.leases.getFiles();
   }

@@ -2,6 +2,7 @@ package io.chainfs.metadata.state;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.store.ClusterIdentity;
 import io.chainfs.protocol.ChainFsException;
@@ -27,6 +28,11 @@ public interface StateView extends ReplicaView {
 
   /** Returns whether the entry that a storage node has witnessed is one of the applied ones. */
   boolean containsEntry(long logIndex, long logTerm);
+
+  /**
+   * Returns the addresses and directories of the decommissioned nodes whose records are removed.
+   */
+  List<NodeRecord> listVacatedLocations();
 
   /** Returns a live in-memory view, keyed by file ID. */
   NavigableMap<Long, OpenFile> getOpenFiles();

@@ -92,17 +92,20 @@ class MountPointScenarioTest extends Scenario {
     assertWaits(host);
   }
 
-  @Test
-  void nodeWithoutDisksWaitsWhileItsDecommissionedRecordExists() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decommissionedNodeWithoutDisksWaitsAfterTheRemovalOfItsRecord(boolean removedBeforeStart) {
     file.closeAndVerify();
     startDecommission();
     simulation.runFor(REPAIR_DURATION);
+    host.crash();
+    simulation.runFor(removedBeforeStart ? REPAIR_DURATION : Duration.ZERO);
     host.getDisks().forEach(host::unmountDisk);
-    host.restart();
-    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(assertWaits(host).getStateReason()).contains("is on another mount");
 
-    assertThat(host.isReady()).isFalse();
-    assertThat(getChange(host).getStateReason()).contains("is on another mount");
+    simulation.runFor(REPAIR_DURATION);
+    cluster.changeLeader();
+    assertNeedsAcceptance(host);
   }
 
   @Test

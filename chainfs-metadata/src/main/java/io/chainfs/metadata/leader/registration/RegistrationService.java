@@ -15,6 +15,7 @@ import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.RecordDirectoriesCommand;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
+import io.chainfs.metadata.state.command.NodeSuccession;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.message.Empty;
@@ -24,6 +25,7 @@ import io.chainfs.protocol.message.RegisterNodeResponse;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -160,10 +162,21 @@ public final class RegistrationService {
             .map(Node::getRecord)
             .toList();
     return selectNodes(
-        DirectoryComparison.listLocationOwners(request, getRecord(request), others).stream()
-            .map(owner -> Objects.requireNonNull(registry.findNode(owner.getStorageId())))
-            .toList(),
-        /* running= */ false);
+            DirectoryComparison.listLocationOwners(request, getRecord(request), others).stream()
+                .map(owner -> Objects.requireNonNull(registry.findNode(owner.getStorageId())))
+                .toList(),
+            /* running= */ false)
+        .thenApply(
+            owners -> Stream.concat(owners.stream(), streamVacatedLocations(request)).toList());
+  }
+
+  /** A removed node's service may still start, and its mounts may be missing then. */
+  private Stream<NodeRecord> streamVacatedLocations(RegisterNodeRequest request) {
+    return registry.findNode(request.getStorageId()) != null
+        ? Stream.empty()
+        : runtime.getView().listVacatedLocations().stream()
+            .filter(location -> NodeSuccession.sharesLocation(location, request))
+            .filter(location -> DirectoryComparison.hasOtherMount(request, location));
   }
 
   /** Probes the nodes. A process answers only while it is registered. */

@@ -10,6 +10,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.RemoveNodeCommand;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.replica.ReplicaIndex.DeletionBatch;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -48,11 +49,17 @@ final class NodeRemover {
     // The recoveries after a restore count the lost nodes.
     return node.isDead()
         && !runtime.getView().getSummary().hasReversibleRestoreMillis()
-        && (node.isDecommissioning() || node.getRecord().getReplaced())
+        && (node.getRecord().getReplaced() || (node.isDecommissioning() && !needsRecord(node)))
         && runtime.getView().getReplicaCount(node.getStorageId()) == 0
         && requireNonNull(runtime.getView().getNode(node.getStorageId()))
                 .getQuarantinedReplicaCount()
             == 0;
+  }
+
+  /** Below feature level 5, only the record reveals a start in the node's bare mount points. */
+  private boolean needsRecord(NodeStatus node) {
+    return node.getRecord().getMountedDirectoriesCount() > 0
+        && !FeatureLevel.of(runtime.getView().getSummary()).recordsVacatedLocations();
   }
 
   private void advanceRemoval(NodeStatus node) {

@@ -104,7 +104,11 @@ public final class NodeCommands {
     }
     if (nodes.requireNode(storageId).getDecommissioning()
         && tables.counters.getFeatureLevel().keepsNodeTombstones()) {
-      nodes.addTombstone(storageId);
+      nodes.putTombstone(
+          storageId,
+          tables.counters.getFeatureLevel().recordsVacatedLocations()
+              ? NodeSuccession.selectLocation(nodes.requireNode(storageId))
+              : NodeRecord.getDefaultInstance());
     }
     nodes.removeNode(storageId);
   }
@@ -162,6 +166,13 @@ public final class NodeCommands {
       }
     }
     nodes.updateNode(node);
+    if (previous == null) {
+      nodes.listVacatedLocations().stream()
+          .filter(location -> location.getAddress().equals(node.getAddress()))
+          .forEach(
+              location ->
+                  nodes.putTombstone(location.getStorageId(), NodeRecord.getDefaultInstance()));
+    }
     if (tables.counters.getFeatureLevel().recordsRestartSequences()) {
       tables
           .blocks

@@ -44,6 +44,17 @@ public final class NodeSuccession {
         .build();
   }
 
+  /** Returns the fields by which a start in the node's bare mount points is recognized. */
+  static NodeRecord selectLocation(NodeRecord node) {
+    return NodeRecord.newBuilder()
+        .setStorageId(node.getStorageId())
+        .setAddress(node.getAddress())
+        .setHost(node.getHost())
+        .addAllDirectories(node.getDirectoriesList())
+        .setJournalFileSystem(node.getJournalFileSystem())
+        .build();
+  }
+
   /** Returns {@code node} with its directories and its relation to their other users. */
   static NodeRecord recordLocation(NodeTable nodes, NodeRecord node, RegisterNodeRequest request) {
     List<Long> predecessorIds = new ArrayList<>(node.getPredecessorStorageIdsList());

@@ -15,7 +15,6 @@ import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
-import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.util.Collection;
 import java.util.Collections;
@@ -122,12 +121,21 @@ public final class NodeTable {
     notifications.add(listener -> listener.onNodeChanged(storageId));
   }
 
-  /** Remembers that a node whose record is removed was decommissioned. */
-  public void addTombstone(long storageId) {
+  /**
+   * Remembers that a node whose record is removed was decommissioned.
+   *
+   * @param location the node's address and directories, or the default instance
+   */
+  public void putTombstone(long storageId, NodeRecord location) {
     records.put(
-        Table.DECOMMISSIONED_NODES,
-        Table.DECOMMISSIONED_NODES.createKey(storageId),
-        Empty.getDefaultInstance());
+        Table.DECOMMISSIONED_NODES, Table.DECOMMISSIONED_NODES.createKey(storageId), location);
+  }
+
+  /** Returns the locations of removed nodes whose address no other node has taken since. */
+  public List<NodeRecord> listVacatedLocations() {
+    return records.loadTable(Table.DECOMMISSIONED_NODES).stream()
+        .filter(location -> location.getStorageId() != 0)
+        .toList();
   }
 
   /** Returns whether {@code storageId} had a tombstone. */

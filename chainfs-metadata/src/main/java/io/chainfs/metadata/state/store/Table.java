@@ -57,8 +57,8 @@ public record Table<M extends MessageLite>(
       new Table<>('B', BlockRecord.class, BlockRecord.parser(), true);
   public static final Table<NodeRecord> NODES =
       new Table<>('N', NodeRecord.class, NodeRecord.parser(), false);
-  public static final Table<Empty> DECOMMISSIONED_NODES =
-      new Table<>('n', Empty.class, Empty.parser(), false);
+  public static final Table<NodeRecord> DECOMMISSIONED_NODES =
+      new Table<>('n', NodeRecord.class, NodeRecord.parser(), false);
   public static final Table<Int64Record> REPLICAS =
       new Table<>('R', Int64Record.class, Int64Record.parser(), false);
   public static final Table<Empty> REPAIRS = new Table<>('P', Empty.class, Empty.parser(), false);
