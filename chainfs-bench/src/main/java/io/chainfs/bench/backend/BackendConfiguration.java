@@ -1,11 +1,8 @@
 package io.chainfs.bench.backend;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.io.Serializable;
 import java.net.URI;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.ServiceLoader;
 
@@ -13,10 +10,6 @@ import java.util.ServiceLoader;
 public record BackendConfiguration(String name, URI uri, Map<String, String> clientSettings)
     implements Serializable {
   public static final String CHAINFS = "chainfs";
-  public static final String MOUNT = "mount";
-
-  /** The client setting of {@link #MOUNT}: a local directory that shows the cluster's root. */
-  public static final String MOUNT_DIRECTORY = "mount.directory";
 
   public Backend createBackend() throws IOException {
     if (name.equals(CHAINFS)) {
@@ -24,11 +17,6 @@ public record BackendConfiguration(String name, URI uri, Map<String, String> cli
     }
     if (name.equals("gateway")) {
       return GatewayClient.createBackend(uri);
-    }
-    if (name.equals(MOUNT)) {
-      MountClient client =
-          new MountClient(Path.of(requireNonNull(clientSettings.get(MOUNT_DIRECTORY))));
-      return () -> client;
     }
     for (BackendProvider provider : ServiceLoader.load(BackendProvider.class)) {
       if (provider.getName().equals(name)) {

@@ -3,6 +3,7 @@ package io.chainfs.bench.workload;
 import io.chainfs.bench.backend.Backend;
 import io.chainfs.bench.backend.BackendConfiguration;
 import io.chainfs.bench.fault.Fault;
+import io.chainfs.bench.mount.MountProvider;
 import io.chainfs.bench.proxy.ProxyNetwork;
 import io.chainfs.bench.support.ClusterControl;
 import io.chainfs.bench.support.ClusterLauncher;
@@ -164,7 +165,7 @@ public abstract class WorkloadCommand implements Callable<Integer> {
   private Report runAgainst(
       URI clusterUri, @Nullable ClusterControl cluster, @Nullable ProxyNetwork network)
       throws IOException, InterruptedException {
-    boolean mounted = backendName.equals(BackendConfiguration.MOUNT);
+    boolean mounted = backendName.equals(MountProvider.NAME);
     Map<String, String> settings = new HashMap<>(clientSettings);
     if (cluster != null && (mounted || backendName.equals(BackendConfiguration.CHAINFS))) {
       // The URI names one member, which a fault may stop before a client's first call.
@@ -176,12 +177,12 @@ public abstract class WorkloadCommand implements Callable<Integer> {
               .collect(Collectors.joining(",")));
     }
     try (MountProcess mount =
-        mounted && !settings.containsKey(BackendConfiguration.MOUNT_DIRECTORY)
+        mounted && !settings.containsKey(MountProvider.DIRECTORY_KEY)
             ? new MountProcess(clusterUri.toString(), "/", settings)
             : null) {
       List<Long> pids = new ArrayList<>(serverPids);
       if (mount != null) {
-        settings.put(BackendConfiguration.MOUNT_DIRECTORY, mount.getDirectory().toString());
+        settings.put(MountProvider.DIRECTORY_KEY, mount.getDirectory().toString());
         pids.add(mount.getProcess().pid());
       }
       BackendConfiguration configuration =

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.chainfs.bench.backend.WriterProcess;
+import io.chainfs.bench.mount.WriterProcess;
 import io.chainfs.bench.support.MountProcess;
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.testing.ClusterFixture;

@@ -1,6 +1,6 @@
 package io.chainfs.bench.chaos.workload;
 
-import io.chainfs.bench.backend.WriterProcess;
+import io.chainfs.bench.mount.WriterProcess;
 import io.chainfs.client.error.Errors;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;

@@ -1,8 +1,9 @@
-package io.chainfs.bench.backend;
+package io.chainfs.bench.mount;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.bench.backend.BackendClient;
 import io.chainfs.bench.support.Tasks;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;

@@ -1,5 +1,6 @@
-package io.chainfs.bench.backend;
+package io.chainfs.bench.mount;
 
+import io.chainfs.bench.backend.BackendClient;
 import io.chainfs.bench.support.Directories;
 import java.io.IOException;
 import java.io.InputStream;
