@@ -20,23 +20,24 @@ class FsckIT {
   /** A staged file stands for every file that the walk misses, as it does a renamed one. */
   @Test
   void checkOfTheRootFindsABlockThatNoPathLeadsTo() throws IOException {
-    assertStagedBlockIsChecked("/");
+    assertStagedBlockIsChecked(CLUSTER, runner, "/");
   }
 
   @Test
   void checkOfASubtreeFindsABlockThatNoPathLeadsTo() throws IOException {
-    assertStagedBlockIsChecked("/directory");
+    assertStagedBlockIsChecked(CLUSTER, runner, "/directory");
   }
 
-  private void assertStagedBlockIsChecked(String checkedPath) throws IOException {
+  static void assertStagedBlockIsChecked(
+      ClusterFixture cluster, CommandRunner runner, String checkedPath) throws IOException {
     runner.expectSuccess("mkdir", "-p", "/directory", "/sibling");
-    try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri());
+    try (ChainFsClient client = ChainFsClient.connect(cluster.getUri());
         var staged = client.createStaged("/directory/staged", CreateOptions.DEFAULT)) {
       staged.getOutput().write('x');
       staged.getOutput().close();
       runner.expectSuccess("fsck", checkedPath);
 
-      CLUSTER.getNodeByAddress(client.getAdmin().listNodes().get(0).getAddress()).kill();
+      cluster.getNodeByAddress(client.getAdmin().listNodes().get(0).getAddress()).kill();
 
       CommandRunner.Result result = runner.runCommand("fsck", checkedPath, "--json");
       assertThat(result.exitCode()).as("the exit status after a node's loss").isOne();

@@ -3,6 +3,7 @@ package io.chainfs.cli.file;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.support.IoConsumer;
+import io.chainfs.cli.support.TaskQueue;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -10,6 +11,8 @@ import picocli.CommandLine.Parameters;
 
 /** The arguments and the traversal that {@code chmod} and {@code chown} share. */
 abstract class AttributeCommand extends ClientCommand {
+  private static final int CONCURRENT_FILE_COUNT = 256;
+
   @Parameters(
       index = "1..*",
       arity = "1..*",
@@ -27,18 +30,31 @@ abstract class AttributeCommand extends ClientCommand {
         paths,
         root -> {
           if (recursive) {
-            root.visitWholeTree(
-                this::reportError,
-                status -> {
-                  RemotePath entry = new RemotePath(root.client(), status.path());
-                  change.accept(entry);
-                  if (!status.directory()) {
-                    entry.checkFileId(status.fileId());
-                  }
-                });
+            changeTree(root, change);
           } else {
             change.accept(root);
           }
         });
+  }
+
+  private void changeTree(RemotePath root, IoConsumer<RemotePath> change) throws IOException {
+    try (TaskQueue tasks = new TaskQueue(CONCURRENT_FILE_COUNT, this::reportError)) {
+      root.visitWholeTree(
+          this::reportError,
+          status -> {
+            RemotePath entry = new RemotePath(root.client(), status.path());
+            if (status.directory()) {
+              // The change may grant the access that the directory's listing needs.
+              change.accept(entry);
+            } else {
+              tasks.submit(
+                  1,
+                  () -> {
+                    change.accept(entry);
+                    entry.checkFileId(status.fileId());
+                  });
+            }
+          });
+    }
   }
 }

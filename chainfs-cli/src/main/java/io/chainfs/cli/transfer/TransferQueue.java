@@ -1,19 +1,12 @@
 package io.chainfs.cli.transfer;
 
 import io.chainfs.cli.support.IoConsumer;
-import io.chainfs.client.error.UnavailableException;
-import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.cli.support.TaskQueue;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
-/** Runs a bounded number of file transfers at once, so that their round trips overlap. */
+/** Runs file transfers concurrently, and shows their progress. */
 final class TransferQueue implements Closeable {
   private static final int PERMIT_COUNT = 64;
 
@@ -29,9 +22,7 @@ final class TransferQueue implements Closeable {
 
   private final ProgressBar progress;
   private final Consumer<IOException> errorReporter;
-  private final ExecutorService executor = Executors.newCachedThreadPool();
-  private final Semaphore permits = new Semaphore(PERMIT_COUNT);
-  private final CompletableFuture<Void> fatalFailure = new CompletableFuture<>();
+  private final TaskQueue tasks = new TaskQueue(PERMIT_COUNT, this::reportError);
 
   TransferQueue(ProgressBar progress, Consumer<IOException> errorReporter) {
     this.progress = progress;
@@ -44,10 +35,8 @@ final class TransferQueue implements Closeable {
    * @throws IOException if an earlier transfer timed out, because this one would too
    */
   void submit(long expectedBytes, Transfer transfer) throws IOException {
-    throwFatalFailure();
     int permitCount = expectedBytes <= MAX_SMALL_FILE_BYTES ? 1 : PERMITS_PER_LARGE_FILE;
-    permits.acquireUninterruptibly(permitCount);
-    executor.execute(() -> runTransfer(transfer, permitCount));
+    tasks.submit(permitCount, () -> transfer.copyFile(progress::addTransferredBytes));
   }
 
   /** Reports an error that affects only one file or directory. */
@@ -58,40 +47,10 @@ final class TransferQueue implements Closeable {
   /** Waits for the running transfers. */
   @Override
   public void close() throws IOException {
-    executor.shutdown();
-    permits.acquireUninterruptibly(PERMIT_COUNT);
-    progress.finish();
-    throwFatalFailure();
-  }
-
-  private void runTransfer(Transfer transfer, int permitCount) {
     try {
-      if (!fatalFailure.isDone()) {
-        transfer.copyFile(progress::addTransferredBytes);
-      }
-    } catch (UnavailableException e) {
-      if (e.getCode() == ErrorCode.BLOCK_UNAVAILABLE) {
-        reportError(e);
-      } else {
-        fatalFailure.completeExceptionally(e);
-      }
-    } catch (InterruptedIOException | RuntimeException | Error e) {
-      fatalFailure.completeExceptionally(e);
-    } catch (IOException e) {
-      reportError(e);
+      tasks.close();
     } finally {
-      permits.release(permitCount);
-    }
-  }
-
-  private void throwFatalFailure() throws IOException {
-    try {
-      fatalFailure.getNow(null);
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof IOException cause) {
-        throw new IOException(cause.getMessage(), cause);
-      }
-      throw e;
+      progress.finish();
     }
   }
 }

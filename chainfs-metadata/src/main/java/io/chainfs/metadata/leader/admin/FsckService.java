@@ -56,6 +56,7 @@ final class FsckService {
     CheckFileResponse header =
         CheckFileResponse.newBuilder()
             .setContentVerified(request.getVerifyContent())
+            .setUnrestricted(request.getStartBlockId() > 0 && !caller.getRestricted())
             .setLastIssuedBlockId(
                 request.getStartBlockId() > 0 ? view.getSummary().getLastBlockId() : 0)
             .build();
@@ -121,10 +122,11 @@ final class FsckService {
   private CompletableFuture<CheckFileResponse> checkBlockRange(
       Caller caller, CheckFileRequest request, int limit) throws ChainFsException {
     long directoryId = request.getDirectoryId() == 0 ? Namespace.ROOT_ID : request.getDirectoryId();
-    Predicate<BlockRecord> filter =
-        directoryId == Namespace.ROOT_ID && !caller.getRestricted()
-            ? block -> true
-            : view.createBlockFilter(caller, request.getPath(), directoryId);
+    boolean root = directoryId == Namespace.ROOT_ID;
+    Predicate<BlockRecord> inTree =
+        view.createBlockFilter(caller, root ? "/" : request.getPath(), directoryId);
+    // An administrator's check of the root includes the deleted files.
+    Predicate<BlockRecord> filter = root && !caller.getRestricted() ? block -> true : inTree;
     List<BlockRecord> range = view.listBlocks(request.getStartBlockId(), Limits.MAX_PAGE_ENTRIES);
     List<BlockRecord> blocks =
         range.stream().filter(FsckService::holdsData).filter(filter).limit(limit).toList();
@@ -143,8 +145,9 @@ final class FsckService {
           for (BlockProblem problem : problems) {
             BlockRecord block = view.getBlock(problem.getBlockId());
             if (block != null && filter.test(block)) {
-              String path = Objects.requireNonNullElse(view.getPath(block.getFileId()), "");
-              response.addProblems(problem.toBuilder().setPath(path));
+              String path = inTree.test(block) ? view.getPath(block.getFileId()) : null;
+              response.addProblems(
+                  problem.toBuilder().setPath(Objects.requireNonNullElse(path, "")));
             }
           }
           return response;
