@@ -1,10 +1,10 @@
 package io.chainfs.cli;
 
-import io.chainfs.bench.support.ClusterControl;
-import io.chainfs.bench.support.ClusterLauncher;
 import io.chainfs.bench.support.Report;
 import io.chainfs.bench.wal.WalBenchmark;
 import io.chainfs.cli.cluster.ClusterSpec;
+import io.chainfs.cli.cluster.LocalClusterLauncher;
+import io.chainfs.cli.cluster.TemporaryCluster;
 import io.chainfs.config.Setting;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -28,8 +28,6 @@ final class DemoCommand implements Callable<Integer> {
   private static final int WRITERS_PER_CORE = 8;
   private static final int MAX_WRITER_COUNT = 60;
 
-  private final ClusterLauncher launcher;
-
   @Spec CommandSpec spec;
 
   @Option(
@@ -44,36 +42,33 @@ final class DemoCommand implements Callable<Integer> {
       description = "The measured time. Default: ${DEFAULT-VALUE}.")
   String duration = DURATION.defaultText();
 
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The first of the cluster's 21 ports. Default: a free range.")
+  int basePort = ClusterSpec.ANY_PORT;
+
   @Option(names = "--json", description = "Print the complete report as one JSON object.")
   boolean json;
-
-  DemoCommand(ClusterLauncher launcher) {
-    this.launcher = launcher;
-  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     long durationMillis = DURATION.parse(duration).toMillis();
     int writerCount =
         Math.min(MAX_WRITER_COUNT, WRITERS_PER_CORE * Runtime.getRuntime().availableProcessors());
-    ClusterSpec shape = ClusterSpec.DEFAULT;
+    ClusterSpec shape = ClusterSpec.DEFAULT.withBasePort(basePort);
     PrintWriter progress = spec.commandLine().getErr();
     progress.printf(
         "Starting %d metadata and %d storage processes under %s%n",
         shape.metadataNodeCount(), shape.storageNodeCount(), parentDirectory);
     Report report;
-    try (ClusterControl cluster =
-        launcher.startTemporary(
-            parentDirectory,
-            shape.storageNodeCount(),
-            shape.metadataNodeCount(),
-            shape.settings())) {
+    try (TemporaryCluster cluster = TemporaryCluster.start(parentDirectory, shape)) {
       progress.printf(
           "%d log writers flush every 5 ms beside a streamed file, and one storage node is killed%n",
           writerCount);
       report =
           WalBenchmark.run(
-              cluster,
+              LocalClusterLauncher.createControl(cluster.getCluster()),
               progress,
               "--writers=" + writerCount,
               "--warmup=" + durationMillis / 4 + "ms",

@@ -144,7 +144,7 @@ public final class Main {
 
   private static Map<String, Supplier<Object>> createSubcommandFactories() {
     Map<String, Supplier<Object>> factories = new LinkedHashMap<>();
-    factories.put("demo", () -> new DemoCommand(new LocalClusterLauncher()));
+    factories.put("demo", DemoCommand::new);
     factories.put("cluster", ClusterCommand::new);
     factories.put("metadata", MetadataCommand::new);
     factories.put("storage", StorageCommand::new);
