@@ -84,7 +84,7 @@ final class ClientStatistics implements WriteStatistics {
         report.blamedAddress(),
         report.cause(),
         report.planned(),
-        report.newPipeline().getBlockId() != report.oldPipeline().getBlockId(),
+        /* continued= */ false,
         report.attemptCount(),
         report.getDuration(Phase.DETECTION),
         report.getDuration(Phase.STAMP),

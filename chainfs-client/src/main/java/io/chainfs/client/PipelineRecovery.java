@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * A completed change of a chain. Each duration is summed over all attempts.
  *
- * @param continued whether the file continued in a new block, so that nothing was copied
+ * @param continued always false, because only clients up to 0.4.0 continue a file in a new block
  * @param blamedAddress the first member that was replaced, or empty if none was at fault
  * @param planned whether a member asked to leave, so that the old chain ran until {@code copy}
  * @param detection from the last progress to the error or the first suspicion

@@ -4,6 +4,10 @@ package io.chainfs.protocol;
 public final class Limits {
 
   public static final int REPLICA_COUNT = 3;
+
+  /** A chain change that copies at most this much is granted on an early suspicion. */
+  public static final int MAX_CHEAP_COPY_BYTES = 256 << 10;
+
   public static final int MAX_FRAME_BYTES = 8 << 20;
   public static final int MAX_PACKET_PAYLOAD_BYTES = 1 << 20;
   public static final int MAX_READ_BYTES = 4 << 20;

@@ -6,7 +6,6 @@ import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
-import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.HeartbeatResponse;
@@ -71,9 +70,6 @@ record RecoveryPathCounter(Coverage coverage) implements HistoryListener {
 
   private void countError(SimulatedFrame frame, ErrorCode code) {
     countIf(code == ErrorCode.NOT_LEADER, RecoveryPath.REDIRECTED_TO_LEADER);
-    countIf(
-        code != ErrorCode.NOT_LEADER && Frames.findContinuationCommit(frame).isPresent(),
-        RecoveryPath.CONTINUATION_COMMIT_REFUSED);
     countIf(code == ErrorCode.LEASE_LOST, RecoveryPath.REVOKED_WRITER_REFUSED);
     countIf(code == ErrorCode.INSUFFICIENT_NODES, RecoveryPath.PIPELINE_WAITED_FOR_NODES);
     countIf(
@@ -107,6 +103,10 @@ record RecoveryPathCounter(Coverage coverage) implements HistoryListener {
       countIf(
           request.getCause().endsWith("no answer to a ping"),
           RecoveryPath.REPLACEMENT_PREPARED_FOR_SILENT_MEMBER);
+      countIf(
+          request.getPlanned()
+              && frame.parseResponse(NamespaceMethods.ALLOCATE_PIPELINE).getStamp() != 0,
+          RecoveryPath.PLANNED_MOVE);
     } else if (frame.isResponse(StorageMethods.FENCE_REPLICA)) {
       ReplicaLength answer = frame.parseResponse(StorageMethods.FENCE_REPLICA);
       countIf(!answer.getRestarted() && !answer.getSealed(), RecoveryPath.REPLICA_FENCED);
@@ -120,16 +120,7 @@ record RecoveryPathCounter(Coverage coverage) implements HistoryListener {
       countIf(
           frame.parseResponse(StorageMethods.GET_REPLICA_LENGTH).getRestarted(),
           RecoveryPath.LENGTH_FROM_RESTARTED_REPLICA);
-    } else {
-
-      Frames.findContinuationCommit(frame).ifPresent(this::countContinuation);
     }
-  }
-
-  private void countContinuation(BlockCommit commit) {
-    countIf(commit.getAfterFailure(), RecoveryPath.CONTINUED_AFTER_FAILURE);
-    countIf(!commit.getAfterFailure(), RecoveryPath.CONTINUED_AS_PLANNED);
-    countIf(commit.getLength() > 0, RecoveryPath.CONTINUED_WITH_RESENT_BYTES);
   }
 
   private void countHeartbeat(HeartbeatRequest request, HeartbeatResponse response) {

@@ -8,7 +8,6 @@ import io.chainfs.simulation.fault.FaultInjector;
 import io.chainfs.simulation.history.History;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.simulation.invariant.CleanShutdown;
-import io.chainfs.simulation.invariant.ConfirmedContinuations;
 import io.chainfs.simulation.invariant.Durability;
 import io.chainfs.simulation.invariant.LinearizableNamespace;
 import io.chainfs.simulation.invariant.Liveness;
@@ -185,7 +184,6 @@ public final class SeededRun {
         new Prefix(),
         new NoDiscardedFollowerBytes(cluster),
         new ThreeCopies(cluster, pipelines),
-        new ConfirmedContinuations(pipelines),
         new NoStaleReplicas(cluster, pipelines),
         new LinearizableNamespace(),
         new NoUnprovenDamage(cluster),

@@ -51,7 +51,6 @@ final class ChainFsBackend implements Backend {
             recovery.blamedAddress(),
             recovery.cause(),
             recovery.planned(),
-            recovery.continued(),
             recovery.attemptCount(),
             List.of(
                 recovery.detection(),

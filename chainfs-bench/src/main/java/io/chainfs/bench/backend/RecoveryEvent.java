@@ -9,7 +9,6 @@ import java.util.List;
  *
  * @param endNanos the {@link System#nanoTime} of the writer's process
  * @param planned true if the blamed member still worked: it was evicted or drained
- * @param continued true if the file continued in a new block
  * @param phases the durations of the phases in {@link #PHASE_NAMES}
  */
 public record RecoveryEvent(
@@ -18,7 +17,6 @@ public record RecoveryEvent(
     String blamedAddress,
     String cause,
     boolean planned,
-    boolean continued,
     int attemptCount,
     List<Duration> phases)
     implements Serializable {

@@ -30,7 +30,6 @@ final class RecoverySummary {
         new Report()
             .put("count", recoveries.size())
             .put("planned_count", planned.size())
-            .put("added_block_count", recoveries.stream().filter(RecoveryEvent::continued).count())
             .put("wasted_replacement_count", result.wastedReplacementCount)
             .put("evicted_node_count", collectBlamedAddresses(planned).size())
             .putStrings("blamed_without_fault", blamedWithoutFault)

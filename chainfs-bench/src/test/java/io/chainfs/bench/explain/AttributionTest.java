@@ -66,14 +66,7 @@ class AttributionTest {
 
   private static RecoveryEvent createRecovery(long blockId, long startNanos, long endNanos) {
     return new RecoveryEvent(
-        blockId,
-        endNanos,
-        "",
-        "",
-        false,
-        false,
-        1,
-        List.of(Duration.ofNanos(endNanos - startNanos)));
+        blockId, endNanos, "", "", false, 1, List.of(Duration.ofNanos(endNanos - startNanos)));
   }
 
   private static Stall createStall(Stall.Cause cause, long blockId, long start, long end) {

@@ -2,7 +2,6 @@ package io.chainfs.cli.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
@@ -148,7 +147,7 @@ class PromisesIT {
   @ParameterizedTest
   @ValueSource(strings = {"copy", "next-block"})
   void p5FlushStallsUntilThirdNodeReturns(String logRecovery) throws Exception {
-    int lastBlockIndex = reconnectWriter(logRecovery);
+    reconnectWriter(logRecovery);
     ChainFsOutputStream output = file.createAndFlush(700);
     List<LocalNode> chain = file.listHolders(CLUSTER, 0);
     LocalNode spare = findSpareNode(chain);
@@ -160,9 +159,8 @@ class PromisesIT {
 
     CLUSTER.getCluster().startNode(spare);
     assertThat(flush.get()).isEqualTo(1600);
-    assertThat(file.listHolders(CLUSTER, lastBlockIndex))
+    assertThat(file.listHolders(CLUSTER, 0))
         .containsExactlyInAnyOrder(chain.get(0), chain.get(1), spare);
-    awaitReplacement(chain.get(2));
     chain.get(0).kill();
     chain.get(1).kill();
     assertThat(file.verifyContent(otherClient)).isEqualTo(1600);
@@ -171,7 +169,7 @@ class PromisesIT {
   @ParameterizedTest
   @ValueSource(strings = {"copy", "next-block"})
   void p6StaleReplicaIsNotServedCountedOrTrusted(String logRecovery) throws IOException {
-    int lastBlockIndex = reconnectWriter(logRecovery);
+    reconnectWriter(logRecovery);
     ChainFsOutputStream output = file.createAndFlush(700);
     ReplicaLocation staleReplica = file.locateBlock(0).getReplicas(0);
     LocalNode staleNode = CLUSTER.getNodeByAddress(staleReplica.getAddress());
@@ -179,8 +177,7 @@ class PromisesIT {
     file.writeBytes(output, 900);
     output.flush();
     output.abort();
-    awaitReplacement(staleNode);
-    List<LocalNode> chain = file.listHolders(CLUSTER, lastBlockIndex);
+    List<LocalNode> chain = file.listHolders(CLUSTER, 0);
     for (LocalNode node : chain) {
       node.kill();
     }
@@ -243,21 +240,13 @@ class PromisesIT {
         .isInstanceOf(ChainFsException.class);
   }
 
-  /** Returns the index of the block in which the writer continues after one failure. */
-  private int reconnectWriter(String logRecovery) throws IOException {
+  /** Neither value of the setting has an effect. */
+  private void reconnectWriter(String logRecovery) throws IOException {
     client.close();
     client =
         TestFile.connectClient(
             CLUSTER.getCluster(), Map.of("client.write.log.recovery", logRecovery));
     file = new TestFile(client);
-    return logRecovery.equals("copy") ? 0 : 1;
-  }
-
-  /** The first block of a continued log gets its third copy after the flush has returned. */
-  private void awaitReplacement(LocalNode lostNode) {
-    await()
-        .atMost(RPC_TIMEOUT)
-        .untilAsserted(() -> assertThat(file.listHolders(CLUSTER, 0)).doesNotContain(lostNode));
   }
 
   private static LocalNode findSpareNode(List<LocalNode> chain) {

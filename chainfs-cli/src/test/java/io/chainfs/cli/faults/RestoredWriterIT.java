@@ -2,7 +2,6 @@ package io.chainfs.cli.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.chainfs.bench.support.Directories;
 import io.chainfs.cli.cluster.LocalCluster;
@@ -14,7 +13,6 @@ import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.error.LeaseLostException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,22 +23,17 @@ import org.junit.jupiter.api.io.TempDir;
 class RestoredWriterIT {
   @RegisterExtension static final ClusterFixture CLUSTER = new ClusterFixture(4, 1, Map.of());
 
-  /**
-   * Its lengths refer to the continuation, and would put bytes at wrong offsets of the old block.
-   */
+  /** The writer has a chain that the restored metadata does not know. */
   @Test
-  void writerStopsWhenARestoreUndoesItsContinuation(@TempDir Path backupDirectory)
+  void writerStopsWhenARestoreUndoesItsChainChange(@TempDir Path backupDirectory)
       throws IOException {
     LocalCluster cluster = CLUSTER.getCluster();
-    try (ChainFsClient client =
-        TestFile.connectClient(cluster, Map.of("client.write.log.recovery", "next-block"))) {
+    try (ChainFsClient client = TestFile.connectClient(cluster, Map.of())) {
       TestFile file = new TestFile(client);
       ChainFsOutputStream output = file.createAndFlush(700);
       new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()))
           .expectSuccess("admin", "backup", backupDirectory);
       file.listHolders(CLUSTER, 0).get(2).kill();
-      // Otherwise the next bytes may still reach the old block, and survive the restore.
-      await().atMost(Duration.ofMinutes(1)).until(() -> file.locateBlock(0).getSealed());
       file.writeBytes(output, 300);
       output.flush();
 
@@ -57,7 +50,7 @@ class RestoredWriterIT {
               })
           .isInstanceOf(LeaseLostException.class);
       client.recoverLease(file.getPath());
-      assertThat(file.verifyContent()).isEqualTo(700);
+      assertThat(file.verifyContent()).isEqualTo(1000);
     }
   }
 }

@@ -32,7 +32,6 @@ import io.chainfs.metadata.leader.registration.SharedMachineCheck;
 import io.chainfs.metadata.leader.registration.WaitingNodes;
 import io.chainfs.metadata.leader.repair.ReplicationManager;
 import io.chainfs.metadata.leader.restore.RestoreGate;
-import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderMetrics;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderSettings;
@@ -96,7 +95,7 @@ final class ClusterLeader implements Leader {
     suspicions =
         new SuspicionCheck(
             runtime, registry, liveness, settings.get(LeaderSettings.SLOW_NODE_FLOOR));
-    memberConfirmation = new MemberConfirmation(runtime, registry, suspicions);
+    memberConfirmation = new MemberConfirmation(runtime, registry);
     recoveryContext =
         new RecoveryContext(
             runtime, registry, liveness, nodeClient, planner, new PeerProber(runtime, registry));
@@ -164,12 +163,6 @@ final class ClusterLeader implements Leader {
   public CompletableFuture<Boolean> queryStoredLength(
       BlockRecord block, ReplicaRecord member, long length) {
     return memberConfirmation.queryStoredLength(block, member, length);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> confirmLength(
-      BlockRecord block, ReplicaRecord member, long length) {
-    return memberConfirmation.confirmLength(block, member, length);
   }
 
   @Override
@@ -253,15 +246,6 @@ final class ClusterLeader implements Leader {
       replication.sealReplicas(block);
     } else {
       recoveryLog.recordCommit(block);
-    }
-    if (block.getContinuationStamp() != 0) {
-      runtime.countEvent(LeaderEvent.BLOCK_CONTINUED);
-      // Without a running probe, repair would count a suspected replica again at once.
-      block.getReplicasList().stream()
-          .filter(ReplicaRecord::getSuspected)
-          .map(registry::getNode)
-          .forEach(liveness::probeServingNode);
-      replication.sealReplicas(block);
     }
     replication.checkBlock(block);
   }

@@ -81,7 +81,7 @@ public final class WarmUp {
   }
 
   /**
-   * Blocks, and returns the number of committed continuations.
+   * Blocks, and returns the number of committed chain changes.
    *
    * @param idle whether the process can spare the CPU time for another round
    */
@@ -165,7 +165,7 @@ public final class WarmUp {
     return runAll(NODE_COUNT, this::startNode)
         .thenCompose(started -> runAll(WRITER_COUNT, index -> writers.get(index).createFile()))
         .thenCompose(created -> runRounds(0, idle))
-        .thenApply(finished -> writers.stream().mapToInt(WarmUpWriter::getContinuationCount).sum());
+        .thenApply(finished -> writers.stream().mapToInt(WarmUpWriter::getChangeCount).sum());
   }
 
   /** In every second one of the first rounds, another node fails. */

@@ -21,25 +21,24 @@ import java.util.concurrent.CompletableFuture;
 
 /** Makes the metadata calls of a log whose chain changes, and which rolls or is recovered. */
 final class WarmUpWriter {
-  private static final int MAX_ATTEMPT_COUNT = 8;
 
   private final MetadataChannel channel;
   private final String path;
   private WriterHandle handle = WriterHandle.getDefaultInstance();
   private Pipeline pipeline = Pipeline.getDefaultInstance();
-  private int continuationCount;
+  private int changeCount;
 
   WarmUpWriter(MetadataChannel channel, String path) {
     this.path = path;
     this.channel = channel;
   }
 
-  int getContinuationCount() {
-    return continuationCount;
+  int getChangeCount() {
+    return changeCount;
   }
 
   CompletableFuture<?> runRound(int round, long failedStorageId) {
-    return continueBlock(round, failedStorageId, 1)
+    return changeChain(round, failedStorageId)
         .thenCompose(changed -> round % 2 == 0 ? closeFile() : recoverLease())
         .thenCompose(closed -> renameFile(path + "-" + round))
         .thenCompose(renamed -> createFile());
@@ -56,30 +55,6 @@ final class WarmUpWriter {
             });
   }
 
-  /**
-   * A stall of this process makes the nodes' confirmations late, and the leader then refuses the
-   * continuation. The next attempt uses a new file.
-   */
-  private CompletableFuture<Void> continueBlock(int round, long failedStorageId, int attempt) {
-    int previousCount = continuationCount;
-    return changeChain(round, failedStorageId)
-        .thenApply(changed -> continuationCount > previousCount)
-        .exceptionallyCompose(
-            error ->
-                attempt < MAX_ATTEMPT_COUNT
-                    ? CompletableFuture.completedFuture(false)
-                    : CompletableFuture.failedFuture(error))
-        .thenCompose(
-            continued ->
-                continued || attempt == MAX_ATTEMPT_COUNT
-                    ? CompletableFuture.completedFuture(null)
-                    : recoverLease()
-                        .thenCompose(closed -> renameFile(path + "-" + round + "-" + attempt))
-                        .thenCompose(renamed -> createFile())
-                        .thenCompose(
-                            created -> continueBlock(round, failedStorageId, attempt + 1)));
-  }
-
   /** Replaces the member with {@code failedStorageId}, or else the one that the round selects. */
   private CompletableFuture<?> changeChain(int round, long failedStorageId) {
     List<Long> memberIds =
@@ -93,8 +68,7 @@ final class WarmUpWriter {
             .setHandle(handle)
             .setAckedLength(1)
             .setFlushing(true)
-            .setMayContinue(true)
-            .setSurvivorsSuffice(true)
+            .setChainEnded(true)
             .addSuspectStorageIds(memberIds.get(index))
             .addAllSpareStorageIds(Spares.listStorageIds(pipeline));
     if (memberIds.contains(failedStorageId)) {
@@ -110,7 +84,8 @@ final class WarmUpWriter {
             NamespaceMethods.ALLOCATE_PIPELINE,
             call -> request.setCall(call).build(),
             WarmUp.TIMEOUT)
-        .thenCompose(this::commitPipeline);
+        .thenCompose(this::commitPipeline)
+        .thenRun(() -> changeCount++);
   }
 
   private CompletableFuture<Empty> closeFile() {
@@ -121,7 +96,7 @@ final class WarmUpWriter {
                 BlockCommit.newBuilder().setStamp(pipeline.getStamp()).setLength(1).setSeal(true))
             .setConfirmMembers(false)
             .setCloseFile(true)
-            .setFileLength(2);
+            .setFileLength(1);
     return channel.mutate(
         NamespaceMethods.COMMIT, call -> request.setCall(call).build(), WarmUp.TIMEOUT);
   }
@@ -152,20 +127,12 @@ final class WarmUpWriter {
 
   private CompletableFuture<?> commitPipeline(Pipeline allocated) {
     pipeline = allocated;
-    boolean continuation = allocated.getContinuedBlockId() != 0;
     CommitRequest.Builder request =
         CommitRequest.newBuilder()
             .setHandle(handle)
             .setConfirmMembers(false)
-            .setSurvivorsSuffice(continuation)
-            .setBlock(
-                BlockCommit.newBuilder()
-                    .setStamp(allocated.getStamp())
-                    .setLength(1)
-                    .setContinuedLength(continuation ? 1 : 0)
-                    .setAfterFailure(continuation));
-    return channel
-        .mutate(NamespaceMethods.COMMIT, call -> request.setCall(call).build(), WarmUp.TIMEOUT)
-        .thenRun(() -> continuationCount += continuation ? 1 : 0);
+            .setBlock(BlockCommit.newBuilder().setStamp(allocated.getStamp()).setLength(1));
+    return channel.mutate(
+        NamespaceMethods.COMMIT, call -> request.setCall(call).build(), WarmUp.TIMEOUT);
   }
 }

@@ -68,7 +68,8 @@ final class SimulatedLog implements ReplicatedLog {
   }
 
   @Override
-  public void append(ByteString entry) {
+  public void append(ByteString proposal) {
+    ByteString entry = group.editEntry(proposal);
     if (entry.size() > MAX_ENTRY_BYTES) {
       throw new IllegalArgumentException("entry of " + entry.size() + " bytes exceeds the limit");
     }

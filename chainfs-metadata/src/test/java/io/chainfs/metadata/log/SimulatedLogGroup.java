@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * The disks of a simulated metadata group. Its members run a minimal Raft that obeys the crashes,
@@ -38,6 +39,8 @@ public final class SimulatedLogGroup {
   private final Map<String, Disk> disks = new LinkedHashMap<>();
   private final Map<String, SimulatedLog> members = new LinkedHashMap<>();
 
+  private UnaryOperator<ByteString> entryEditor = UnaryOperator.identity();
+
   public SimulatedLogGroup(Simulation simulation, List<String> addresses) {
     this.simulation = simulation;
     addresses.forEach(address -> disks.put(address, new Disk()));
@@ -50,6 +53,14 @@ public final class SimulatedLogGroup {
     SimulatedLog member = new SimulatedLog(this, address, process, disk);
     members.put(address, member);
     return member;
+  }
+
+  public void setEntryEditor(UnaryOperator<ByteString> editor) {
+    entryEditor = editor;
+  }
+
+  ByteString editEntry(ByteString entry) {
+    return entryEditor.apply(entry);
   }
 
   public InMemoryKeyValueStore getStore(String address) {

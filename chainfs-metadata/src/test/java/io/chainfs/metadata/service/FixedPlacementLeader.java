@@ -55,17 +55,11 @@ final class FixedPlacementLeader implements Leader {
   @Override
   public CompletableFuture<Boolean> queryLength(
       BlockRecord block, ReplicaRecord member, long length) {
-    return confirmLength(block, member, length);
+    return CompletableFuture.completedFuture(true);
   }
 
   @Override
   public CompletableFuture<Boolean> queryStoredLength(
-      BlockRecord block, ReplicaRecord member, long length) {
-    return confirmLength(block, member, length);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> confirmLength(
       BlockRecord block, ReplicaRecord member, long length) {
     return CompletableFuture.completedFuture(true);
   }

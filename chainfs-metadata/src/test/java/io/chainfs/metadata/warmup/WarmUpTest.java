@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class WarmUpTest {
   @Test
-  void everyWriterContinuesItsBlockInEveryRound() throws IOException {
+  void everyWriterChangesItsChainInEveryRound() throws IOException {
     assertThat(WarmUp.runWorkload(Settings.empty(), () -> false))
         .isEqualTo(WarmUp.WRITER_COUNT * WarmUp.ROUND_COUNT);
   }
@@ -22,7 +22,7 @@ class WarmUpTest {
   void warmUpOutlastsTheHeartbeatTimeout() throws IOException {
     long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(40);
 
-    int continuationCount =
+    int changeCount =
         WarmUp.runWorkload(
             Settings.empty(),
             () -> {
@@ -31,6 +31,6 @@ class WarmUpTest {
               return System.nanoTime() - endNanos < 0;
             });
 
-    assertThat(continuationCount).isGreaterThan(WarmUp.WRITER_COUNT * WarmUp.ROUND_COUNT);
+    assertThat(changeCount).isGreaterThan(WarmUp.WRITER_COUNT * WarmUp.ROUND_COUNT);
   }
 }

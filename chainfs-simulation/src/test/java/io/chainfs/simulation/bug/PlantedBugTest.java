@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.simulation.SeedRunner;
 import io.chainfs.simulation.SeededRun;
-import io.chainfs.simulation.invariant.ConfirmedContinuations;
 import io.chainfs.simulation.invariant.Durability;
 import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.simulation.invariant.MonotonicLength;
 import io.chainfs.simulation.invariant.NoDiscardedFollowerBytes;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
-import io.chainfs.simulation.invariant.NoUnexpectedErrors;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
 import io.chainfs.simulation.invariant.NoUnprovenDamage;
 import io.chainfs.simulation.invariant.SingleWriter;
@@ -82,23 +80,8 @@ class PlantedBugTest {
   }
 
   @Test
-  void splitAtTheSurvivorsLengthBreaksThreeCopies() {
-    assertDetected(ContinuationBugs::splitAtSurvivorsLength, ThreeCopies.class);
-  }
-
-  @Test
-  void separateSealAndCommitShortenReads() {
-    assertDetected(ContinuationBugs::sealAndCommitSeparately, Visibility.class);
-  }
-
-  @Test
-  void continuationAtItsAllocatedOffsetShortensReads() {
-    assertDetected(ContinuationBugs::keepAllocatedOffset, Visibility.class);
-  }
-
-  @Test
-  void continuationOfAnEmptyBlockIsRefused() {
-    assertDetected(ContinuationBugs::continueEmptyBlock, NoUnexpectedErrors.class);
+  void rebuildAtTheSurvivorsLengthBreaksThreeCopies() {
+    assertDetected(ResumeAtSurvivorsLength::new, ThreeCopies.class);
   }
 
   @Test
@@ -110,16 +93,6 @@ class PlantedBugTest {
   @Test
   void unavailableReplicaTakenForDamagedIsReported() {
     assertDetected(UnavailableReplicaTakenForDamaged::new, NoUnprovenDamage.class);
-  }
-
-  @Test
-  void continuedBlockTakenForATruncationFailsReaders() {
-    assertDetected(ContinuationBugs::takeShortBlockForTruncation, MonotonicLength.class);
-  }
-
-  @Test
-  void continuationAfterALostMemberIsReported() {
-    assertDetected(ContinuationBugs::continueAfterLostMember, ConfirmedContinuations.class);
   }
 
   private static void assertDetected(Supplier<PlantedBug> bugFactory, Class<?> expectedInvariant) {

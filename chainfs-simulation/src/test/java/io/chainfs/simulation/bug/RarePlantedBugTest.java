@@ -2,12 +2,8 @@ package io.chainfs.simulation.bug;
 
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.FrameType;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.ClusterOptions;
-import io.chainfs.simulation.cluster.LogRecovery;
-import io.chainfs.simulation.cluster.SequentialReader;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.FileRecord;
@@ -42,14 +38,6 @@ class RarePlantedBugTest {
         ScriptedRun::readWhileDisksFail);
   }
 
-  @Test
-  void continuedBlockTakenForATruncationFailsReaders() {
-    assertDetected(
-        ContinuationBugs.takeShortBlockForTruncation(),
-        MonotonicLength.class,
-        ScriptedRun::continueBlockBelowAReadersPosition);
-  }
-
   private static void assertDetected(
       PlantedBug bug, Class<?> expectedInvariant, Consumer<ScriptedRun> script) {
     script.accept(new ScriptedRun(PlantedBug.NONE));
@@ -71,10 +59,8 @@ class RarePlantedBugTest {
     private final List<StorageHost> chain;
 
     ScriptedRun(PlantedBug bug) {
-      ClusterOptions options =
-          new ClusterOptions()
-              .setLogRecovery(LogRecovery.NEXT_BLOCK)
-              .set("storage.rewrite.delay", "10ms");
+      ClusterOptions options = new ClusterOptions().set("storage.rewrite.delay", "10ms");
+
       bug.configureCluster(options);
       cluster = SimulatedCluster.start(simulation, options);
       history =
@@ -121,39 +107,6 @@ class RarePlantedBugTest {
       simulation.runUntil(() -> chain.stream().allMatch(StorageHost::isReady));
       chain.forEach(host -> host.getJournalDisk().setFailed(true));
       readerHost.readFile(file.getPath());
-      simulation.runFor(Duration.ofSeconds(10));
-    }
-
-    void continueBlockBelowAReadersPosition() {
-      Runnable removeInterceptor =
-          simulation
-              .getNetwork()
-              .addInterceptor(
-                  frame -> {
-                    if (frame.getType() == FrameType.ACK
-                        && frame.getDestination().equals(writerHost.getName())) {
-                      frame.hold();
-                    }
-                  });
-      var flush = writer.write(50).thenCompose(written -> writer.flush());
-      simulation.runFor(Duration.ofMillis(10));
-      writerHost.pause();
-      SequentialReader reader = simulation.await(readerHost.open(file.getPath()));
-      simulation.await(reader.advanceToEnd());
-      chain.get(0).crash();
-      removeInterceptor.run();
-      writerHost.resume();
-      simulation.await(flush);
-      reader
-          .getFile()
-          .refreshLength()
-          .whenComplete(
-              (length, error) -> {
-                if (error != null) {
-                  history.publish(
-                      listener -> listener.onCallFailed(file, ChainFsException.from(error)));
-                }
-              });
       simulation.runFor(Duration.ofSeconds(10));
     }
   }

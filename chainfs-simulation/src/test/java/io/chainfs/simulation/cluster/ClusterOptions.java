@@ -16,7 +16,6 @@ public final class ClusterOptions {
   int maxShardCount = 1;
   int rackCount;
   VersionRange featureLevels = VersionRange.FEATURE_LEVELS;
-  boolean continuationsDisabled;
   Settings settings =
       Settings.of(SimulatedDisk.SMALL_STORE_SETTINGS)
           .withOverrides(
@@ -70,18 +69,6 @@ public final class ClusterOptions {
   public ClusterOptions set(String key, String value) {
     settings = settings.withOverrides(Map.of(key, value));
     return this;
-  }
-
-  /** Makes logs rebuild their block, as bulk streams do. */
-  public ClusterOptions disableContinuations() {
-    return setLogRecovery(LogRecovery.REBUILD);
-  }
-
-  public ClusterOptions setLogRecovery(LogRecovery recovery) {
-    continuationsDisabled = recovery == LogRecovery.REBUILD;
-    return recovery == LogRecovery.NEXT_BLOCK
-        ? set("client.write.log.recovery", "next-block")
-        : this;
   }
 
   /** Wraps the journal disk at each start of a storage node. */

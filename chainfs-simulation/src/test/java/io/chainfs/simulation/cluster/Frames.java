@@ -16,7 +16,6 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Decodes intercepted chain frames. */
@@ -59,22 +58,15 @@ public final class Frames {
     }
   }
 
-  /** Returns the commit of a continuation that the frame requests or answers, if any. */
-  public static Optional<BlockCommit> findContinuationCommit(SimulatedFrame frame) {
-    return frame.isRequest(NamespaceMethods.COMMIT) || frame.isResponse(NamespaceMethods.COMMIT)
-        ? Optional.of(frame.parseRequest(NamespaceMethods.COMMIT).getBlock())
-            .filter(commit -> commit.getContinuedLength() > 0)
-        : Optional.empty();
-  }
-
-  /** Turns the allocation of a writer with the default recovery into that of a rebuild. */
-  static void clearContinuationRequest(SimulatedFrame frame) {
-    if (frame.isRequest(NamespaceMethods.ALLOCATE_PIPELINE)) {
-      frame.replaceMessage(
-          frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE).toBuilder()
-              .clearMayContinueIfConfirmed()
-              .build());
+  /**
+   * Returns whether the frame requests or answers the commit of a pipeline that has acked bytes.
+   */
+  public static boolean isChainChangeCommit(SimulatedFrame frame) {
+    if (!frame.isRequest(NamespaceMethods.COMMIT) && !frame.isResponse(NamespaceMethods.COMMIT)) {
+      return false;
     }
+    BlockCommit commit = frame.parseRequest(NamespaceMethods.COMMIT).getBlock();
+    return !commit.getSeal() && commit.getLength() > 0;
   }
 
   /** Acks a packet in place of its receiver. */

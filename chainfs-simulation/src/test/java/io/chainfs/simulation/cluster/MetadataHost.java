@@ -5,6 +5,8 @@ import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.leader.LeaderFactory;
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.log.SimulatedLogGroup;
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.service.MetadataService;
 import io.chainfs.metadata.service.ServiceFactory;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
@@ -23,6 +25,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A production metadata service on a simulated log and an in-memory store. */
 public final class MetadataHost extends SimulatedHost {
@@ -56,6 +60,17 @@ public final class MetadataHost extends SimulatedHost {
   /** Takes effect at the next start. */
   public void overrideSetting(String key, String value) {
     settings = settings.withOverrides(Map.of(key, value));
+  }
+
+  /** Edits the commands that leaders propose until the result runs, to act as another release. */
+  public Runnable editCommands(Consumer<Command.Builder> editor) {
+    logGroup.setEntryEditor(
+        bytes -> {
+          LogEntry.Builder entry = MetadataState.parseEntry(0, bytes).toBuilder();
+          entry.getCommandsBuilderList().forEach(editor);
+          return entry.build().toByteString();
+        });
+    return () -> logGroup.setEntryEditor(UnaryOperator.identity());
   }
 
   public InMemoryKeyValueStore getStore() {

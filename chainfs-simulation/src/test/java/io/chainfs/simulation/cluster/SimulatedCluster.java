@@ -75,9 +75,6 @@ public final class SimulatedCluster {
   /** Returns once every storage node has registered. */
   public static SimulatedCluster start(Simulation simulation, ClusterOptions options) {
     FrameLogger.installIfEnabled(simulation);
-    if (options.continuationsDisabled) {
-      simulation.getNetwork().addInterceptor(Frames::clearContinuationRequest);
-    }
     SimulatedCluster cluster = new SimulatedCluster(simulation, options);
     simulation.runUntil(() -> cluster.storageHosts.stream().allMatch(StorageHost::isReady));
     return cluster;

@@ -41,18 +41,8 @@ final class ProtocolStep {
           frame ->
               frame.getType() == FrameType.OPEN_STREAM
                   && Frames.parseControlMessage(frame, OpenStream.parser()).getStartLength() > 0,
-          frame ->
-              frame.getType() == FrameType.OPEN_STREAM
-                  && Frames.parseControlMessage(frame, OpenStream.parser())
-                          .getPipeline()
-                          .getContinuedBlockId()
-                      != 0,
-          frame ->
-              frame.getType() == FrameType.REQUEST
-                  && Frames.findContinuationCommit(frame).isPresent(),
-          frame ->
-              frame.getType() == FrameType.RESPONSE
-                  && Frames.findContinuationCommit(frame).isPresent(),
+          frame -> frame.getType() == FrameType.REQUEST && Frames.isChainChangeCommit(frame),
+          frame -> frame.getType() == FrameType.RESPONSE && Frames.isChainChangeCommit(frame),
           frame ->
               frame.isRequest(StorageMethods.READ_REPLICA)
                   && frame.getSource().startsWith("storage"),

@@ -41,13 +41,10 @@ public final class PipelineTracker implements HistoryListener {
     }
   }
 
-  /** One block of the range that a writer's block index names, and its start in that range. */
-  record RangePart(long blockId, long start) {}
-
   private record BlockKey(WriterHandle handle, int blockIndex) {}
 
   private final Map<Long, ObservedPipeline> pipelinesByStamp = new HashMap<>();
-  private final Map<BlockKey, List<RangePart>> rangeParts = new HashMap<>();
+  private final Map<BlockKey, Long> blockIds = new HashMap<>();
   private final Map<Long, List<ObservedPipeline>> committedPipelinesByBlockId = new HashMap<>();
   private final Simulation simulation;
 
@@ -80,9 +77,9 @@ public final class PipelineTracker implements HistoryListener {
     return committedPipelinesByBlockId.getOrDefault(blockId, List.of());
   }
 
-  /** Returns the first block with this index and its continuations. */
-  List<RangePart> listRangeParts(WriterHandle handle, int blockIndex) {
-    return rangeParts.getOrDefault(new BlockKey(handle, blockIndex), List.of());
+  /** Returns the ID of the writer's committed block with this index, or 0. */
+  long findBlockId(WriterHandle handle, int blockIndex) {
+    return blockIds.getOrDefault(new BlockKey(handle, blockIndex), 0L);
   }
 
   private void recordCommit(CommitRequest commit) {
@@ -90,14 +87,7 @@ public final class PipelineTracker implements HistoryListener {
     if (commit.hasBlock() && observed.commitNanos == Long.MAX_VALUE) {
       observed.commitNanos = simulation.nanoTime();
       long blockId = observed.pipeline.getBlockId();
-      List<RangePart> parts =
-          rangeParts.computeIfAbsent(
-              new BlockKey(commit.getHandle(), commit.getBlock().getBlockIndex()),
-              key -> new ArrayList<>(List.of(new RangePart(blockId, 0))));
-      RangePart last = parts.get(parts.size() - 1);
-      if (last.blockId() != blockId) {
-        parts.add(new RangePart(blockId, last.start() + commit.getBlock().getContinuedLength()));
-      }
+      blockIds.put(new BlockKey(commit.getHandle(), commit.getBlock().getBlockIndex()), blockId);
       committedPipelinesByBlockId.computeIfAbsent(blockId, key -> new ArrayList<>()).add(observed);
     }
   }

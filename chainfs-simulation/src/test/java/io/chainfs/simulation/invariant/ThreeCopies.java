@@ -8,7 +8,6 @@ import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.simulation.history.WriterRecord;
 import io.chainfs.simulation.invariant.PipelineTracker.ObservedPipeline;
-import io.chainfs.simulation.invariant.PipelineTracker.RangePart;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.util.Collection;
@@ -39,20 +38,14 @@ public final class ThreeCopies implements HistoryListener {
         lastVerifiedBlocks.getOrDefault(
             writer, new BlockStart(writer.getFirstBlockIndex(), writer.getStartOffset()));
     while (block.fileOffset() < length) {
-      List<RangePart> parts = pipelines.listRangeParts(writer.getHandle(), block.blockIndex());
-      if (parts.isEmpty()) {
+      long blockId = pipelines.findBlockId(writer.getHandle(), block.blockIndex());
+      if (blockId == 0) {
         throw new Violation(
             this,
             "%s flushed blockIndex=%d without a commit".formatted(writer, block.blockIndex()));
       }
-      long capacity =
-          pipelines.listCommittedPipelines(parts.get(0).blockId()).get(0).pipeline.getCapacity();
-      long end = Math.min(capacity, length - block.fileOffset());
-      for (int index = parts.size() - 1; index >= 0; index--) {
-        RangePart part = parts.get(index);
-        checkBlock(writer, part.blockId(), end - part.start());
-        end = Math.min(end, part.start());
-      }
+      long capacity = pipelines.listCommittedPipelines(blockId).get(0).pipeline.getCapacity();
+      checkBlock(writer, blockId, Math.min(capacity, length - block.fileOffset()));
       lastVerifiedBlocks.put(writer, block);
       block = new BlockStart(block.blockIndex() + 1, block.fileOffset() + capacity);
     }

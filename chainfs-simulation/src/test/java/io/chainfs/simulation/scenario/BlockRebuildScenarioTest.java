@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.client.PipelineRecovery;
 import io.chainfs.protocol.StorageMethods;
-import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
@@ -17,9 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A writer rebuilds its block, and waits for the copy. */
 class BlockRebuildScenarioTest extends Scenario {
-  BlockRebuildScenarioTest() {
-    super(new ClusterOptions().disableContinuations());
-  }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

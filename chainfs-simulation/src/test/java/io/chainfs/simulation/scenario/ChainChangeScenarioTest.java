@@ -6,7 +6,6 @@ import io.chainfs.client.PipelineRecovery;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
-import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.Frames;
@@ -22,8 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * By default, no flush or close returns after a chain change until three running machines have
- * confirmed the flushed bytes of the block that was open.
+ * No flush or close returns after a chain change until three running machines have confirmed the
+ * flushed bytes of the block that was open.
  */
 class ChainChangeScenarioTest extends Scenario {
   private static final int FLUSHED_BYTES = 20_000;
@@ -54,25 +53,27 @@ class ChainChangeScenarioTest extends Scenario {
 
     simulation.runUntil(file.startFlush(50)::isDone, Duration.ofMillis(frozen ? 700 : 40));
 
-    assertThat(recoveries).singleElement().matches(recovery -> !recovery.continued());
+    assertThat(recoveries).hasSize(1);
     chain.forEach(StorageHost::crash);
     assertThat(file.locateChain()).containsAll(survivors).doesNotContain(lost);
     assertThat(file.verifyContent()).isEqualTo(FLUSHED_BYTES + 50);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writerOfThePreviousReleaseAlsoWaitsForTheCopy(boolean frozen) {
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void writerOfThePreviousReleaseAlsoWaitsForTheCopy(boolean frozen, boolean nextBlock) {
     network.addInterceptor(
         frame -> {
           if (frame.isRequest(NamespaceMethods.ALLOCATE_PIPELINE)) {
-            AllocatePipelineRequest request =
-                frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE);
             frame.replaceMessage(
-                request.toBuilder().clearMayContinueIfConfirmed().setMayContinue(true).build());
+                frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE).toBuilder()
+                    .clearChainEnded()
+                    .setMayContinueIfConfirmed(true)
+                    .setMayContinue(nextBlock)
+                    .setSurvivorsSuffice(nextBlock)
+                    .build());
           }
         });
-
     flushAfterALostMemberSurvivesTheLossOfBothOthers(1, frozen);
   }
 
@@ -238,10 +239,9 @@ class ChainChangeScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void memberThatIsLostAfterTheAllocationPreventsTheContinuation(boolean frozen) {
+  void leavingMemberThatIsLostBeforeTheCommitLeavesThreeCopies(boolean frozen) {
     chain.get(0).drain();
-    SimulatedFrame commit =
-        holdNextFrame(frame -> Frames.findContinuationCommit(frame).isPresent());
+    SimulatedFrame commit = holdNextFrame(Frames::isChainChangeCommit);
     if (frozen) {
       chain.get(0).pause();
     } else {
@@ -267,50 +267,52 @@ class ChainChangeScenarioTest extends Scenario {
                     .build());
           }
         });
+    simulation.runFor(Duration.ofMillis(200));
+    file.closeAndVerify();
 
-    chain.get(0).drain();
-    simulation.runUntil(() -> !recoveries.isEmpty());
-
-    assertThat(recoveries).noneMatch(PipelineRecovery::continued);
+    assertThat(recoveries).isNotEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void drainingMemberLeavesWithoutACopy(int memberIndex) {
+  void drainingMemberDelaysNoFlushBy30Milliseconds(int memberIndex) {
     chain.get(memberIndex).drain();
     while (recoveries.isEmpty()) {
       simulation.runUntil(file.startFlush(10)::isDone, Duration.ofMillis(30));
     }
     simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(recoveries).singleElement().matches(PipelineRecovery::continued);
+    assertThat(recoveries).singleElement().matches(PipelineRecovery::planned);
     assertThat(file.locateChain()).doesNotContain(chain.get(memberIndex));
-    assertThat(copy).isNotDone();
+    file.closeAndVerify();
   }
 
   @Test
-  void brokenLinkBetweenRunningMembersCostsNoCopy() {
+  void brokenLinkBetweenRunningMembersCostsOneChange() {
     network.partition(chain.get(0).getName(), chain.get(1).getName());
 
     simulation.runUntil(file.startFlush(50)::isDone, Duration.ofMillis(700));
     simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(recoveries).singleElement().matches(PipelineRecovery::continued);
-    assertThat(copy).isNotDone();
+    assertThat(recoveries).hasSize(1);
     file.closeAndVerify();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {30, 150, 450})
-  void briefPauseOfAMemberChangesNoChain(int pauseMillis) {
-    chain.get(1).pause();
-    simulation.schedule(Duration.ofMillis(pauseMillis), chain.get(1)::resume);
+  void briefPauseOfAMemberCopiesNoLargeBlock(int pauseMillis) {
+    ScenarioFile log = new ScenarioFile(cluster, "large", 1 << 20, 1 << 20);
+    for (int index = 0; index < 15; index++) {
+      log.writeAndFlush(FLUSHED_BYTES);
+    }
+    StorageHost member = log.locateChain().get(1);
+    member.pause();
+    simulation.schedule(Duration.ofMillis(pauseMillis), member::resume);
+    simulation.runUntil(log.startFlush(50)::isDone, Duration.ofMillis(pauseMillis + 20L));
 
-    simulation.runUntil(file.startFlush(50)::isDone, Duration.ofMillis(pauseMillis + 20L));
-    simulation.runFor(Duration.ofSeconds(5));
-
-    assertThat(recoveries).isEmpty();
     assertThat(copy).isNotDone();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(log.getMetrics().recoveryCount()).isZero();
   }
 
   @Test
@@ -341,7 +343,7 @@ class ChainChangeScenarioTest extends Scenario {
   }
 
   @Test
-  void briefPauseOfEachNewMemberRepeatsNoFirstPipeline() {
+  void briefPauseOfEachNewMemberRepeatsTheFirstPipelineOnlyOnce() {
     ScenarioFile log = new ScenarioFile(cluster, "second");
     network.addInterceptor(
         frame -> {
@@ -352,9 +354,12 @@ class ChainChangeScenarioTest extends Scenario {
           }
         });
 
-    simulation.runUntil(log.startFlush(50)::isDone, Duration.ofMillis(1300));
+    List<PipelineRecovery> changes = new ArrayList<>();
+    log.getClient().getClient().setRecoveryListener(changes::add);
 
-    assertThat(log.getClient().getClient().getMetrics().recoveryCount()).isZero();
+    simulation.runUntil(log.startFlush(50)::isDone, Duration.ofMillis(1300 + 400));
+
+    assertThat(changes).map(PipelineRecovery::attemptCount).containsExactly(1);
   }
 
   @ParameterizedTest

@@ -21,8 +21,7 @@ class DiscardedBytesScenarioTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void readerBeyondTheRecoveredLengthFails(long seed) {
-    new SeededScenario(new ClusterOptions().disableContinuations(), seed)
-        .verifyReaderFails(Duration.ofMillis(100));
+    new SeededScenario(new ClusterOptions(), seed).verifyReaderFails(Duration.ofMillis(100));
   }
 
   /** The writer crashes before it suspects the silent member. */

@@ -6,8 +6,6 @@ import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.WriterStatistics;
-import io.chainfs.simulation.cluster.ClusterOptions;
-import io.chainfs.simulation.cluster.LogRecovery;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.simulation.CpuCosts;
 import java.time.Duration;
@@ -16,24 +14,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 
-/**
- * Writers find failed members and keep healthy ones under both values of {@code
- * client.write.log.recovery}.
- */
-@ParameterizedClass
-@EnumSource(
-    value = LogRecovery.class,
-    names = {"DEFAULT", "NEXT_BLOCK"})
+/** Writers find failed members and keep healthy ones. */
 class FailureDetectionScenarioTest extends Scenario {
-  private final Duration toleratedPause;
-
-  FailureDetectionScenarioTest(LogRecovery logRecovery) {
-    super(new ClusterOptions().setLogRecovery(logRecovery));
-    toleratedPause = Duration.ofMillis(logRecovery == LogRecovery.DEFAULT ? 600 : 0);
-  }
 
   @Test
   void memberThatAnswersTheLeaderCostsNoAllocation() {
@@ -78,7 +61,7 @@ class FailureDetectionScenarioTest extends Scenario {
     network.setDelay(chain.get(1).getName(), chain.get(0).getName(), Duration.ofMillis(40));
     chain.get(2).pause();
 
-    simulation.runUntil(file.startFlush(300)::isDone, toleratedPause.plusMillis(150));
+    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofMillis(150));
 
     assertThat(file.locateChain()).contains(chain.get(0), chain.get(1));
     file.closeAndVerify();
@@ -90,7 +73,7 @@ class FailureDetectionScenarioTest extends Scenario {
         frame -> frame.getType() == FrameType.OPEN_STREAM,
         frame -> cluster.getHost(frame.getDestination()).pause());
 
-    simulation.runUntil(file.startFlush(300)::isDone, toleratedPause.plusMillis(250));
+    simulation.runUntil(file.startFlush(300)::isDone, Duration.ofMillis(250));
 
     file.closeAndVerify();
   }

@@ -28,7 +28,6 @@ class HolderStateScenarioTest extends Scenario {
     super(
         new ClusterOptions()
             .setSeparateDataDiskCount(1)
-            .disableContinuations()
             .set("repair.delay", "20s")
             .set("storage.rewrite.delay", "10ms"));
     file.writeAndFlush(1000);

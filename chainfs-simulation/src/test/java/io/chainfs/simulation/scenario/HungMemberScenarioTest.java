@@ -21,7 +21,7 @@ class HungMemberScenarioTest extends Scenario {
   }
 
   @Test
-  void memberWithAHungDiskConfirmsNoContinuation() {
+  void memberWithAHungDiskIsReplacedByAWholeCopy() {
     List<PipelineRecovery> recoveries = new ArrayList<>();
     file.writeAndFlush(20_000);
     List<StorageHost> chain = file.locateChain();
@@ -42,7 +42,16 @@ class HungMemberScenarioTest extends Scenario {
     file.writeAndFlush(50);
     simulation.runFor(Duration.ofSeconds(2));
 
-    assertThat(recoveries).isNotEmpty().noneMatch(PipelineRecovery::continued);
+    assertThat(recoveries).isNotEmpty();
+    long blockId = recoveries.get(0).blockId();
+    assertThat(file.locateChain())
+        .allMatch(
+            host ->
+                host.listReplicas().stream()
+                    .anyMatch(
+                        replica ->
+                            replica.getBlockId() == blockId
+                                && replica.getDurableLength() == 20_050));
     hungMember.getDataDisks().get(0).setReadsBlocked(false);
     file.closeAndVerify();
   }

@@ -8,31 +8,21 @@ import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.LocatedBlock;
-import io.chainfs.simulation.cluster.ClusterOptions;
-import io.chainfs.simulation.cluster.LogRecovery;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@ParameterizedClass
-@EnumSource(LogRecovery.class)
 class PipelineRecoveryScenarioTest extends Scenario {
   /**
    * Lets the other members sync a packet. A longer hold would itself start a change of the chain.
    */
   private static final Duration UNSUSPECTED_DELAY = Duration.ofMillis(25);
-
-  PipelineRecoveryScenarioTest(LogRecovery logRecovery) {
-    super(new ClusterOptions().setLogRecovery(logRecovery));
-  }
 
   @ParameterizedTest
   @CsvSource({"700,900", "4095,1", "4095,2", "4096,1", "4097,4095", "3000,9000"})

@@ -32,7 +32,7 @@ class RestoreRunTest {
     private final Random random;
 
     Run(long seed) {
-      super(new ClusterOptions().disableContinuations(), seed);
+      super(new ClusterOptions(), seed);
       random = new Random(simulation.getRandom().nextLong());
     }
 

@@ -44,9 +44,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The metadata group is restored while storage nodes and writers keep running. */
 class RestoreScenarioTest extends Scenario {
-  RestoreScenarioTest() {
-    super(new ClusterOptions().disableContinuations());
-  }
 
   @Test
   void writerInABlockThatIsNewerThanTheBackupIsFencedBeforeTheFirstAnswer() {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** An open block of restored metadata stays available if its working members prove its length. */
 class RestoredBlockScenarioTest extends Scenario {
   RestoredBlockScenarioTest() {
-    super(new ClusterOptions().disableContinuations());
+    super(new ClusterOptions());
     file.writeAndFlush(1000);
   }
 

@@ -26,7 +26,6 @@ class ReturningDiskScenarioTest extends Scenario {
   ReturningDiskScenarioTest() {
     super(
         new ClusterOptions()
-            .disableContinuations()
             .setStorageNodeCount(3)
             .setSeparateDataDiskCount(1)
             .set("storage.journal.max.size", "64KiB")

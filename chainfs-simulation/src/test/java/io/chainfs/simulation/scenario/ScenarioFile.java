@@ -7,6 +7,7 @@ import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -27,14 +28,12 @@ import java.util.concurrent.CompletableFuture;
 final class ScenarioFile {
   private static final int MAX_LENGTH = 256 << 10;
 
-  /** Covers a probe and the default repair.delay, for a member that fails after the change. */
-  private static final Duration MAX_REPAIR_DURATION = Duration.ofSeconds(10);
-
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final String path;
   private final ClientHost client;
   private final FileWriter writer;
+  private final WriterHandle handle;
   private final byte[] content;
   private int writtenLength;
   private int flushedLength;
@@ -52,11 +51,16 @@ final class ScenarioFile {
     client = cluster.startClient(name + "-writer");
     ClientHost.OpenedWriter opened = simulation.await(client.create(path, blockSize));
     writer = opened.writer();
-    new Random(opened.lease().getHandle().getFileId()).nextBytes(content);
+    handle = opened.lease().getHandle();
+    new Random(handle.getFileId()).nextBytes(content);
   }
 
   String getPath() {
     return path;
+  }
+
+  WriterHandle getHandle() {
+    return handle;
   }
 
   ClientHost getClient() {
@@ -144,7 +148,6 @@ final class ScenarioFile {
 
   /** Also checks that each block is sealed and that three stores hold its exact bytes. */
   int verifyReplicas() {
-    awaitRepairOfContinuedBlocks();
     for (LocatedBlock block : simulation.await(cluster.getDefaultClient().locateBlocks(path))) {
       assertThat(block.getSealed()).isTrue();
       assertThat(block.getReplicasList())
@@ -165,19 +168,6 @@ final class ScenarioFile {
       }
     }
     return verifyContent();
-  }
-
-  /** A continued block keeps its lost members until their copies are complete. */
-  private void awaitRepairOfContinuedBlocks() {
-    long deadlineNanos = simulation.nanoTime() + MAX_REPAIR_DURATION.toNanos();
-    while (simulation.await(cluster.getDefaultClient().locateBlocks(path)).stream()
-        .filter(block -> block.getContinuationStamp() != 0)
-        .flatMap(block -> block.getReplicasList().stream())
-        .map(cluster::getStorageHost)
-        .anyMatch(host -> !host.isRunning() || host.getProcess().isPaused())) {
-      assertThat(simulation.nanoTime()).isLessThan(deadlineNanos);
-      simulation.runFor(Duration.ofMillis(100));
-    }
   }
 
   private long recordFlush(long length) {

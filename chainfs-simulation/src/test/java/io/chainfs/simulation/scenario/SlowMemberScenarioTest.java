@@ -3,8 +3,6 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.protocol.message.ErrorCode;
-import io.chainfs.simulation.cluster.ClusterOptions;
-import io.chainfs.simulation.cluster.LogRecovery;
 import io.chainfs.simulation.cluster.StorageHost;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,22 +10,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@ParameterizedClass
-@EnumSource(
-    value = LogRecovery.class,
-    names = {"DEFAULT", "NEXT_BLOCK"})
 class SlowMemberScenarioTest extends Scenario {
   private static final Duration DISK_DELAY = Duration.ofMillis(200);
-
-  SlowMemberScenarioTest(LogRecovery logRecovery) {
-    super(new ClusterOptions().setLogRecovery(logRecovery));
-  }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})

@@ -7,8 +7,6 @@ import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
-import io.chainfs.simulation.cluster.ClusterOptions;
-import io.chainfs.simulation.cluster.LogRecovery;
 import io.chainfs.simulation.cluster.SimulatedHost;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.rpc.RpcClient;
@@ -18,20 +16,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@ParameterizedClass
-@EnumSource(LogRecovery.class)
 class StaleReplicaScenarioTest extends Scenario {
-  private final boolean continuesInNextBlock;
-
-  StaleReplicaScenarioTest(LogRecovery logRecovery) {
-    super(new ClusterOptions().setLogRecovery(logRecovery));
-    continuesInNextBlock = logRecovery != LogRecovery.REBUILD;
-  }
 
   @Test
   void returningReplicaIsNotListedServedOrUsedForALength() {
@@ -45,7 +33,7 @@ class StaleReplicaScenarioTest extends Scenario {
     stale.start();
     simulation.runUntil(stale::isReady);
 
-    assertNoStaleReplica(stale, 1000);
+    assertNoStaleReplica(stale);
     assertThat(file.locateChain()).isEqualTo(chain).doesNotContain(stale);
     CompletableFuture<?> recovery = file.startLeaseRecovery();
     simulation.awaitFailure(cluster.getDefaultClient().readFile(file.getPath()));
@@ -80,7 +68,7 @@ class StaleReplicaScenarioTest extends Scenario {
 
     file.closeAndVerify();
     assertThat(file.locateChain()).containsExactlyInAnyOrderElementsOf(rebuiltChain);
-    assertNoStaleReplica(chain.get(0), 1000);
+    assertThat(chain.get(0).listReplicas()).isEmpty();
   }
 
   @Test
@@ -149,10 +137,10 @@ class StaleReplicaScenarioTest extends Scenario {
     file.verifyReplicas();
   }
 
-  /** A former member may keep only a continued block, sealed at the length of the split. */
-  private void assertNoStaleReplica(StorageHost formerMember, long splitLength) {
+  /** A former member may keep its bytes only as a standby, which no request can name. */
+  private static void assertNoStaleReplica(StorageHost formerMember) {
     assertThat(formerMember.listReplicas())
-        .hasSizeLessThanOrEqualTo(continuesInNextBlock ? 1 : 0)
-        .allMatch(replica -> replica.isSealed() && replica.getLength() == splitLength);
+        .hasSizeLessThanOrEqualTo(1)
+        .allMatch(replica -> !replica.isSealed() && replica.getStamp() == 0);
   }
 }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.client.PipelineRecovery;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.NamespaceMethods;
-import io.chainfs.simulation.cluster.ClusterOptions;
-import io.chainfs.simulation.cluster.LogRecovery;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
@@ -18,9 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SuspicionScenarioTest extends Scenario {
-  SuspicionScenarioTest() {
-    super(new ClusterOptions().setLogRecovery(LogRecovery.NEXT_BLOCK));
-  }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
@@ -62,7 +57,7 @@ class SuspicionScenarioTest extends Scenario {
   }
 
   @Test
-  void oldChainThatAcksBeforeTheNewOneIsKept() {
+  void suspectThatResumesDuringTheChangeDelaysNoFlush() {
     file.writeAndFlush(40_000);
     List<StorageHost> chain = file.locateChain();
     List<String> names = chain.stream().map(StorageHost::getName).toList();
@@ -71,15 +66,15 @@ class SuspicionScenarioTest extends Scenario {
     SimulatedFrame newAck =
         holdNextFrame(
             frame -> frame.getType() == FrameType.ACK && !names.contains(frame.getSource()));
-
     chain.get(2).resume();
-    simulation.runUntil(flush::isDone, Duration.ofMillis(10));
+    simulation.runFor(Duration.ofMillis(5));
+    assertThat(flush).as("a flush that only the old chain could have acked").isNotDone();
     newAck.release();
-    file.writeAndFlush(300);
+    simulation.runUntil(flush::isDone, Duration.ofMillis(15));
 
-    assertThat(file.locateChain()).isEqualTo(chain);
-    assertThat(file.getMetrics().recoveryCount()).isZero();
-    assertThat(file.getMetrics().wastedReplacementCount()).isOne();
+    file.writeAndFlush(300);
+    assertThat(file.locateChain()).doesNotContain(chain.get(2));
+    assertThat(file.getMetrics().recoveryCount()).isOne();
     file.closeAndVerify();
   }
 

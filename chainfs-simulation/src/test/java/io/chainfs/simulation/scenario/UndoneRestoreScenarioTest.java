@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -38,11 +39,15 @@ class UndoneRestoreScenarioTest {
                 frame.drop();
               }
             });
-    scenario.interceptOnce(
-        Scenario.matchDataPacketTo(chain.get(2)),
-        frame -> scenario.network.partition(file.getClient().getName(), chain.get(0).getName()));
-    file.writeAndFlush(500);
-    simulation.await(file.startClose());
+    file.startFlush(500);
+    scenario.holdNextFrame(
+        frame ->
+            frame.getType() == FrameType.ACK && frame.getSource().equals(chain.get(0).getName()));
+    file.getClient().crash();
+    ContinuingWriter writer = new ContinuingWriter(cluster, file, 1000);
+    writer.writeAndFlush(500);
+    writer.commitOnOldLeader();
+    writer.closeFile();
     assertThat(cluster.awaitLeader().readState().getBlock(blockId).getLength()).isEqualTo(1000);
     InMemoryKeyValueStore rightBackup = cluster.backUpMetadata();
     cluster.restoreMetadata(wrongBackup);

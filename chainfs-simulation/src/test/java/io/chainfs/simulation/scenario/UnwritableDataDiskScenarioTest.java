@@ -2,7 +2,6 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -90,17 +89,7 @@ class UnwritableDataDiskScenarioTest extends Scenario {
   }
 
   @Test
-  void writerOfThePreviousReleaseMovesToTheOtherDisk() {
-    // A bulk stream of 0.3.0 requests no continuation after a failure.
-    network.addInterceptor(
-        frame -> {
-          if (frame.isRequest(NamespaceMethods.ALLOCATE_PIPELINE)) {
-            frame.replaceMessage(
-                frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE).toBuilder()
-                    .clearMayContinueIfConfirmed()
-                    .build());
-          }
-        });
+  void fileMovesToTheOtherDisk() {
     openBulkFile(8);
     assertFlushCompletesWithFullDisk(WRITE_BYTES);
   }

@@ -168,6 +168,19 @@ public final class ReplicaTable {
     }
   }
 
+  /**
+   * Reports a member that cannot grow on its volume, so that the next pipeline gives this node a
+   * new replica on another one. The bytes stay, and count again if no such pipeline commits.
+   */
+  public void requireWritableVolume(long replicaId) throws ChainFsException {
+    if (store.isStuckOnBlockedVolume(replicaId)) {
+      reportDamage(replicaId);
+      throw new ChainFsException(
+          ErrorCode.DISK_FAILED,
+          "the data directory of replicaId=" + replicaId + " does not complete writes");
+    }
+  }
+
   public Replica getOrCreate(long replicaId, long blockId, long stamp) throws ChainFsException {
     if (store.getReplica(replicaId) != null) {
       return getTrusted(replicaId, 0);

@@ -3,6 +3,7 @@ package io.chainfs.storage.chain;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.message.ErrorCode;
@@ -241,6 +242,10 @@ public final class StreamService {
               .formatted(replicaId, replica.getLength(), pipeline.getBlockId()));
     }
     replicas.supersede(replica, pipeline.getStamp());
+    // A block that has already lost a member cannot spare this one as a source.
+    if (survivor && pipeline.getSourcesCount() == Limits.REPLICA_COUNT) {
+      replicas.requireWritableVolume(replicaId);
+    }
     replica.adoptStamp(pipeline.getStamp());
     return replica;
   }

@@ -118,6 +118,11 @@ public final class StoredReplica implements Replica {
     return writer == null ? Math.max(0, name.storedLength()) : writer.getContent().buffer.getEnd();
   }
 
+  /** Returns whether the replica can change its volume only through a copy of its file. */
+  public boolean hasFile() {
+    return writer == null || !writer.canMove();
+  }
+
   @Override
   public long getReplicaId() {
     return name.replicaId();

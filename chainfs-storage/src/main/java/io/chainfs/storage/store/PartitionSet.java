@@ -95,7 +95,7 @@ final class PartitionSet {
         if (partition.getVolume().isBlocked()) {
           listWriters(partition).stream()
               .filter(writer -> !index.tryMoveReplica(writer, 0) && writer.getUnloggedBytes() > 0)
-              .forEach(writer -> refuseSyncs(writer, partition.createRefusal()));
+              .forEach(writer -> writer.failWaiters(partition.createRefusal()));
         } else if (partition.getWriteQueue().hasRewrites()) {
           listWriters(partition).forEach(writer -> index.tryMoveReplica(writer, 0));
         }
@@ -108,12 +108,14 @@ final class PartitionSet {
     }
   }
 
-  /** A block without acked bytes has no continuation, so its empty replica must be replaced. */
-  private static void refuseSyncs(ReplicaWriter writer, ChainFsException cause) {
-    if (writer.getReplica().getDurableLength() == 0) {
-      writer.getReplica().markUnavailable(cause.toResponse().getMessage());
-    }
-    writer.failWaiters(cause);
+  /** See {@link ReplicaStore#isStuckOnBlockedVolume}. */
+  boolean isStuckOnBlockedVolume(long replicaId) {
+    StoredReplica replica = index.get(replicaId);
+    return replica != null
+        && replica.getPartition().getVolume().isBlocked()
+        && replica.hasFile()
+        && index.getPartitions().stream()
+            .anyMatch(other -> other.acceptsBytes(replica.getLength() + 1));
   }
 
   void scrubReplica(long replicaId) {

@@ -116,6 +116,12 @@ public interface ReplicaStore {
    */
   boolean isReplicaMissing(long replicaId);
 
+  /**
+   * Returns whether the replica's file is on a volume that completes no writes, while another
+   * volume could hold a new replica of its length.
+   */
+  boolean isStuckOnBlockedVolume(long replicaId);
+
   /** Returns whether few more open replicas can be created. */
   boolean isOpenReplicaLimitNear();
 

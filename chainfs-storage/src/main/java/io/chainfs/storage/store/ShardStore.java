@@ -366,6 +366,11 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   @Override
+  public boolean isStuckOnBlockedVolume(long replicaId) {
+    return partitions.isStuckOnBlockedVolume(replicaId);
+  }
+
+  @Override
   public boolean isOpenReplicaLimitNear() {
     return unfinalized.countOpenReplicas() >= unfinalized.getOpenReplicaLimit() / 8 * 7;
   }

@@ -1,6 +1,6 @@
 package io.chainfs.client.internal.write;
 
-/** The part of a file that belongs to one block and its continuations. */
+/** The part of a file that belongs to one block. */
 final class BlockRange {
   private final int blockIndex;
   private final long fileOffset;

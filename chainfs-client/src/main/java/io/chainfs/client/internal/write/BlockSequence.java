@@ -89,11 +89,6 @@ final class BlockSequence {
     return buffer;
   }
 
-  /** Returns whether the file may continue in a new block before a lost copy is restored. */
-  boolean acceptsLostMembers() {
-    return context.options().survivorsSuffice() && !demand.bulk;
-  }
-
   void reportRecovery(RecoveryReport recovery) {
     context.statistics().recordRecovery(recovery);
     // Formatting follows the completion of the waiting flushes.
@@ -123,10 +118,7 @@ final class BlockSequence {
   CompletableFuture<Empty> commitBlock(
       BlockCommit commit, long blockOffset, boolean confirmMembers) {
     CommitRequest.Builder request =
-        CommitRequest.newBuilder()
-            .setBlock(commit)
-            .setConfirmMembers(confirmMembers)
-            .setSurvivorsSuffice(commit.getContinuedLength() > 0 && acceptsLostMembers());
+        CommitRequest.newBuilder().setBlock(commit).setConfirmMembers(confirmMembers);
     boolean last =
         commit.getSeal() && demand.closing && blockOffset + commit.getLength() == demand.sendLength;
     return last ? closeFile(request) : sendCommit(request);

@@ -16,9 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one {@link BlockRange} through a series of pipelines. Setup, recovery and planned
- * replacement are the same cycle: allocate a stamp, open the stream, resend, commit the pipeline. A
- * new pipeline rebuilds the block, or starts a continuation at the acked length. All lengths are
- * offsets in the range. See docs/protocol.md.
+ * replacement are the same cycle: allocate a stamp, open the stream, resend, commit the pipeline.
+ * See docs/protocol.md.
  */
 final class BlockWriter {
   private enum State {
@@ -47,7 +46,6 @@ final class BlockWriter {
   private final FailureHistory failures;
   private final NextPipeline next;
   private final SuspicionTimeout timeout;
-  private final ChainReplacement replacement;
   private State state = State.ALLOCATING;
 
   /** The current or last stream; null until the block is allocated. */
@@ -55,17 +53,11 @@ final class BlockWriter {
 
   private Pipeline committed = Pipeline.getDefaultInstance();
 
-  /** The start of the committed pipeline's block. */
-  private long blockStart;
-
   /** Bytes that all members of the committed pipeline have acked. Only these count as flushed. */
   private long ackedLength;
 
   /** Readers may have seen what earlier streams sent, so a pipeline acks that before its commit. */
   private long resendLength;
-
-  /** Whether a chain has failed or was suspected since the last commit. */
-  private boolean afterFailure;
 
   /** Whether the leader must confirm the members at the seal. The stream stays open until then. */
   private boolean confirmingSeal;
@@ -94,7 +86,6 @@ final class BlockWriter {
     failures = new FailureHistory(context.loop());
     timeout = new SuspicionTimeout(context, demand, failures);
     next = new NextPipeline(context, file, failures, timeout, this::describeBlock, initialPipeline);
-    replacement = new ChainReplacement(context, next, timeout, this::createStream);
   }
 
   BlockRange getRange() {
@@ -115,7 +106,7 @@ final class BlockWriter {
 
   /** Returns whether the block has acked bytes, and has left the chain that acked them. */
   boolean isChangingChain() {
-    return getAckedBlockBytes() > 0
+    return ackedLength > 0
         && switch (state) {
           case DEFERRED, ALLOCATING, OPENING, COMMITTING -> true;
           case STREAMING, COMPLETE, SEALING, SEALED, ABORTED -> false;
@@ -144,7 +135,7 @@ final class BlockWriter {
       case COMMITTING -> sendPackets(length, lengthFinal);
       case COMPLETE -> {
         if (first) {
-          commitBlock(State.SEALING, committed, blockStart, ackedLength, /* seal= */ true);
+          commitBlock(State.SEALING, committed, ackedLength, /* seal= */ true);
         }
       }
       case SEALING, SEALED, ABORTED -> {}
@@ -155,7 +146,6 @@ final class BlockWriter {
     if (stream != null) {
       stream.markDelayed();
     }
-    replacement.markDelayed();
   }
 
   void abort() {
@@ -186,21 +176,16 @@ final class BlockWriter {
         PipelineStream opened = getStream();
         if (opened.getAckedLength() >= (seal ? length : resendLength)) {
           enterPhase(RecoveryTimeline.Phase.COMMIT);
-          commitBlock(
-              State.COMMITTING,
-              opened.getPipeline(),
-              opened.getBlockStart(),
-              opened.getAckedLength(),
-              seal);
+          commitBlock(State.COMMITTING, opened.getPipeline(), opened.getAckedLength(), seal);
         }
       }
     }
   }
 
   private void completeBlock() {
-    confirmingSeal = demand.closing && getAckedBlockBytes() > 0 && !getStream().hasCurrentAck();
+    confirmingSeal = demand.closing && ackedLength > 0 && !getStream().hasCurrentAck();
     if (confirmingSeal) {
-      cancelReplacement();
+      next.cancel();
     } else {
       endPipelines(state == State.STREAMING ? ChainFrames.SEAL : ChainFrames.ABORT);
     }
@@ -225,7 +210,7 @@ final class BlockWriter {
   /** Suspects were chosen for lack of other targets, so they keep their copy until there is one. */
   private void describeBlock(
       AllocatePipelineRequest.Builder request, @Nullable ChainFault suspicion) {
-    request.setBlockIndex(range.getBlockIndex()).setAckedLength(getAckedBlockBytes());
+    request.setBlockIndex(range.getBlockIndex()).setAckedLength(ackedLength);
     if (suspicion != null
         && suspicion.kind() == ChainFault.Kind.SLOW_COPY
         && isRepeatedCopy(suspicion)) {
@@ -256,41 +241,35 @@ final class BlockWriter {
       return;
     }
     Pipeline pipeline = next.takePipeline();
-    long previousBlockId =
-        isContinuation(pipeline) ? pipeline.getContinuedBlockId() : pipeline.getBlockId();
     if (committed.getStamp() == 0) {
       range.limitCapacity(pipeline.getCapacity());
-    } else if (previousBlockId != committed.getBlockId()) {
+    } else if (pipeline.getBlockId() != committed.getBlockId()) {
       file.fail(
           new ChainFsException(
               ErrorCode.LEASE_LOST,
               "the metadata was restored to blockId=%d, but the writer has reached blockId=%d"
-                  .formatted(previousBlockId, committed.getBlockId())));
+                  .formatted(pipeline.getBlockId(), committed.getBlockId())));
       return;
     }
-    stream = replacement.takeStream(pipeline);
-    stream.setBlockStart(isContinuation(pipeline) ? ackedLength : blockStart);
+    stream =
+        new PipelineStream(
+            context,
+            file,
+            range,
+            pipeline,
+            ackedLength,
+            /* keepalive= */ failures.getBackoffMillis() > 0);
     if (recovery != null) {
       recovery.startAttempt(context.loop().nanoTime());
     }
     enterState(State.OPENING);
   }
 
-  private PipelineStream createStream(Pipeline pipeline) {
-    return new PipelineStream(
-        context,
-        file,
-        range,
-        pipeline,
-        isContinuation(pipeline) ? 0 : getAckedBlockBytes(),
-        /* keepalive= */ failures.getBackoffMillis() > 0);
-  }
-
   private void sendPackets(long length, boolean lengthFinal) {
-    replacement.sendPackets(
-        getStream(),
-        length,
-        lengthFinal ? length : Math.max(resendLength, range.toBlockLength(demand.syncLength)));
+    getStream()
+        .sendPackets(
+            length,
+            lengthFinal ? length : Math.max(resendLength, range.toBlockLength(demand.syncLength)));
   }
 
   private void countAcks(long length) {
@@ -299,7 +278,7 @@ final class BlockWriter {
       return;
     }
     ackedLength = streamLength;
-    replacement.onOldChainProgress();
+    next.refuteSuspicion();
     failures.clear();
     timeout.recordProgress();
     if (recovery != null) {
@@ -314,11 +293,11 @@ final class BlockWriter {
     } else if (next.hasPipeline() && state == State.OPENING) {
       leaveChain(fault == null ? next.getSuspicion() : fault);
     } else if (next.hasPipeline()) {
-      ChainFault cause = replacement.advance(getStream(), fault);
-      if (cause != null) {
+      ChainFault cause = next.findAvoidedFault(fault);
+      if (cause == null) {
+        next.discardPipeline();
+      } else {
         leaveChain(cause);
-      } else if (replacement.hasStream()) {
-        enterPhase(RecoveryTimeline.Phase.COPY);
       }
     } else if (fault != null
         && !(fault.isPlanned() && state == State.OPENING)
@@ -333,7 +312,6 @@ final class BlockWriter {
     startRecovery(fault);
     getStream().end(ChainFrames.ABORT);
     resendLength = Math.max(resendLength, getStream().getSentLength());
-    afterFailure |= !fault.isPlanned();
     confirmingSeal = false;
     boolean slowCopy = fault.kind() == ChainFault.Kind.SLOW_COPY;
     if (slowCopy) {
@@ -363,20 +341,16 @@ final class BlockWriter {
             });
   }
 
-  /** {@code start} is the start of the pipeline's block. */
-  private void commitBlock(
-      State callState, Pipeline pipeline, long start, long length, boolean seal) {
+  private void commitBlock(State callState, Pipeline pipeline, long length, boolean seal) {
     state = callState;
     BlockCommit commit =
         BlockCommit.newBuilder()
             .setBlockIndex(range.getBlockIndex())
             .setStamp(pipeline.getStamp())
-            .setLength(length - start)
+            .setLength(length)
             .setSeal(seal)
-            .setContinuedLength(start - blockStart)
-            .setAfterFailure(afterFailure && start > blockStart)
             .build();
-    file.commitBlock(commit, range.getFileOffset() + start, confirmingSeal)
+    file.commitBlock(commit, range.getFileOffset(), confirmingSeal)
         .whenComplete(
             context
                 .loop()
@@ -392,8 +366,6 @@ final class BlockWriter {
     if (error == null) {
       if (state == State.COMMITTING) {
         committed = getStream().getPipeline();
-        blockStart = getStream().getBlockStart();
-        afterFailure = false;
         abandonedCopyCount = 0;
         stalledStorageIds.clear();
         context.suspects().removeMembers(committed);
@@ -413,24 +385,11 @@ final class BlockWriter {
     }
   }
 
-  private void cancelReplacement() {
-    next.cancel();
-    replacement.endStream();
-  }
-
   private void endPipelines(int finalPacketFlags) {
-    cancelReplacement();
+    next.cancel();
     if (stream != null) {
       stream.end(finalPacketFlags);
     }
-  }
-
-  private static boolean isContinuation(Pipeline pipeline) {
-    return pipeline.getContinuedBlockId() != 0;
-  }
-
-  private long getAckedBlockBytes() {
-    return ackedLength - blockStart;
   }
 
   private PipelineStream getStream() {

@@ -112,8 +112,8 @@ final class ChainMonitor {
     if (fault != null || earlyNanos >= finalNanos) {
       return fault;
     }
-    // The leader's probe tells silence from the overload of one member.
-    long timeoutNanos = earlyNanos + computeOverloadNanos(queueNanos, /* silent= */ false);
+    // The leader's probe tells silence from overload, so only a wait for a disk is extended.
+    long timeoutNanos = earlyNanos + (silentMemberIndex >= 0 ? 0 : overloadNanos);
     fault = findCause(timeoutNanos, stallNanos, silentMemberIndex, copying, diskNanos, queueNanos);
     return fault == null ? null : fault.toEarly(getWaitNanos());
   }

@@ -71,14 +71,6 @@ final class FailureHistory {
     }
   }
 
-  /** Returns whether a member's disk has refused a write although the chain has changed. */
-  boolean hasRepeatedDiskRefusal() {
-    return failureCount > 1
-        && lastError != null
-        && (lastError.getCode() == ErrorCode.NO_SPACE
-            || lastError.getCode() == ErrorCode.DISK_FAILED);
-  }
-
   boolean hasMaxBackoff() {
     return getBackoffMillis() == MAX_BACKOFF_MILLIS;
   }

@@ -78,16 +78,24 @@ final class NextPipeline {
     return state == State.ALLOCATED;
   }
 
-  Pipeline getPipeline() {
-    return pipeline;
-  }
-
   ChainFault getSuspicion() {
     return requireNonNull(suspicion);
   }
 
-  boolean isSuspicionRefuted() {
-    return suspicionRefuted;
+  /**
+   * Returns the reason to leave the running chain for the allocated pipeline, if that avoids it.
+   * The links before a silent member also turn silent at times, so the leader's finding holds until
+   * the chain acks.
+   *
+   * @param fault what is wrong with the running chain at this moment
+   */
+  @Nullable ChainFault findAvoidedFault(@Nullable ChainFault fault) {
+    ChainFault requested = getSuspicion();
+    ChainFault cause = fault == null && requested.isPlanned() ? requested : fault;
+    if (requested.isEarly() && !suspicionRefuted) {
+      cause = requested.blameReplacedMembers(pipeline);
+    }
+    return cause != null && cause.isAvoidedBy(pipeline) ? cause : null;
   }
 
   void refuteSuspicion() {
@@ -125,12 +133,10 @@ final class NextPipeline {
     suspicion = null;
   }
 
-  /**
-   * Abandons the replacement. The next one is delayed if this one has failed or changes nothing.
-   */
-  void discardPipeline(boolean failed) {
+  /** Abandons the replacement. The next one is delayed if this one changes nothing. */
+  void discardPipeline() {
     context.statistics().recordWastedReplacement();
-    if (failed || !getSuspicion().isAvoidedBy(pipeline)) {
+    if (!getSuspicion().isAvoidedBy(pipeline)) {
       delayReplacement();
     }
     cancel();
@@ -159,14 +165,8 @@ final class NextPipeline {
             .addAllSpareStorageIds(spareStorageIds)
             .setBulk(file.getDemand().bulk)
             .setFlushing(file.getDemand().flushed)
-            .setMayContinue(file.acceptsLostMembers())
-            .setSurvivorsSuffice(file.acceptsLostMembers())
-            // A bulk stream rebuilds its block after a failure, but need not copy it to move.
-            // A rebuild that keeps a member also keeps its replica on a full or blocked disk.
-            .setMayContinueIfConfirmed(
-                !file.getDemand().bulk
-                    || (suspicion != null && suspicion.isPlanned())
-                    || failures.hasRepeatedDiskRefusal());
+            .setPlanned(suspicion != null && suspicion.isPlanned())
+            .setChainEnded(suspicion == null);
     if (suspicion != null && suspicion.isEarly()) {
       request.setEarly(suspicion.describeEarly());
     }

@@ -9,10 +9,7 @@ import io.chainfs.protocol.message.Pipeline;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The writer's end of one stream. It sends a block's bytes within the credit that acks grant. Its
- * methods take and return offsets in the {@link BlockRange}.
- */
+/** The writer's end of one stream. It sends a block's bytes within the credit that acks grant. */
 final class PipelineStream implements StreamLinks.Listener {
   private static final int MAX_LOG_PACKET_BYTES = 64 << 10;
 
@@ -33,9 +30,6 @@ final class PipelineStream implements StreamLinks.Listener {
   private final ChainMonitor monitor;
   private final StreamLinks links;
   private boolean bulk;
-
-  /** The start of the stream's block in the range. */
-  private long blockStart;
 
   // Block offsets: ackedLength <= syncLength <= sentLength <= requestedLength, except that acks may
   // precede a request to sync.
@@ -82,25 +76,16 @@ final class PipelineStream implements StreamLinks.Listener {
     links = new StreamLinks(context.links(), request, this);
   }
 
-  /** Must precede the first packet. A continuation is opened before its start is known. */
-  void setBlockStart(long rangeOffset) {
-    blockStart = rangeOffset;
-  }
-
-  long getBlockStart() {
-    return blockStart;
-  }
-
-  /** Sends the bytes below {@code sendEnd}, and requests a sync of those below {@code flushEnd}. */
-  void sendPackets(long sendEnd, long flushEnd) {
+  /**
+   * Sends the bytes below {@code length}, and requests a sync of those below {@code flushLength}.
+   */
+  void sendPackets(long length, long flushLength) {
     if (ended) {
       return;
     }
     if (bulk != file.getDemand().bulk && ackedLength == sentLength) {
       changeClass();
     }
-    long length = sendEnd - blockStart;
-    long flushLength = flushEnd - blockStart;
     if (!isAwaitingAck()) {
       if (sentLength == length && syncLength >= flushLength) {
         return;
@@ -190,7 +175,7 @@ final class PipelineStream implements StreamLinks.Listener {
       }
       ackedLength = length;
       if (length > startLength) {
-        file.recordStreamAck(range.getFileOffset() + getAckedLength());
+        file.recordStreamAck(range.getFileOffset() + length);
       }
       lastAckNanos = context.loop().nanoTime();
       ackedDuringClose = file.getDemand().closing;
@@ -236,7 +221,7 @@ final class PipelineStream implements StreamLinks.Listener {
 
   /** Returns {@link AckFrames#NOT_ACKED} until all members have opened the stream. */
   long getAckedLength() {
-    return ackedLength == AckFrames.NOT_ACKED ? ackedLength : blockStart + ackedLength;
+    return ackedLength;
   }
 
   /** Returns whether the last ack shows a closing writer that all members still run. */
@@ -246,7 +231,7 @@ final class PipelineStream implements StreamLinks.Listener {
   }
 
   long getSentLength() {
-    return blockStart + sentLength;
+    return sentLength;
   }
 
   long getWaitStartNanos() {
@@ -268,7 +253,7 @@ final class PipelineStream implements StreamLinks.Listener {
   }
 
   private void sendPacket(long length, long flushLength) {
-    long offset = range.getFileOffset() + blockStart + sentLength;
+    long offset = range.getFileOffset() + sentLength;
     WriteBuffer.Segment segment = file.getBuffer().findSegment(offset);
     int payloadBytes = (int) Math.min(length - sentLength, segment.getEndOffset() - offset);
     if (!bulk) {

@@ -12,8 +12,11 @@ final class SuspicionTimeout {
   private static final long MIN_EXTENSION_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long MAX_EXTENSION_NANOS = Duration.ofSeconds(40).toNanos();
   private static final int WAIT_FACTOR = 3;
-  private static final int BURST_COUNT = 4;
-  private static final long REFILL_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** An early change costs two log entries, which many flapping chains must not multiply. */
+  private static final int BURST_COUNT = 8;
+
+  private static final long REFILL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final WriteContext context;
   private final WriteDemand demand;

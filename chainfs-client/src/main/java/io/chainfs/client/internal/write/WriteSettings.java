@@ -23,20 +23,15 @@ public final class WriteSettings {
       Setting.ofDuration(
               "client.write.ack.timeout",
               "15ms",
-              "How long a silent member may delay a flush before the writer asks the leader for a new chain, or three typical flushes if that is longer. Unless `client.write.log.recovery` is `next-block`, the member then has 500 ms to answer a probe. A change that copies the block waits at least 600 ms.")
+              "How long a silent member may delay a flush before the writer asks the leader for a new chain, or three typical flushes if that is longer. The leader grants it if the member does not answer a probe either.")
           .withRange("10ms", "60s");
 
-  // "next-block" shortens the stall after a lost member from the copy of a block to milliseconds.
-  // It
-  // is not the default because flushes then return while the block's earlier bytes are on fewer
-  // than
-  // three running machines, and its short probes replace healthy members. See
-  // journal/bugs/unconfirmed-continuation.md.
+  /** Stays accepted, because the configuration files of 0.4.0 may set it. */
   public static final Setting<String> LOG_RECOVERY =
       Setting.ofChoice(
           "client.write.log.recovery",
           "copy",
-          "After a log loses a member, `copy` restores the third copy of its open block before a flush returns. `next-block` stalls for milliseconds instead: each byte is still acknowledged by three machines, but flushes continue while the old block is repaired, and a member that pauses briefly is replaced.",
+          "Has no effect. With either value, a chain change restores the third copy of the open block before a flush returns.",
           List.of("next-block", "copy"));
 
   // Fan-out saves two of a flush's three round trips. It is off because it triples a client's
@@ -52,18 +47,13 @@ public final class WriteSettings {
       List.of(WINDOW_SIZE, WRITE_TIMEOUT, ACK_TIMEOUT, LOG_RECOVERY, FAN_OUT);
 
   /** The parsed values. */
-  record Options(
-      long windowBytes,
-      Duration writeTimeout,
-      Duration ackTimeout,
-      boolean survivorsSuffice,
-      boolean fanOut) {
+  record Options(long windowBytes, Duration writeTimeout, Duration ackTimeout, boolean fanOut) {
+
     Options(Settings settings) {
       this(
           settings.get(WINDOW_SIZE),
           settings.get(WRITE_TIMEOUT),
           settings.get(ACK_TIMEOUT),
-          settings.get(LOG_RECOVERY).equals("next-block"),
           settings.get(FAN_OUT));
     }
   }

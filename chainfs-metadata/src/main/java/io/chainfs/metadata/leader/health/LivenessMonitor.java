@@ -64,13 +64,6 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
     }
   }
 
-  /** Like {@link #suspectNode}, but does not rely on a probe that has just been answered. */
-  public void probeServingNode(Node node) {
-    if (node.isServing()) {
-      probeNode(node);
-    }
-  }
-
   @Override
   public void onNodeAdded(Node node) {
     if (node.record.hasUnreachableSinceMillis()) {

@@ -18,14 +18,11 @@ public final class MemberConfirmation {
 
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
-  private final SuspicionCheck suspicions;
   private final NodeCallRouter router;
 
-  public MemberConfirmation(
-      LeaderRuntime runtime, NodeRegistry registry, SuspicionCheck suspicions) {
+  public MemberConfirmation(LeaderRuntime runtime, NodeRegistry registry) {
     this.runtime = runtime;
     this.registry = registry;
-    this.suspicions = suspicions;
     router =
         new NodeCallRouter(
             runtime.getContext().getRpcClient(), runtime.getContext()::getMemberAddresses);
@@ -62,20 +59,5 @@ public final class MemberConfirmation {
     return node.hasHungDisk() || (!node.isReachable() && !registry.needsRelay(node))
         ? CompletableFuture.completedFuture(false)
         : queryLength(block, member, length);
-  }
-
-  /** Like {@link #queryStoredLength}, but a failed or late probe gives false. */
-  public CompletableFuture<Boolean> confirmLength(
-      BlockRecord block, ReplicaRecord member, long length) {
-    CompletableFuture<Boolean> confirmed = queryStoredLength(block, member, length);
-    suspicions
-        .checkRunning(registry.getNode(member))
-        .thenAccept(
-            running -> {
-              if (!running) {
-                confirmed.complete(false);
-              }
-            });
-    return confirmed;
   }
 }

@@ -63,10 +63,8 @@ public final class SuspicionCheck {
       return CompletableFuture.completedFuture(
           belowFloor ? declineRequest() : Optional.of(request));
     }
-    // Only a writer that accepts two copies gains from leaving a member before it is known to be
-    // lost.
-    return listSilentMembers(
-            request.getEarly(), request.getSurvivorsSuffice() ? 0 : PROBE_TIMEOUT_NANOS)
+    boolean cheap = request.getAckedLength() <= Limits.MAX_CHEAP_COPY_BYTES;
+    return listSilentMembers(request.getEarly(), cheap ? 0 : PROBE_TIMEOUT_NANOS)
         .thenApply(
             silentIds -> {
               if (silentIds.isEmpty() || silentIds.size() == Limits.REPLICA_COUNT) {
@@ -74,13 +72,6 @@ public final class SuspicionCheck {
               }
               return Optional.of(replaceSuspects(request, silentIds));
             });
-  }
-
-  /**
-   * The timeout counts from the start of the running probe, so an earlier suspicion shortens it.
-   */
-  CompletableFuture<Boolean> checkRunning(Node node) {
-    return awaitAnswer(node, /* maxAgeNanos= */ 0, PROBE_TIMEOUT_NANOS);
   }
 
   private Optional<AllocatePipelineRequest> declineRequest() {

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -94,9 +93,6 @@ final class RepairScheduler {
   /** By storage ID, when a copy to a target last failed after {@code MIN_STALL_MILLIS} or more. */
   private final Map<Long, Long> stallTimesMillis = new HashMap<>();
 
-  /** Blocks with a suspected replica, which are examined before the index. */
-  private final Set<Long> expeditedBlockIds = new LinkedHashSet<>();
-
   private final AtomicInteger runningCopyCount = new AtomicInteger();
   private boolean stepScheduled;
 
@@ -125,12 +121,6 @@ final class RepairScheduler {
     return runningCopyCount.get() > 0;
   }
 
-  void expediteBlock(BlockRecord block) {
-    if (hasSuspectedReplica(block)) {
-      expeditedBlockIds.add(block.getBlockId());
-    }
-  }
-
   void scheduleStep() {
     if (!stepScheduled && runtime.getView().getRepairBacklog() > 0) {
       stepScheduled = true;
@@ -157,9 +147,6 @@ final class RepairScheduler {
       scheduleStep();
       return;
     }
-    expeditedBlockIds.removeIf(
-        blockId -> !hasSuspectedReplica(runtime.getView().getBlock(blockId)));
-    examineBlocks(List.copyOf(expeditedBlockIds));
     for (int priority = 0; priority < cursors.length; priority++) {
       if (cursors[priority] == 0) {
         endBlockIds[priority] = runtime.getView().getSummary().getLastBlockId();
@@ -192,10 +179,6 @@ final class RepairScheduler {
     return examinedCount;
   }
 
-  private static boolean hasSuspectedReplica(@Nullable BlockRecord block) {
-    return block != null && block.getReplicasList().stream().anyMatch(ReplicaRecord::getSuspected);
-  }
-
   private Outcome examineBlock(BlockRecord block) {
     BlockUpdate.Builder update =
         BlockUpdate.newBuilder()
@@ -203,6 +186,7 @@ final class RepairScheduler {
             .addAllAbandonedReplicaIds(BlockCopier.listCopyTargetIds(block));
     for (ReplicaRecord replica : block.getReplicasList()) {
       NodeStatus node = nodes.getNode(replica);
+      // Only the continuations of releases up to 0.4.0 leave suspected replicas.
       if (replica.getSuspected() && node.isResponsive()) {
         if (node.isProbing()) {
           return Outcome.PROGRESS; // The probe is answered or late within a few steps.
@@ -240,7 +224,7 @@ final class RepairScheduler {
     if (targetFilter == null) {
       return Outcome.WAITING;
     }
-    boolean urgent = assessment.isUrgent() || hasSuspectedReplica(block);
+    boolean urgent = assessment.isUrgent();
     Predicate<NodeStatus> hasFreeSlot =
         node -> copier.hasFreeSlot(node, BlockCopier.Role.TARGET, urgent);
     NodeStatus target =

@@ -44,11 +44,7 @@ public final class ReplicationManager {
   }
 
   public void checkBlock(BlockRecord block) {
-    submitEvent(
-        started -> {
-          started.scanner.checkBlock(block);
-          started.scheduler.expediteBlock(block);
-        });
+    submitEvent(started -> started.scanner.checkBlock(block));
   }
 
   public void sealReplicas(BlockRecord block) {

@@ -42,10 +42,7 @@ public interface Leader extends StateListener {
     return CompletableFuture.completedFuture(Optional.of(request));
   }
 
-  /** Returns whether a member of an open block answers now that it holds {@code length} bytes. */
-  CompletableFuture<Boolean> confirmLength(BlockRecord block, ReplicaRecord member, long length);
-
-  /** Like {@link #confirmLength}, but also waits for a member whose probe is late. */
+  /** Completes with whether a member of the open block runs and stores {@code length} bytes. */
   CompletableFuture<Boolean> queryStoredLength(
       BlockRecord block, ReplicaRecord member, long length);
 

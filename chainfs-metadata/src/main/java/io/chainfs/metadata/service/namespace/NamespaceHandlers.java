@@ -52,7 +52,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns clients' calls into commands and queries, for one leadership. */
 public final class NamespaceHandlers {
-
   private interface Query<Q, R> {
     R run(Caller caller, Q request) throws ChainFsException;
   }
@@ -62,7 +61,7 @@ public final class NamespaceHandlers {
   private final Leader leader;
   private final QueryBatcher queryBatcher;
   private final SubtreeGuard subtreeGuard;
-  private final ContinuationGuard continuationGuard;
+  private final MemberCheck memberCheck;
   private final long defaultBlockSize;
   private @Nullable BlockTokens tokens;
 
@@ -72,7 +71,7 @@ public final class NamespaceHandlers {
     this.leader = leader;
     this.queryBatcher = new QueryBatcher(context, state.getPrefetcher());
     this.subtreeGuard = new SubtreeGuard(context, state.getReader());
-    this.continuationGuard = new ContinuationGuard(context, state, leader);
+    this.memberCheck = new MemberCheck(context, state, leader);
     this.defaultBlockSize = context.getSettings().get(ServiceSettings.BLOCK_SIZE);
   }
 
@@ -326,7 +325,7 @@ public final class NamespaceHandlers {
             checked ->
                 checked.isEmpty()
                     ? declineSuspicion()
-                    : continuationGuard
+                    : memberCheck
                         .checkAllocation(Permissions.createCaller(peer), checked.get())
                         .thenCompose(confirmed -> allocatePipeline(peer, confirmed)));
   }
@@ -355,7 +354,8 @@ public final class NamespaceHandlers {
               ? block.getCapacity()
               : Limits.resolveCapacity(request.getCapacity(), state.getBlockSize(file));
       // A close may have dropped the suspected block during the probe.
-      if (!request.hasEarly() || (block != null && !state.needsCopy(file, request))) {
+      if (!request.hasEarly()
+          || (block != null && request.getAckedLength() <= Limits.MAX_CHEAP_COPY_BYTES)) {
         allocate.addAllStorageIds(leader.choosePipeline(block, capacity, request));
       }
     } catch (ChainFsException e) {
@@ -384,7 +384,7 @@ public final class NamespaceHandlers {
                 request.toBuilder().clearCall().clearSurvivorsSuffice().clearConfirmMembers());
     RequestClass requestClass =
         request.getCloseFile() ? RequestClass.NAMESPACE : RequestClass.RECOVERY;
-    return continuationGuard
+    return memberCheck
         .checkCommit(command, request)
         .thenCompose(checked -> context.propose(checked, requestClass))
         .thenApply(result -> Empty.getDefaultInstance());
