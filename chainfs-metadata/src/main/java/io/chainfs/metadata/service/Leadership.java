@@ -17,6 +17,7 @@ import io.chainfs.metadata.service.namespace.NamespaceMaintenance;
 import io.chainfs.metadata.service.queue.PendingFutures;
 import io.chainfs.metadata.service.runtime.OldClients;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
+import io.chainfs.metadata.service.watch.WatchService;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
@@ -36,6 +37,7 @@ final class Leadership {
   private final DeletionBarrier deletionBarrier;
   private final ReclaimDriver reclaimDriver;
   private final NamespaceMaintenance maintenance;
+  private final WatchService watches;
   private final PendingFutures pendingCalls = new PendingFutures();
   private boolean closed;
 
@@ -54,7 +56,9 @@ final class Leadership {
     CompletableFuture<Void> nodesReady =
         afterOutage ? leader.awaitStorageNodes() : CompletableFuture.completedFuture(null);
     new NamespaceHandlers(context, state, leader).registerHandlers(nodesReady);
-    maintenance = new NamespaceMaintenance(context, state.getReader());
+    maintenance =
+        new NamespaceMaintenance(context, state.getReader(), state.getEventReader().log());
+    watches = new WatchService(context, state.getEventReader());
     UpgradeHandler upgrades = new UpgradeHandler(context, dependencies);
     context.register(GroupMethods.UPGRADE, (peer, request) -> upgrades.handleUpgrade(request));
     new ReachabilityMonitor(dependencies.log(), context).scheduleRound();
@@ -140,6 +144,7 @@ final class Leadership {
   void completeEntry(LogEntry entry, List<CommandResult> results) {
 
     context.completeBatch(entry, results);
+    watches.handleAppliedEntry();
     reclaimDriver.continueReclaim();
   }
 

@@ -21,6 +21,7 @@ import io.chainfs.metadata.state.command.OpenBlocks;
 import io.chainfs.metadata.state.command.Reclaimer;
 import io.chainfs.metadata.state.command.Tables;
 import io.chainfs.metadata.state.deletion.UnfencedDeletions;
+import io.chainfs.metadata.state.event.EventReader;
 import io.chainfs.metadata.state.lease.OpenFileTree;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.FilePath;
@@ -138,6 +139,10 @@ public final class MetadataState implements StateView {
 
   public NamespaceReader getReader() {
     return reader;
+  }
+
+  public EventReader getEventReader() {
+    return tables.eventReader;
   }
 
   /** Returns whether a reclaim command would make progress. */

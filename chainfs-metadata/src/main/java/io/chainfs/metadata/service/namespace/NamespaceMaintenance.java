@@ -4,12 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.ExpireEventsCommand;
 import io.chainfs.metadata.message.ExpireFilesCommand;
 import io.chainfs.metadata.message.ExpireTrashCommand;
 import io.chainfs.metadata.service.context.LeadershipContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.event.EventLog;
 import io.chainfs.metadata.state.query.NamespaceReader;
 import io.chainfs.metadata.state.query.RetentionScan;
 import io.chainfs.metadata.state.store.Counters;
@@ -43,7 +45,7 @@ public final class NamespaceMaintenance {
   private long clockCheckIndex = -1;
   private boolean closed;
 
-  public NamespaceMaintenance(LeadershipContext context, NamespaceReader reader) {
+  public NamespaceMaintenance(LeadershipContext context, NamespaceReader reader, EventLog events) {
     this.context = context;
     this.reader = reader;
     interval = context.getSettings().get(ServiceSettings.EXPIRY_INTERVAL);
@@ -54,6 +56,7 @@ public final class NamespaceMaintenance {
             new Job(this::countUsage),
             new Job(this::expireTrash),
             new Job(this::expireFiles),
+            new Job(() -> expireEvents(events)),
             new Job(this::advanceClock));
   }
 
@@ -79,6 +82,25 @@ public final class NamespaceMaintenance {
                 .setExpireTrash(
                     ExpireTrashCommand.newBuilder().setRetentionMillis(trashRetention.toMillis())))
         .thenApply(result -> reader.hasExpiredTrash(trashRetention) ? Duration.ZERO : interval);
+  }
+
+  private CompletableFuture<Duration> expireEvents(EventLog events) {
+    ExpireEventsCommand limits =
+        ExpireEventsCommand.newBuilder()
+            .setRetentionMillis(
+                context.getSettings().get(ServiceSettings.WATCH_RETENTION).toMillis())
+            .setRetentionBytes(context.getSettings().get(ServiceSettings.WATCH_RETENTION_SIZE))
+            .build();
+    if (!events.hasExpiredRecords(limits, 1)) {
+      return completedFuture(interval);
+    }
+    // Under a steady load some event is always due, and would cost each entry another command.
+    return proposeCommand(Command.newBuilder().setExpireEvents(limits))
+        .thenApply(
+            result ->
+                events.hasExpiredRecords(limits, EventLog.EXPIRY_STEP_SIZE)
+                    ? Duration.ZERO
+                    : interval);
   }
 
   private CompletableFuture<Duration> expireFiles() {

@@ -23,15 +23,32 @@ public final class ServiceSettings {
               "24h",
               "How long the trash keeps an entry. With 0s, deletions are immediate.")
           .withRange("0s", "3650d");
+  public static final Setting<Duration> WATCH_RETENTION =
+      Setting.ofDuration("watch.retention", "7d", "How long events are stored for watches.")
+          .withRange("1s", "3650d");
+
+  public static final Setting<Long> WATCH_RETENTION_SIZE =
+      Setting.ofSize(
+              "watch.retention.size",
+              "256MiB",
+              "The size of the stored events, beyond which the oldest expire.")
+          .withRange("4KiB", "1TiB");
+
   public static final Setting<Duration> EXPIRY_INTERVAL =
       Setting.ofDuration(
               "expiry.interval",
               "10s",
-              "The delay between searches for expired files and trash entries.")
+              "The delay between searches for expired files, trash entries and events.")
           .withRange("100ms", "30s");
 
   public static final List<Setting<?>> ALL =
-      List.of(BLOCK_SIZE, TRASH_RETENTION, EXPIRY_INTERVAL, CACHE_RECORDS);
+      List.of(
+          BLOCK_SIZE,
+          TRASH_RETENTION,
+          WATCH_RETENTION,
+          WATCH_RETENTION_SIZE,
+          EXPIRY_INTERVAL,
+          CACHE_RECORDS);
 
   private ServiceSettings() {}
 }

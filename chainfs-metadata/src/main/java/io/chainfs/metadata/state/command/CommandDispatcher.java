@@ -105,7 +105,7 @@ public final class CommandDispatcher {
         }
       }
       case DISCARD -> namespace.discardFile(caller, command.getDiscard());
-      case APPEND, RESUME -> result.setWriter(namespace.appendFile(command));
+      case APPEND, RESUME -> result.setWriter(namespace.appendFile(command, timeMillis));
       case ALLOCATE_PIPELINE ->
           result.setPipeline(writers.allocatePipeline(caller, command.getAllocatePipeline()));
       case COMMIT -> writers.commitWrite(caller, command.getCommit(), timeMillis);
@@ -127,6 +127,7 @@ public final class CommandDispatcher {
       case RESTORE_TRASH -> namespace.restoreEntry(caller, command.getRestoreTrash(), timeMillis);
       case PURGE_TRASH -> result.setPurge(trash.purgeEntries(caller, command.getPurgeTrash()));
       case EXPIRE_TRASH -> trash.expireEntries(command.getExpireTrash());
+      case EXPIRE_EVENTS -> tables.events.log().expireRecords(command.getExpireEvents());
       case FINISH_DELETION -> tables.unfencedDeletions.removeDeletion(command.getFinishDeletion());
       case COUNT_USAGE -> tables.usage.runScanStep();
       case RECLAIM -> reclaimer.runStep();

@@ -122,6 +122,7 @@ public record CommandPolicy(
           FORBID_CONTINUATION,
           FINISH_DELETION,
           FINISH_RESTORE,
+          EXPIRE_EVENTS,
           SET_STANDBY,
           OPERATION_NOT_SET ->
           WITHOUT_PATH;

@@ -1,6 +1,8 @@
 package io.chainfs.metadata.state.command;
 
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static io.chainfs.protocol.message.EventType.EVENT_CLOSE;
+import static io.chainfs.protocol.message.EventType.EVENT_TRUNCATE;
 
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Inode;
@@ -12,6 +14,7 @@ import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ConcatRequest;
+import io.chainfs.protocol.message.EventType;
 import io.chainfs.protocol.message.TruncateRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,7 +37,11 @@ public final class ExtentCommands {
     Inode file = tables.leases.requireClosedFile(caller, resolved, Permissions.WRITE);
     Arguments.checkRange("length", request.getLength(), 0, file.getSealedLength());
     if (request.getLength() < file.getSealedLength()) {
-      storeFile(resolved, tables.fileBlocks.truncateExtents(file, request.getLength()), timeMillis);
+      storeFile(
+          resolved,
+          tables.fileBlocks.truncateExtents(file, request.getLength()),
+          EVENT_TRUNCATE,
+          timeMillis);
     }
   }
 
@@ -61,26 +68,30 @@ public final class ExtentCommands {
 
     for (ResolvedPath source : sources) {
       DirectoryEntry entry = source.getLastEntry();
-      namespace.unlinkChild(source.requireParent(), entry, timeMillis);
+      tables.unlinkDeletedEntry(source, timeMillis);
       tables.usage.countConcat(source, target);
       tables.counters.addInodeCount(entry.inode(), -1);
       file = tables.fileBlocks.moveExtents(entry.inode(), file);
     }
-    storeFile(target, file, timeMillis);
+    storeFile(target, file, EVENT_CLOSE, timeMillis);
   }
 
   /** Moves the extents of {@code source}, which has no entry anymore, to the end of a file. */
   public void appendExtents(Inode source, ResolvedPath target, long timeMillis) {
     storeFile(
-        target, tables.fileBlocks.moveExtents(source, target.getLastEntry().inode()), timeMillis);
+        target,
+        tables.fileBlocks.moveExtents(source, target.getLastEntry().inode()),
+        EVENT_CLOSE,
+        timeMillis);
   }
 
-  private void storeFile(ResolvedPath resolved, Inode file, long timeMillis) {
+  private void storeFile(ResolvedPath resolved, Inode file, EventType eventType, long timeMillis) {
     namespace.updateInode(
         resolved.getLastEntry(),
         tables
             .counters
             .recordModification(file.toBuilder().clearWriterId().clearWriterOrigin(), timeMillis)
             .build());
+    tables.events.recordChange(eventType, file.getFileId(), timeMillis);
   }
 }

@@ -2,6 +2,8 @@ package io.chainfs.metadata.state.command;
 
 import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+import static io.chainfs.protocol.message.EventType.EVENT_APPEND;
+import static io.chainfs.protocol.message.EventType.EVENT_CREATE;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.AppendCommand;
@@ -62,18 +64,21 @@ public final class NamespaceCommands {
     CreateCommand create = command.getCreate();
     ResolvedPath resolved = checkCreation(command.getCaller(), create.getRequest());
     if (resolved.exists()) {
-      deleteEntry(resolved.requireParent(), resolved.getLastEntry(), timeMillis);
+      deleteEntry(resolved, timeMillis);
     }
     DirectoryEntry parent = createParents(command.getCaller(), resolved, create, timeMillis);
     Inode file = createFileInode(command.getCaller(), parent, create.getRequest(), timeMillis);
     namespace.linkChild(parent, resolved.path().getLastName(), file, timeMillis);
-    return writers.grantLease(
-        command,
-        resolved.path(),
-        file,
-        null,
-        create.getStorageIdsList(),
-        create.getRequest().getFirstBlockCapacity());
+    OpenWriterResponse writer =
+        writers.grantLease(
+            command,
+            resolved.path(),
+            file,
+            null,
+            create.getStorageIdsList(),
+            create.getRequest().getFirstBlockCapacity());
+    tables.events.recordChange(EVENT_CREATE, file.getFileId(), timeMillis);
+    return writer;
   }
 
   /** Creates a file without a parent. It is freed if its lease ends before {@link #publishFile}. */
@@ -147,13 +152,14 @@ public final class NamespaceCommands {
     int parentMode = Permissions.deriveParentMode(ancestor.inode().getMode(), inode.getMode());
     DirectoryEntry parent = createAncestors(caller, resolved, ancestor, parentMode, timeMillis);
     namespace.linkChild(parent, resolved.path().getLastName(), inode.build(), timeMillis);
+    tables.events.recordChange(EVENT_CREATE, file.getFileId(), timeMillis);
   }
 
   public void discardFile(Caller caller, DiscardRequest request) throws ChainFsException {
     reclaimer.releaseStagedFile(tables.leases.requireStagedFile(caller, request.getHandle()));
   }
 
-  public OpenWriterResponse appendFile(Command command) throws ChainFsException {
+  public OpenWriterResponse appendFile(Command command, long timeMillis) throws ChainFsException {
     AppendCommand append = command.hasResume() ? command.getResume() : command.getAppend();
     ResolvedPath resolved = namespace.resolvePath(command.getCaller(), append.getPath());
     String writerId = tables.writerRecords.acceptWriterId(append.getWriterId());
@@ -177,6 +183,7 @@ public final class NamespaceCommands {
     }
     tables.leases.checkCapacity();
     Inode stored = tables.writerRecords.storeWriterId(resolved.getLastEntry(), writerId);
+    tables.events.recordChange(EVENT_APPEND, file.getFileId(), timeMillis);
     return writers.grantLease(
         command,
         resolved.path(),
@@ -273,13 +280,14 @@ public final class NamespaceCommands {
     tables.leases.attachStagedFiles(moved);
     tables.usage.countMove(source, destination);
     tables.unfencedDeletions.recordMove(source.path(), destination.path());
+    tables.events.recordRename(source, timeMillis);
   }
 
   public CommandResult deletePath(Caller caller, DeleteRequest request, long timeMillis)
       throws ChainFsException {
     ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
     DirectoryEntry entry = resolved.requireEntry();
-    DirectoryEntry parent = resolved.checkUnlink(caller);
+    resolved.checkUnlink(caller);
     if (!request.getRecursive()) {
       resolved.checkNoChildren();
     }
@@ -290,7 +298,7 @@ public final class NamespaceCommands {
       trash.moveToTrash(resolved, caller.getUser(), /* expired= */ false, timeMillis);
       return CommandResult.getDefaultInstance();
     }
-    deleteEntry(parent, entry, timeMillis);
+    deleteEntry(resolved, timeMillis);
     if (!tables.leases.getTree().updateParent(entry.getFileId())) {
       return CommandResult.getDefaultInstance();
     }
@@ -322,6 +330,7 @@ public final class NamespaceCommands {
     tables.leases.attachStagedFiles(restored);
     tables.usage.countMove(source, destination);
     tables.unfencedDeletions.recordMove(originalPath, destination.path());
+    tables.events.recordRestore(inode.getFileId(), timeMillis);
   }
 
   public void setAttributes(Caller caller, SetAttributesRequest request) throws ChainFsException {
@@ -428,7 +437,7 @@ public final class NamespaceCommands {
     if (useTrash) {
       trash.moveToTrash(replaced, caller.getUser(), /* expired= */ false, timeMillis);
     } else {
-      deleteEntry(replaced.requireParent(), replaced.getLastEntry(), timeMillis);
+      deleteEntry(replaced, timeMillis);
     }
   }
 
@@ -441,9 +450,9 @@ public final class NamespaceCommands {
     return mode;
   }
 
-  private void deleteEntry(DirectoryEntry parent, DirectoryEntry entry, long timeMillis) {
-    namespace.unlinkChild(parent, entry, timeMillis);
-    reclaimer.releaseInode(entry.inode());
+  private void deleteEntry(ResolvedPath resolved, long timeMillis) throws ChainFsException {
+    tables.unlinkDeletedEntry(resolved, timeMillis);
+    reclaimer.releaseInode(resolved.getLastEntry().inode());
   }
 
   /** Creates the missing directories below {@code ancestor} and returns the path's parent. */
@@ -463,6 +472,7 @@ public final class NamespaceCommands {
     tables.counters.addInodeCount(directory, 1);
     DirectoryEntry created = namespace.linkChild(parent, name, directory, timeMillis);
     tables.leases.attachStagedFiles(created);
+    tables.events.recordChange(EVENT_CREATE, directory.getFileId(), timeMillis);
     return created;
   }
 

@@ -63,7 +63,7 @@ public final class RetentionCommands {
       if (useTrash) {
         trash.moveToTrash(resolved, file.getOwner(), /* expired= */ true, timeMillis);
       } else {
-        tables.namespace.unlinkChild(resolved.requireParent(), resolved.getLastEntry(), timeMillis);
+        tables.unlinkDeletedEntry(resolved, timeMillis);
         reclaimer.releaseInode(file);
       }
     }

@@ -12,11 +12,15 @@ import io.chainfs.metadata.state.deletion.RetentionTable;
 import io.chainfs.metadata.state.deletion.RevokedBlocks;
 import io.chainfs.metadata.state.deletion.TrashTable;
 import io.chainfs.metadata.state.deletion.UnfencedDeletions;
+import io.chainfs.metadata.state.event.EventLog;
+import io.chainfs.metadata.state.event.EventReader;
+import io.chainfs.metadata.state.event.EventRecorder;
 import io.chainfs.metadata.state.lease.LeaseTable;
 import io.chainfs.metadata.state.lease.Quotas;
 import io.chainfs.metadata.state.lease.WriterRecords;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Namespace;
+import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.namespace.UsageTable;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.metadata.state.replica.RepairIndex;
@@ -24,6 +28,7 @@ import io.chainfs.metadata.state.replica.ReplicaIndex;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.Notifications;
 import io.chainfs.metadata.state.store.RecordStore;
+import io.chainfs.protocol.ChainFsException;
 
 /** The components of one loaded state, shared by the command and query classes. */
 public final class Tables {
@@ -46,6 +51,8 @@ public final class Tables {
   public final FileBlockIndex fileBlocks;
   public final UnfencedDeletions unfencedDeletions;
   public final RevokedBlocks revokedBlocks;
+  public final EventRecorder events;
+  public final EventReader eventReader;
 
   public Tables(KeyValueStore store, int cacheCapacity) {
     records = new RecordStore(store, cacheCapacity);
@@ -67,6 +74,14 @@ public final class Tables {
     fileBlocks = new FileBlockIndex(records, blocks);
     unfencedDeletions = new UnfencedDeletions(records, counters);
     revokedBlocks = new RevokedBlocks(records, counters, unfencedDeletions);
+    events = new EventRecorder(new EventLog(records, counters), namespace, leases, counters);
+    eventReader = new EventReader(events.log(), namespace, counters);
+  }
+
+  /** Takes an existing path other than the root out of the live tree, other than by a rename. */
+  void unlinkDeletedEntry(ResolvedPath resolved, long timeMillis) throws ChainFsException {
+    namespace.unlinkChild(resolved.requireParent(), resolved.getLastEntry(), timeMillis);
+    events.recordDeletion(resolved, timeMillis);
   }
 
   /** Returns the entry of an open file that is not deleted. */

@@ -33,7 +33,7 @@ public final class TrashCommands {
   public void moveToTrash(ResolvedPath resolved, String user, boolean expired, long timeMillis)
       throws ChainFsException {
     DirectoryEntry entry = resolved.getLastEntry();
-    namespace.unlinkChild(resolved.requireParent(), entry, timeMillis);
+    tables.unlinkDeletedEntry(resolved, timeMillis);
     long trashId = tables.counters.issueStamp();
     DirectoryEntry trashed =
         new DirectoryEntry(Namespace.NO_PARENT_ID, ".trash-" + trashId, entry.inode());

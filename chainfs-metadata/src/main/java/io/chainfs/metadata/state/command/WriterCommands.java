@@ -4,6 +4,7 @@ import static io.chainfs.protocol.message.ErrorCode.BLOCK_UNAVAILABLE;
 import static io.chainfs.protocol.message.ErrorCode.INSUFFICIENT_NODES;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static io.chainfs.protocol.message.ErrorCode.STALE_STAMP;
+import static io.chainfs.protocol.message.EventType.EVENT_CLOSE;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.AllocatePipelineCommand;
@@ -267,6 +268,7 @@ public final class WriterCommands {
       setOpenBlocks(file.toBuilder().setStaging(staging).build(), List.of());
     } else {
       tables.leases.removeFile(file.getFileId());
+      tables.events.recordChange(EVENT_CLOSE, file.getFileId(), timeMillis);
     }
   }
 

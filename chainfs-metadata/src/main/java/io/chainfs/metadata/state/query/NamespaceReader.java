@@ -98,6 +98,9 @@ public final class NamespaceReader {
             .setHasMore(children.size() > pageSize)
             .setDirectoryId(directory.getFileId())
             .setLastFileId(tables.counters.getSummary().getLastFileId());
+    if (tables.counters.getFeatureLevel().recordsEvents()) {
+      response.setWatchCursor(tables.eventReader.getCurrentCursor());
+    }
     children.stream()
         .limit(pageSize)
         .forEach(child -> response.addEntries(createFileInfo(child.name(), child.inode())));

@@ -152,7 +152,7 @@ public final class Counters {
     }
   }
 
-  int getHistoryId() {
+  public int getHistoryId() {
     return summary.getHistoryId();
   }
 

@@ -40,9 +40,12 @@ public final class DurableQueue<M extends MessageLite> {
   }
 
   public List<M> listFirst(int limit) {
-    QueueBounds bounds = getBounds();
+    return listFrom(getBounds().getHead(), limit);
+  }
+
+  public List<M> listFrom(long position, int limit) {
     return records
-        .scan(table, prefix.append(bounds.getHead()), prefix.append(bounds.getTail()), limit)
+        .scan(table, prefix.append(position), prefix.append(getBounds().getTail()), limit)
         .stream()
         .map(RecordStore.Row::value)
         .toList();

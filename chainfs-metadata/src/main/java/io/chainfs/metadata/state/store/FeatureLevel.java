@@ -40,7 +40,7 @@ public enum FeatureLevel {
   /** Omits what levels 2 to 4 have added, because no leader serves below level 4. */
   public static FeatureLevel getRequiredLevel(Command command) {
     return switch (command.getOperationCase()) {
-      case APPEND_STAGED, SET_STANDBY, UPDATE_REPLICATION -> LEVEL_5;
+      case APPEND_STAGED, EXPIRE_EVENTS, SET_STANDBY, UPDATE_REPLICATION -> LEVEL_5;
       case APPEND -> command.getAppend().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
       case START_RECOVERY -> command.getStartRecovery().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
       default -> LEVEL_1;
@@ -199,6 +199,11 @@ public enum FeatureLevel {
 
   /** An open block can have a standby replica. */
   public boolean allowsStandbys() {
+    return isAtLeast(LEVEL_5);
+  }
+
+  /** Each change of the live tree is stored as an event for watches. */
+  public boolean recordsEvents() {
     return isAtLeast(LEVEL_5);
   }
 

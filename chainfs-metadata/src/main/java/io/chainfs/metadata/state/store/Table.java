@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ClientExpiryCheck;
 import io.chainfs.metadata.message.ClientRecord;
 import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.EventRecord;
 import io.chainfs.metadata.message.ExtentRecord;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.InodeLink;
@@ -76,6 +77,8 @@ public record Table<M extends MessageLite>(
       new Table<>('Y', UnfencedDeletion.class, UnfencedDeletion.parser(), false);
   public static final Table<Int64Record> HISTORIES =
       new Table<>('h', Int64Record.class, Int64Record.parser(), false);
+  public static final Table<EventRecord> EVENTS =
+      new Table<>('e', EventRecord.class, EventRecord.parser(), false);
   public static final Table<ClientRecord> CLIENTS =
       new Table<>('C', ClientRecord.class, ClientRecord.parser(), true);
   public static final Table<CommandResult> CALL_RESULTS =

@@ -1,0 +1,2 @@
+/** The long polls of watches. */
+package io.chainfs.metadata.service.watch;

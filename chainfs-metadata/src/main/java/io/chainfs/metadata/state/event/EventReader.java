@@ -1,0 +1,149 @@
+package io.chainfs.metadata.state.event;
+
+import static io.chainfs.protocol.message.ErrorCode.CURSOR_EXPIRED;
+import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
+
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.EventRecord;
+import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.metadata.state.namespace.FilePath;
+import io.chainfs.metadata.state.namespace.Namespace;
+import io.chainfs.metadata.state.namespace.Permissions;
+import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.store.ClusterIdentity;
+import io.chainfs.metadata.state.store.Counters;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.NamespaceEvent;
+import io.chainfs.protocol.message.WatchRequest;
+import io.chainfs.protocol.message.WatchResponse;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Reads the events of a watch. A record can yield two events, so the <i>offset</i> before the
+ * record at a position is twice that position. A cursor is an offset and a tag of the history that
+ * wrote the record before it, both in fixed-width hexadecimal, so cursors sort in commit order.
+ */
+public record EventReader(EventLog log, Namespace namespace, Counters counters) {
+  private static final int MAX_SCANNED_RECORD_COUNT = 2048;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final Pattern CURSOR = Pattern.compile("[0-3][0-9a-f]{31}");
+  private static final HexFormat HEX = HexFormat.of();
+  private static final long TAG_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  /** {@code endOffset} is the offset of the response's cursor. */
+  public record Page(WatchResponse response, long endOffset) {}
+
+  public static long getOffset(long position) {
+    return 2 * position;
+  }
+
+  public static WatchFilter createFilter(Caller caller, WatchRequest request)
+      throws ChainFsException {
+    FilePath path = FilePath.parse(request.getPath());
+    // Without the address, the watches of one user share their pages.
+    return new WatchFilter(
+        caller.toBuilder().clearAddress().build(),
+        path.toString(),
+        path.getDepth(),
+        request.getReportAppends());
+  }
+
+  /** Each event has the permissions of its own time. This check adds those of the present. */
+  public void checkAccess(WatchFilter filter, boolean mustExist) throws ChainFsException {
+    if (!mustExist && !filter.caller().getRestricted()) {
+      return;
+    }
+    ResolvedPath resolved = namespace.resolvePath(filter.caller(), filter.path());
+    if ((mustExist || resolved.exists()) && resolved.requireEntry().isDirectory()) {
+      Permissions.checkAccess(
+          filter.caller(),
+          resolved.getLastEntry().inode(),
+          Permissions.READ | Permissions.EXECUTE,
+          resolved.path());
+    }
+  }
+
+  public String getCurrentCursor() {
+    return createCursor(getOffset(log.getBounds().getTail()));
+  }
+
+  /** Returns the offset of a cursor whose events are all stored. */
+  public long parseCursor(String cursor) throws ChainFsException {
+    if (!CURSOR.matcher(cursor).matches()) {
+      throw new ChainFsException(
+          INVALID_ARGUMENT, "the cursor is malformed: expected the 32 digits of an earlier watch");
+    }
+    long offset = HexFormat.fromHexDigitsToLong(cursor, 0, cursor.length() / 2);
+    checkRetained(offset);
+    if (offset > getOffset(log.getBounds().getTail()) || !createCursor(offset).equals(cursor)) {
+      throw new ChainFsException(
+          CURSOR_EXPIRED,
+          "the cursor is from before a restore of the metadata, or from another cluster; list the directory again");
+    }
+    return offset;
+  }
+
+  public Page readPage(WatchFilter filter, long startOffset) throws ChainFsException {
+    checkRetained(startOffset);
+    WatchResponse.Builder response = WatchResponse.newBuilder();
+    long seed = getTagSeed();
+    long tail = log.getBounds().getTail();
+    long position = startOffset / 2;
+    long endPosition = Math.min(tail, position + MAX_SCANNED_RECORD_COUNT);
+    int byteCount = 0;
+    while (position < endPosition && !isFull(response, byteCount)) {
+      for (EventRecord record : log.listRecords(position)) {
+        List<NamespaceEvent> events = filter.selectEvents(record);
+        position++;
+        for (int index = 0; index < events.size(); index++) {
+          long offset = getOffset(position) - (events.size() - 1 - index);
+          if (offset > startOffset) {
+            NamespaceEvent event =
+                events.get(index).toBuilder()
+                    .setCursor(formatCursor(offset, seed, record.getHistoryId()))
+                    .build();
+            response.addEvents(event);
+            byteCount += event.getSerializedSize();
+          }
+        }
+        if (isFull(response, byteCount)) {
+          break;
+        }
+      }
+    }
+    long endOffset = getOffset(position);
+    return new Page(
+        response.setCursor(createCursor(endOffset)).setHasMore(position < tail).build(), endOffset);
+  }
+
+  private static boolean isFull(WatchResponse.Builder response, int byteCount) {
+    return response.getEventsCount() + 2 > Limits.MAX_PAGE_ENTRIES || byteCount >= MAX_PAGE_BYTES;
+  }
+
+  private void checkRetained(long offset) throws ChainFsException {
+    long head = log.getBounds().getHead();
+    if (head > 0 && offset <= getOffset(head)) {
+      throw new ChainFsException(
+          CURSOR_EXPIRED,
+          "the cursor has expired: its events exceeded watch.retention or watch.retention.size; list the directory again");
+    }
+  }
+
+  private String createCursor(long offset) {
+    int historyId = offset == 0 ? 0 : log.getRecord((offset - 1) / 2).getHistoryId();
+    return formatCursor(offset, getTagSeed(), historyId);
+  }
+
+  /** A restore also invalidates the cursors of retained events, because it shortens open files. */
+  private long getTagSeed() {
+    StateSummary summary = counters.getSummary();
+    return ClusterIdentity.getUuid(summary).hashCode() * TAG_MULTIPLIER + summary.getRestoreFloor();
+  }
+
+  private static String formatCursor(long offset, long seed, int historyId) {
+    return HEX.toHexDigits(offset) + HEX.toHexDigits(seed * TAG_MULTIPLIER + historyId);
+  }
+}

@@ -1,0 +1,100 @@
+package io.chainfs.metadata.state.event;
+
+import static io.chainfs.protocol.message.EventType.EVENT_CREATE;
+import static io.chainfs.protocol.message.EventType.EVENT_DELETE;
+import static io.chainfs.protocol.message.EventType.EVENT_RENAME;
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.message.EventRecord;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.RestrictedDirectory;
+import io.chainfs.metadata.state.lease.LeaseTable;
+import io.chainfs.metadata.state.namespace.Namespace;
+import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.store.Counters;
+import io.chainfs.protocol.message.EventType;
+import io.chainfs.protocol.message.NamespaceEvent;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns the commands' changes of the live tree into events. See journal/watches.md. */
+public record EventRecorder(
+    EventLog log, Namespace namespace, LeaseTable leases, Counters counters) {
+  private static final int PUBLIC_LISTING_MODE = 0555;
+
+  /** Runs after the change. A staged file or one in the trash has no path, and so no event. */
+  public void recordChange(EventType type, long fileId, long timeMillis) {
+    ResolvedPath resolved = isEnabled() ? namespace.findPath(fileId) : null;
+    if (resolved != null && !resolved.isInTrash()) {
+      log.addRecord(createRecord(type, resolved, timeMillis));
+    }
+  }
+
+  public void recordDeletion(ResolvedPath deleted, long timeMillis) {
+    if (isEnabled()) {
+      log.addRecord(createRecord(EVENT_DELETE, deleted, timeMillis));
+    }
+  }
+
+  /** Runs after the entry at {@code source} has moved. */
+  public void recordRename(ResolvedPath source, long timeMillis) {
+    if (isEnabled()) {
+      ResolvedPath destination =
+          requireNonNull(namespace.findPath(source.getLastEntry().getFileId()));
+      EventRecord.Builder record = createRecord(EVENT_RENAME, source, timeMillis);
+      record.getEventBuilder().setDestination(destination.path().toString());
+      log.addRecord(record.addAllDestinationRestrictions(listRestrictions(destination)));
+    }
+  }
+
+  /** Runs after the entry has left the trash. */
+  public void recordRestore(long fileId, long timeMillis) {
+    if (isEnabled()) {
+      EventRecord.Builder record =
+          createRecord(EVENT_CREATE, requireNonNull(namespace.findPath(fileId)), timeMillis);
+      record.getEventBuilder().setMoved(true);
+      log.addRecord(record);
+    }
+  }
+
+  private boolean isEnabled() {
+    return counters.getFeatureLevel().recordsEvents();
+  }
+
+  private EventRecord.Builder createRecord(EventType type, ResolvedPath resolved, long timeMillis) {
+    Inode inode = resolved.getLastEntry().inode();
+    return EventRecord.newBuilder()
+        .setEvent(
+            NamespaceEvent.newBuilder()
+                .setType(type)
+                .setPath(resolved.path().toString())
+                .setFileId(inode.getFileId())
+                .setDirectory(inode.getDirectory())
+                .setLength(inode.getSealedLength())
+                .setTimeMillis(timeMillis))
+        .setClosed(!inode.getDirectory() && !leases.isOpen(inode.getFileId()))
+        .addAllPathRestrictions(listRestrictions(resolved));
+  }
+
+  /** Of directories with equal permissions, the deepest one needs the most access. */
+  private static List<RestrictedDirectory> listRestrictions(ResolvedPath resolved) {
+    List<RestrictedDirectory> restrictions = new ArrayList<>();
+    for (int depth = resolved.getExistingDepth() - 1; depth >= 0; depth--) {
+      Inode directory = resolved.entries().get(depth).inode();
+      if ((directory.getMode() & PUBLIC_LISTING_MODE) == PUBLIC_LISTING_MODE) {
+        continue;
+      }
+      Inode permissions =
+          Inode.newBuilder()
+              .setMode(directory.getMode())
+              .setOwner(directory.getOwner())
+              .setGroup(directory.getGroup())
+              .build();
+      if (restrictions.stream().noneMatch(deeper -> deeper.getInode().equals(permissions))) {
+        restrictions.add(
+            RestrictedDirectory.newBuilder().setDepth(depth).setInode(permissions).build());
+      }
+    }
+    return restrictions;
+  }
+}
