@@ -15,6 +15,7 @@ final class Streams {
   /** The argument that selects standard input or standard output. */
   static final String STANDARD_STREAM = "-";
 
+  private static final int INITIAL_BUFFER_BYTES = 8 << 10;
   private static final int BUFFER_BYTES = 256 << 10;
 
   private Streams() {}
@@ -43,10 +44,14 @@ final class Streams {
   /** Copies until EOF, and passes the byte count of each completed write to {@code listener}. */
   static void copy(InputStream input, OutputStream output, IoConsumer<Integer> listener)
       throws IOException {
-    byte[] buffer = new byte[BUFFER_BYTES];
+    byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
     for (int byteCount = input.read(buffer); byteCount >= 0; byteCount = input.read(buffer)) {
       output.write(buffer, 0, byteCount);
       listener.accept(byteCount);
+      // Allocating the large buffer costs more than copying a small file.
+      if (byteCount == buffer.length && buffer.length < BUFFER_BYTES) {
+        buffer = new byte[BUFFER_BYTES];
+      }
     }
   }
 }

@@ -8,10 +8,10 @@ import java.util.function.Consumer;
 
 /** Runs file transfers concurrently, and shows their progress. */
 final class TransferQueue implements Closeable {
-  private static final int PERMIT_COUNT = 64;
+  private static final int PERMIT_COUNT = 256;
 
   /** Small files wait for round trips, whereas a few large ones use all bandwidth. */
-  private static final int PERMITS_PER_LARGE_FILE = 8;
+  private static final int PERMITS_PER_LARGE_FILE = 32;
 
   private static final long MAX_SMALL_FILE_BYTES = 256 << 10;
 
