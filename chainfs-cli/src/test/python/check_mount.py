@@ -178,6 +178,12 @@ class MountTest(unittest.TestCase):
         self.assertEqual(os.pread(remote_reader, 100, 0), b"abcde!")
         self.assertEqual(self.remote_file.stat().st_ino, inode_number)
 
+    def test_end_of_file_after_truncating_open(self) -> None:
+        self.file.write_bytes(b"0123456789")
+        descriptor = self.open_file(self.file, os.O_WRONLY | os.O_TRUNC)
+        os.write(descriptor, b"abc")
+        self.assertEqual(os.lseek(descriptor, 0, os.SEEK_END), 3)
+
     def test_descriptors_keep_their_file_across_a_remote_rotation(self) -> None:
         writer = self.open_file(self.file, APPEND | os.O_DSYNC)
         reader = self.open_file(self.file, os.O_RDONLY)

@@ -287,7 +287,10 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<Empty> truncate(String path, long length) {
-    TruncateRequest.Builder request = TruncateRequest.newBuilder().setPath(path).setLength(length);
+    return truncate(TruncateRequest.newBuilder().setPath(path).setLength(length));
+  }
+
+  CompletableFuture<Empty> truncate(TruncateRequest.Builder request) {
     return mutate(NamespaceMethods.TRUNCATE, call -> request.setCall(call).build());
   }
 

@@ -12,6 +12,7 @@ import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.SetAttributesRequest;
+import io.chainfs.protocol.message.TruncateRequest;
 import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
@@ -439,6 +440,36 @@ public final class ChainFsClient implements Closeable {
   public void truncate(String path, long length) throws IOException {
     PathArguments.checkEncoding(path);
     LoopCalls.callCancelable(client, scope -> scope.truncate(path, length));
+  }
+
+  /**
+   * Like {@link #truncate(String, long)}, but fails with {@code PRECONDITION_FAILED} if another
+   * file is at {@code path}. Needs feature level 5.
+   */
+  public void truncate(String path, long length, long expectedFileId) throws IOException {
+    PathArguments.checkEncoding(path);
+    // A lower level would ignore the condition.
+    checkFeatureLevel(5);
+    TruncateRequest.Builder request =
+        TruncateRequest.newBuilder()
+            .setPath(path)
+            .setLength(length)
+            .setExpectedFileId(expectedFileId);
+    LoopCalls.callCancelable(client, scope -> scope.truncate(request));
+  }
+
+  /** Fails with {@code UNSUPPORTED_VERSION} if the cluster has not committed {@code minLevel}. */
+  public void checkFeatureLevel(int minLevel) throws IOException {
+    int level =
+        getAdmin()
+            .callLeader(NamespaceMethods.GET_STATE_VERSION, Empty.getDefaultInstance())
+            .getFeatureLevel();
+    if (level < minLevel) {
+      throw new ChainFsException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "featureLevel=%d is below %d; run 'chainfs admin upgrade --finalize'"
+              .formatted(level, minLevel));
+    }
   }
 
   /**

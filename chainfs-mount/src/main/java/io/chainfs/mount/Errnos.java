@@ -45,7 +45,7 @@ final class Errnos {
       case DIRECTORY_NOT_EMPTY -> Errno.ENOTEMPTY;
       case PERMISSION_DENIED -> Errno.EACCES;
       case LEASE_HELD -> Errno.EBUSY;
-      case LEASE_LOST, STALE_STAMP, FILE_TRUNCATED -> Errno.ESTALE;
+      case LEASE_LOST, STALE_STAMP, FILE_TRUNCATED, PRECONDITION_FAILED -> Errno.ESTALE;
       case NO_SPACE -> Errno.ENOSPC;
       case QUOTA_EXCEEDED -> Errno.EDQUOT;
       default -> Errno.EIO;

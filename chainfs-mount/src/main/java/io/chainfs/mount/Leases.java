@@ -93,7 +93,7 @@ final class Leases {
         node,
         status -> {
           checkNotExtended(length, status.length());
-          client.truncate(status.path(), length);
+          client.truncate(status.path(), length, node.id);
           return node.contentVersion.incrementAndGet();
         });
   }
@@ -212,7 +212,7 @@ final class Leases {
 
   private ChainFsOutputStream truncateAndAppend(Node node, String path, long length)
       throws IOException {
-    client.truncate(path, length);
+    client.truncate(path, length, node.id);
     node.contentVersion.incrementAndGet();
     ChainFsOutputStream output = appendToFile(node, path);
     if (output.getLength() != length) {

@@ -17,6 +17,9 @@ import java.util.concurrent.TimeUnit;
  * must never access its own mount: if it were killed during such a call, it could not exit.
  */
 public final class Mount implements Closeable {
+  /** Truncations by file ID need this level. */
+  private static final int MIN_FEATURE_LEVEL = 5;
+
   private static final long WRITE_BACK_INTERVAL_SECONDS = 1;
   private static final long CLOSE_TIMEOUT_SECONDS = 60;
 
@@ -36,6 +39,7 @@ public final class Mount implements Closeable {
     if (!root.directory()) {
       throw new IOException(path + " is not a directory");
     }
+    client.checkFeatureLevel(MIN_FEATURE_LEVEL);
     MountPoint mountPoint = MountPoint.acquire(localDirectory);
     NodeTable nodes = new NodeTable(root.path(), PathResolver.convertStatus(root));
     PathResolver resolver = new PathResolver(client, nodes);

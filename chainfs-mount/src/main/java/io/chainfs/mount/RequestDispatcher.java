@@ -195,7 +195,8 @@ final class RequestDispatcher implements FuseConnection.Handler {
     if ((body.getInt(0) & FUSE_GETATTR_FH) != 0 && !node.attributes.directory()) {
       LeasedWriter writer = files.getFile(body.getLong(8)).writer();
       if (writer != null && !writer.hasFailed()) {
-        return writer.addLocalChanges(node.attributes, /* leased= */ true);
+        // The stored length may precede the truncation of the open.
+        return writer.addLocalChanges(node.attributes.withLength(0), /* leased= */ true);
       }
     }
     return resolver.readAttributes(node);

@@ -17,4 +17,9 @@ public record Attributes(
     Instant accessTime) {
   public static final int USER_ID = Libc.getuid();
   public static final int GROUP_ID = Libc.getgid();
+
+  public Attributes withLength(long newLength) {
+    return new Attributes(
+        inodeNumber, directory, newLength, mode, deleted, modificationTime, accessTime);
+  }
 }

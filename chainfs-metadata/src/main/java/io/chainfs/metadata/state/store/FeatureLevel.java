@@ -177,6 +177,11 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_5);
   }
 
+  /** A truncate honors {@code expected_file_id}. */
+  public boolean checksTruncatedFileIds() {
+    return isAtLeast(LEVEL_5);
+  }
+
   /** A rename or a staged file can move the entry that it replaces to the trash. */
   public boolean trashesReplacedEntries() {
     return isAtLeast(LEVEL_5);
