@@ -96,13 +96,22 @@ The cost is that it no longer stops members that were wrongly started on old dir
 A fenced writer's head missed a restore and its purge, which deleted the seals. In the next restore, two lost hosts made it look like the last of three, and the file closed with its 2,000 bytes instead of 1,000.
 Lost hosts now earn no credit beside a shorter copy, unless an original of the copy's length still exists. The operator then decides. `bytesOfAFencedWriterStayInvisibleIfItsNodeReturnsAfterAPurge` failed before.
 
-A stale former member that returns with the head defeats this. Its evidence equals that of `quarantinedSealOfAnEarlierWrongRestoreOutranksNoFlushedByte`, where the longer original is right.
-A complete fix must record the purge on the nodes, or leave both cases to the operator.
+A stale former member that returned with the head defeated this. Its evidence equals that of `quarantinedSealOfAnEarlierWrongRestoreOutranksNoFlushedByte`, where the longer original is right.
+
+| Option | Result |
+|---|---|
+| Record the purge on the nodes | Not built. It changes the journal and the heartbeat, and each purge would wait for that record on all nodes. It spares one command, after a wrong restore whose length an operator has already had to choose. |
+| Guess the purge from the replicas | The first fix. Any replica that suggests "no purge" may itself have missed it. |
+| Require a whole pipeline, and otherwise ask | Chosen. Every rebuild and recovery raises the stamp of at least one member, so three open replicas with one stamp prove that no seal exists. |
+
+Three lost hosts or a failed disk also hide seals, so they get the same rule. Before, three stale members of different pipelines could decide a length that was too short.
+`bytesOfAFencedWriterStayInvisibleIfAFormerMemberAlsoReturnsAfterAPurge` and six rows of `SourceLengthRuleTest` failed before.
+The cost: undoing a wrong restore while a member of the last pipeline is lost needs `recover-lease --longest`. Two scenario tests now issue it.
 
 ## Limits
 
 - A purge gives up the sources that are newer than the restored one. A block that they have sealed does not adopt its replacement's replicas.
-- After a purge, a longer original that returns together with one of the copy's length can decide the length, if other hosts are lost in the next restore. This is a known issue.
+- A file that was deleted after the backup leaves neither a seal nor a copy. If a stale replica missed the deletion and two hosts are lost, the file returns with that replica's length: the nodes answer exactly as for a live log with two lost members.
 - If most clocks have gone back between two restores that share no node, the nodes of the first are refused until they are emptied or another restore includes them.
 - Replacement IDs exceed 2^53, so `--json` prints them as strings. Bit 52 would keep them numbers, but leave room for only about 30 restores in ten years, or 200,000 leaderships.
 - With three lost hosts no rule can work: a head with 2,000 bytes looks the same whether 2,000 or 1,000 were flushed.
