@@ -9,13 +9,13 @@ import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.support.Logging;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.config.Settings;
 import io.chainfs.metadata.server.MetadataServer;
 import io.chainfs.protocol.Limits;
 import io.chainfs.storage.server.StorageServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -42,7 +42,8 @@ public final class ClassArchiveTraining {
               "storage.reserved.size",
               "0",
               "metadata.election.timeout",
-              "100ms"));
+              "100ms"),
+          /* tls= */ true);
 
   private ClassArchiveTraining() {}
 
@@ -70,31 +71,35 @@ public final class ClassArchiveTraining {
     }
     Path localFile = Files.write(directory.resolve("source"), new byte[(1 << 20) + 1]);
     String remoteFile = cluster.getUri() + "/file";
-    runCommand("append", localFile.toString(), remoteFile);
-    runCommand("get", "--force", remoteFile, localFile.toString());
-    runCommand("ls", cluster.getUri().toString());
-    runCommand("stat", "--json", remoteFile);
+    Path configurationFile = cluster.getClientConfigurationFile().orElseThrow();
+    String configuration = "--config=" + configurationFile;
+    runCommand("append", configuration, localFile.toString(), remoteFile);
+    runCommand("get", configuration, "--force", remoteFile, localFile.toString());
+    runCommand("ls", configuration, cluster.getUri().toString());
+    runCommand("stat", configuration, "--json", remoteFile);
     runCommand("storage", "--print-config");
     runCommand("--help");
-    rebuildPipeline(cluster.getUri(), serversByAddress, storageNodes.get(Limits.REPLICA_COUNT));
+    Map<String, String> settings = Settings.load(configurationFile, Map.of()).asMap();
+    try (ChainFsClient client = ChainFsClient.connect(cluster.getUri().toString(), settings)) {
+      rebuildPipeline(client, serversByAddress, storageNodes.get(Limits.REPLICA_COUNT));
+    }
   }
 
   /** Writers would otherwise wait for these classes to load in a process's first recovery. */
   private static void rebuildPipeline(
-      URI uri, Map<String, StorageServer> serversByAddress, LocalNode spareNode)
+      ChainFsClient client, Map<String, StorageServer> serversByAddress, LocalNode spareNode)
       throws IOException {
-    try (ChainFsClient client = ChainFsClient.connect(uri)) {
-      ChainFsOutputStream output = client.create("/log");
-      output.write(new byte[256 << 10]);
-      output.flush();
-      String address = client.getBlockLocations("/log").get(0).addresses().get(1);
-      // Without a spare node the member cannot drain, so the chain fails.
-      requireNonNull(serversByAddress.get(address)).close();
-      StorageServer.start(spareNode.getSettings());
-      output.write(0);
-      output.flush();
-      client.recoverLease("/log");
-    }
+
+    ChainFsOutputStream output = client.create("/log");
+    output.write(new byte[256 << 10]);
+    output.flush();
+    String address = client.getBlockLocations("/log").get(0).addresses().get(1);
+    // Without a spare node the member cannot drain, so the chain fails.
+    requireNonNull(serversByAddress.get(address)).close();
+    StorageServer.start(spareNode.getSettings());
+    output.write(0);
+    output.flush();
+    client.recoverLease("/log");
   }
 
   private static void runCommand(String... arguments) throws IOException {

@@ -62,6 +62,9 @@ record TlsCredentials(
   private static final String SERVER_AUTH_OID = "1.3.6.1.5.5.7.3.1";
   private static final String PROTOCOL = "TLSv1.3";
 
+  /** The store exists only in memory. PKCS #12 would spend 100 ms per context on key derivation. */
+  private static final String KEY_STORE_TYPE = "JKS";
+
   /** Throws {@link ConfigurationException} if a file is missing or invalid. */
   static TlsCredentials load(Path directory, SslProvider serverProvider) {
     File ca = getReadableFile(directory, TlsContext.CA_FILE);
@@ -85,28 +88,19 @@ record TlsCredentials(
       TrustManagerFactory trust = createTrustManagers(authorities, revocations);
       PrivateKey privateKey = readPrivateKey(key, ownCertificate.getPublicKey().getAlgorithm());
       List<String> usages = ownCertificate.getExtendedKeyUsage();
-      // Servers are verified by role, not by host name: all nodes have the same privileges.
+
       return new TlsCredentials(
-          SslContextBuilder.forClient()
-              .keyManager(privateKey, chain)
-              .trustManager(trust)
-              .protocols(PROTOCOL)
-              .endpointIdentificationAlgorithm(null)
-              .build(),
+          createClientContext(privateKey, chain, trust),
           SslContextBuilder.forServer(privateKey, chain)
               .sslProvider(serverProvider)
+              .keyStoreType(KEY_STORE_TYPE)
               .trustManager(trust)
               .protocols(PROTOCOL)
               .clientAuth(ClientAuth.REQUIRE)
               .build(),
           usages == null || usages.contains(SERVER_AUTH_OID)
               ? null
-              : SslContextBuilder.forClient()
-                  .keyManager(privateKey, chain)
-                  .trustManager(InsecureTrustManagerFactory.INSTANCE)
-                  .protocols(PROTOCOL)
-                  .endpointIdentificationAlgorithm(null)
-                  .build(),
+              : createClientContext(privateKey, chain, InsecureTrustManagerFactory.INSTANCE),
           ownCertificate.getSubjectX500Principal().getName(),
           RevocationList.getCertificateId(ownCertificate),
           expiry,
@@ -185,6 +179,18 @@ record TlsCredentials(
         channel.releaseOutbound();
       }
     }
+  }
+
+  private static SslContext createClientContext(
+      PrivateKey key, List<X509Certificate> chain, TrustManagerFactory trust) throws IOException {
+    return SslContextBuilder.forClient()
+        .keyManager(key, chain)
+        .keyStoreType(KEY_STORE_TYPE)
+        .trustManager(trust)
+        .protocols(PROTOCOL)
+        // Servers are verified by role, not by host name: all nodes have the same privileges.
+        .endpointIdentificationAlgorithm(null)
+        .build();
   }
 
   private static TrustManagerFactory createTrustManagers(
