@@ -417,6 +417,13 @@
   </build>
 
   <profiles>
+    <!-- Needs spin and gcc. -->
+    <profile>
+      <id>model</id>
+      <modules>
+        <module>chainfs-model</module>
+      </modules>
+    </profile>
     <!-- The formatter uses javac internals, so each JDK needs a release that knows them. -->
     <profile>
       <id>jdk-25</id>
