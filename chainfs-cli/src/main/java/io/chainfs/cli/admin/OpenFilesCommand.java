@@ -36,6 +36,7 @@ final class OpenFilesCommand extends ClientCommand {
             "MEAN_MS",
             "MAX_MS",
             "CHAIN",
+            "STANDBY",
             "PATH");
     for (OpenFileInfo file : files) {
       table.addRow(
@@ -47,9 +48,19 @@ final class OpenFilesCommand extends ClientCommand {
           formatFigure(file, file.getMeanFlushMicros() / 1e3),
           formatFigure(file, file.getMaxFlushMicros() / 1e3),
           file.getChainAddressesCount() == 0 ? "-" : String.join(",", file.getChainAddressesList()),
+          formatStandby(file),
           file.getPath());
     }
     output.printReport(Map.of("files", files), table::print);
+  }
+
+  private static String formatStandby(OpenFileInfo file) {
+    return switch (file.getStandbyState()) {
+      case STANDBY_READY -> file.getStandbyAddress();
+      case STANDBY_NOT_READY -> "not-ready";
+      case STANDBY_MISSING -> "missing";
+      case STANDBY_NOT_NEEDED, UNRECOGNIZED -> "-";
+    };
   }
 
   private static String formatFigure(OpenFileInfo file, double value) {

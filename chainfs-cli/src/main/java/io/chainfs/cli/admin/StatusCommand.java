@@ -34,6 +34,7 @@ final class StatusCommand extends ClientCommand {
             .addRow("Available:", Units.formatSize(summary.getAvailableBytes()))
             .addRow("Files:", summary.getFileCount())
             .addRow("Open files:", summary.getOpenFileCount())
+            .addRow("Logs without a ready standby:", summary.getUnreadyStandbyCount())
             .addRow("Blocks:", summary.getBlockCount())
             .addRow("Missing blocks:", BlockCounts.formatMissingCount(summary))
             .addRow("Under-replicated blocks:", BlockCounts.formatUnderReplicatedCount(summary))

@@ -22,6 +22,7 @@ import io.chainfs.metadata.leader.lease.LengthService;
 import io.chainfs.metadata.leader.lease.PeerProber;
 import io.chainfs.metadata.leader.lease.RecoveryContext;
 import io.chainfs.metadata.leader.pipeline.MemberConfirmation;
+import io.chainfs.metadata.leader.pipeline.PipelineAllocator;
 import io.chainfs.metadata.leader.pipeline.SuspicionCheck;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
 import io.chainfs.metadata.leader.placement.NodeSelector;
@@ -35,6 +36,7 @@ import io.chainfs.metadata.leader.restore.RestoreGate;
 import io.chainfs.metadata.leader.runtime.LeaderMetrics;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderSettings;
+import io.chainfs.metadata.leader.standby.StandbyManager;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
@@ -62,7 +64,8 @@ final class ClusterLeader implements Leader {
   private final HistoryCheck history;
   private final RestoreGate restoreGate;
   private final ChainPlanner planner;
-  private final SuspicionCheck suspicions;
+  private final StandbyManager standbys;
+  private final PipelineAllocator allocator;
   private final MemberConfirmation memberConfirmation;
   private final RecoveryContext recoveryContext;
 
@@ -92,9 +95,15 @@ final class ClusterLeader implements Leader {
     NodeSelector<Node> selector = new NodeSelector<>(runtime.getRandom(), registry);
     LinkGraph graph = new LinkGraph(runtime, registry, liveness);
     planner = new ChainPlanner(runtime, registry, liveness, graph, selector, settings);
-    suspicions =
-        new SuspicionCheck(
-            runtime, registry, liveness, settings.get(LeaderSettings.SLOW_NODE_FLOOR));
+    standbys = new StandbyManager(runtime, registry, nodeClient, planner);
+    allocator =
+        new PipelineAllocator(
+            runtime,
+            registry,
+            planner,
+            standbys,
+            new SuspicionCheck(
+                runtime, registry, liveness, settings.get(LeaderSettings.SLOW_NODE_FLOOR)));
     memberConfirmation = new MemberConfirmation(runtime, registry);
     recoveryContext =
         new RecoveryContext(
@@ -107,7 +116,8 @@ final class ClusterLeader implements Leader {
     recoveryLog = new PipelineRecoveryLog(runtime);
     WaitingNodes waitingNodes = new WaitingNodes(runtime);
     ClusterReporter reporter =
-        new ClusterReporter(runtime, registry, waitingNodes, mirror, leases, recoveries, settings);
+        new ClusterReporter(
+            runtime, registry, waitingNodes, mirror, leases, recoveries, standbys, settings);
     new StatusReporter(runtime, registry, graph, reporter, recoveryLog, replication)
         .registerHandlers();
 
@@ -131,6 +141,7 @@ final class ClusterLeader implements Leader {
     lengths = new LengthService(recoveryContext, recoveries);
     lengths.registerHandlers();
     replication.registerHandlers();
+    standbys.start();
     runtime.schedulePeriodic(
         GAUGE_INTERVAL,
         () -> metrics.publishGauges(reporter.summarizeCluster(), reporter.countNodesByState()));
@@ -140,7 +151,7 @@ final class ClusterLeader implements Leader {
   public List<Long> choosePipeline(
       @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
       throws ChainFsException {
-    List<Node> chain = planner.choosePipeline(block, blockSize, request);
+    List<Node> chain = allocator.choosePipeline(block, blockSize, request);
     if (block != null && !chain.isEmpty()) {
       recoveryLog.recordAllocation(block, request);
     }
@@ -149,8 +160,8 @@ final class ClusterLeader implements Leader {
 
   @Override
   public CompletableFuture<Optional<AllocatePipelineRequest>> checkSuspicion(
-      AllocatePipelineRequest request) {
-    return suspicions.checkRequest(request);
+      BlockRecord block, AllocatePipelineRequest request) {
+    return allocator.checkSuspicion(block, request);
   }
 
   @Override
@@ -235,11 +246,13 @@ final class ClusterLeader implements Leader {
 
   @Override
   public void onPipelineCommitted(BlockRecord block) {
+    standbys.trackBlock(block.getBlockId());
     recoveryLog.recordCommit(block);
   }
 
   @Override
   public void onBlockSealed(BlockRecord block) {
+    standbys.forgetBlock(block.getBlockId());
     planner.recordSeal(block);
     if (recoveries.isRecovering(block.getFileId())) {
       recoveryLog.discardRecovery(block);

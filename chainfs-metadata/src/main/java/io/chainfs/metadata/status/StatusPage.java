@@ -99,6 +99,8 @@ final class StatusPage {
     figures.put("Writable nodes", summary.getWritableNodeCount() + " of " + summary.getNodeCount());
     figures.put("Files", Figures.formatCount(summary.getFileCount()));
     figures.put("Open files", Figures.formatCount(summary.getOpenFileCount()));
+    figures.put(
+        "Logs without a ready standby", Figures.formatCount(summary.getUnreadyStandbyCount()));
     figures.put("Blocks", Figures.formatCount(summary.getBlockCount()));
     figures.put("Under-replicated", BlockCounts.formatUnderReplicatedCount(summary));
     figures.put("Missing blocks", BlockCounts.formatMissingCount(summary));

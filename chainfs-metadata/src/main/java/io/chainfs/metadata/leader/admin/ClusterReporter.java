@@ -9,13 +9,14 @@ import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
 import io.chainfs.metadata.leader.registration.WaitingNodes;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.leader.standby.StandbyManager;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.OpenFile;
-import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ClusterSummary;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
@@ -40,6 +41,7 @@ public final class ClusterReporter {
   private final WaitingNodes waitingNodes;
   private final LeaseMonitor leases;
   private final LeaseRecoveryService recoveries;
+  private final StandbyManager standbys;
   private final BlockCensus census;
   private final long defaultBlockSize;
 
@@ -50,7 +52,9 @@ public final class ClusterReporter {
       NodeMirror mirror,
       LeaseMonitor leases,
       LeaseRecoveryService recoveries,
+      StandbyManager standbys,
       Settings settings) {
+    this.standbys = standbys;
     this.runtime = runtime;
     this.registry = registry;
     this.waitingNodes = waitingNodes;
@@ -87,6 +91,7 @@ public final class ClusterReporter {
         .setFileCount(view.getSummary().getFileCount())
         .setBlockCount(view.getSummary().getBlockCount())
         .setOpenFileCount(view.getOpenFiles().size())
+        .setUnreadyStandbyCount(standbys.countUnreadyBlocks())
         .setRepairBacklog(view.getRepairBacklog())
         .setMissingBlockCount(census.getMissingCount())
         .setUnderReplicatedBlockCount(census.getUnderReplicatedCount())
@@ -169,30 +174,25 @@ public final class ClusterReporter {
   }
 
   private OpenFileInfo describeFile(OpenFile file, String path) {
-    return leases
-        .getReports()
-        .describeWriter(file.getFileId())
-        .setFileId(file.getFileId())
+    OpenFileInfo.Builder info = leases.getReports().describeWriter(file.getFileId());
+    // Later open blocks are usually prepared, not written.
+    BlockRecord block =
+        file.getBlockIdsCount() == 0 ? null : runtime.getView().getBlock(file.getBlockIds(0));
+    if (block != null) {
+      Blocks.getValidReplicas(block)
+          .forEach(replica -> info.addChainAddresses(registry.getNode(replica).getAddress()));
+      Node standby = standbys.findNode(block);
+      info.setStandbyState(standbys.getState(block))
+          .setStandbyAddress(standby == null ? "" : standby.getAddress());
+    }
+    return info.setFileId(file.getFileId())
         .setPath(path)
         .setClientId(file.getClientId())
         .setUser(file.getUser())
-        .addAllChainAddresses(listChainAddresses(file))
         .setLeaseAgeMillis(leases.getLeaseAgeMillis(file.getFileId()))
         .setRecovering(file.getRecoveryStamp() != 0)
         .setPendingReason(recoveries.getPendingReason(file.getFileId()))
         .build();
-  }
-
-  /** Later open blocks are usually prepared, not written. */
-  private List<String> listChainAddresses(OpenFile file) {
-    BlockRecord block =
-        file.getBlockIdsCount() == 0 ? null : runtime.getView().getBlock(file.getBlockIds(0));
-    return block == null
-        ? List.of()
-        : block.getReplicasList().stream()
-            .filter(replica -> replica.getState() == ReplicaState.REPLICA_VALID)
-            .map(replica -> runtime.getView().getLocation(replica).getAddress())
-            .toList();
   }
 
   /** Returns null for a deleted file. */

@@ -15,6 +15,8 @@ import io.chainfs.protocol.message.CopyReplicaRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FenceReplicaRequest;
+import io.chainfs.protocol.message.FollowReplicaRequest;
+import io.chainfs.protocol.message.FollowReplicaResponse;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
@@ -29,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -135,7 +138,22 @@ public final class NodeClient implements NodeListener<NodeView> {
 
   public CompletableFuture<Empty> updateReplicas(
       NodeView node, UpdateReplicasRequest.Builder request) {
-    return sendUpdate(node, request, MAX_HISTORY_RETRY_COUNT);
+    return callInHistory(
+        node,
+        StorageMethods.UPDATE_REPLICAS,
+        authority -> request.setAuthority(authority).build(),
+        MAX_HISTORY_RETRY_COUNT);
+  }
+
+  public CompletableFuture<FollowReplicaResponse> followReplica(
+      NodeView node, FollowReplicaRequest.Builder request) {
+    List<ReplicaLocation> sources = runtime.getHostCache().addHints(request.getSourcesList());
+    request.clearSources().addAllSources(sources);
+    return callInHistory(
+        node,
+        StorageMethods.FOLLOW_REPLICA,
+        authority -> request.setAuthority(authority).build(),
+        MAX_HISTORY_RETRY_COUNT);
   }
 
   @Override
@@ -160,17 +178,16 @@ public final class NodeClient implements NodeListener<NodeView> {
   /**
    * A heartbeat response with a later log index may overtake the request, which is then refused.
    */
-  private CompletableFuture<Empty> sendUpdate(
-      NodeView node, UpdateReplicasRequest.Builder request, int retryCount) {
-    return callNode(
-            node,
-            StorageMethods.UPDATE_REPLICAS,
-            request.setAuthority(createAuthority(node)).build(),
-            COMMAND_TIMEOUT)
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callInHistory(
+      NodeView node,
+      RpcMethod<Q, R> method,
+      Function<Authority, Q> requestFactory,
+      int retryCount) {
+    return callNode(node, method, requestFactory.apply(createAuthority(node)), COMMAND_TIMEOUT)
         .exceptionallyCompose(
             error ->
                 retryCount > 0 && ChainFsException.from(error).getCode() == ErrorCode.STALE_HISTORY
-                    ? sendUpdate(node, request, retryCount - 1)
+                    ? callInHistory(node, method, requestFactory, retryCount - 1)
                     : CompletableFuture.failedFuture(error));
   }
 

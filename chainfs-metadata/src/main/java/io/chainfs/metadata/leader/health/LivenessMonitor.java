@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LivenessMonitor implements NodeRegistry.Listener {
   private static final Logger logger = LoggerFactory.getLogger(LivenessMonitor.class);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  public static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final long HEARTBEAT_GRACE_MILLIS = 1000;
   private static final long MIN_PROBE_INTERVAL_MILLIS = 100;
   private static final long UNREACHABLE_PROBE_INTERVAL_MILLIS = 10_000;

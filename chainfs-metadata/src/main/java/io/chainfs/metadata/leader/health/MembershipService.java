@@ -122,6 +122,10 @@ public final class MembershipService {
       registry.notifyListeners(
           listener -> listener.onIdleOpenBlocks(node, request.getIdleOpenBlockIdsList()));
     }
+    if (request.getLaggingStandbyBlockIdsCount() > 0) {
+      registry.notifyListeners(
+          listener -> listener.onStandbysLagging(node, request.getLaggingStandbyBlockIdsList()));
+    }
     HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
     health.recordHeartbeat(node, response);
     int nodeCount = registry.getNodes().size();

@@ -24,6 +24,9 @@ public interface NodeListener<N extends NodeView> {
   /** A disk has failed or has returned. */
   default void onDisksChanged(N node) {}
 
+  /** Only on the serving loop: the node's standbys of these blocks are no longer ready. */
+  default void onStandbysLagging(N node, List<Long> blockIds) {}
+
   /** The node has open replicas of these blocks, and no stream writes to them. */
   default void onIdleOpenBlocks(N node, List<Long> blockIds) {}
 }

@@ -9,69 +9,139 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.EarlySuspicion;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * Confirms a writer's early suspicion with a probe. An overloaded node delays its links but still
- * answers probes, which a stopped one does not. See journal/early-suspicion.md.
+ * Confirms a writer's early suspicion with probes. A stopped node stays silent while its peers
+ * answer; overload delays the answers of all. See journal/early-suspicion.md.
  */
 public final class SuspicionCheck {
-  /** Below the idle timeout of a connection, so that no check waits for a handshake. */
-  private static final long REFRESH_NANOS = Duration.ofSeconds(2).toNanos();
-
   private static final long MAX_WAIT_MICROS = 1_000_000;
   private static final int WAIT_PER_PROBE_TIMEOUT = 4;
 
-  /** Above the pauses of a healthy node, and below a writer's final timeout. */
-  private static final long PROBE_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
+  /** A suspect must be silent for this many times as long as its peers took to answer. */
+  private static final int PEER_FACTOR = 4;
 
-  private static final class Probe {
-    final CompletableFuture<Boolean> answered = new CompletableFuture<>();
-    long startNanos;
-    long endNanos;
+  /** Justifies a copy. It is above the pauses of a healthy node, and below the final timeout. */
+  private static final long LONG_SILENCE_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** The probes of one request. */
+  private final class Check {
+    final CompletableFuture<Optional<AllocatePipelineRequest>> result = new CompletableFuture<>();
+    final Map<Long, Probe> probesByStorageId = new LinkedHashMap<>();
+    final AllocatePipelineRequest request;
+    final boolean cheap;
+
+    Check(AllocatePipelineRequest request, boolean cheap) {
+      this.request = request;
+      this.cheap = cheap;
+    }
+
+    void evaluateProbes() {
+      if (result.isDone()) {
+        return;
+      }
+      List<Long> silentIds =
+          probesByStorageId.keySet().stream().filter(id -> !getProbe(id).isAnswered()).toList();
+      if (Collections.disjoint(silentIds, request.getEarly().getStorageIdsList())) {
+        result.complete(declineRequest());
+        return;
+      }
+      long silenceNanos =
+          silentIds.stream().mapToLong(id -> getProbe(id).getSilenceNanos()).min().orElseThrow();
+      long timeoutNanos = computeTimeoutNanos(silentIds.size());
+      if (silenceNanos < timeoutNanos) {
+        runtime.schedule(Duration.ofNanos(timeoutNanos - silenceNanos), this::evaluateProbes);
+      } else if (silentIds.size() >= Limits.REPLICA_COUNT || timeoutNanos >= Probe.TIMEOUT_NANOS) {
+        // The leader itself may be cut off, or the peers are too slow for a comparison.
+        result.complete(declineRequest());
+      } else {
+        result.complete(Optional.of(replaceSuspects(request, silentIds, silenceNanos)));
+      }
+    }
+
+    /** A second silent node makes the change a copy, and may be a sign of overload. */
+    private long computeTimeoutNanos(int silentCount) {
+      long peerNanos =
+          probesByStorageId.values().stream()
+              .mapToLong(Probe::getResponseNanos)
+              .max()
+              .orElseThrow();
+      long minNanos =
+          cheap && silentCount == 1
+              ? Math.min(
+                  LONG_SILENCE_NANOS,
+                  Math.max(
+                      getWaitNanos(request) / WAIT_PER_PROBE_TIMEOUT,
+                      PEER_FACTOR * probes.getTypicalPeakNanos()))
+              : LONG_SILENCE_NANOS;
+      return Math.min(
+          Probe.TIMEOUT_NANOS, Math.max(Math.max(floorNanos, minNanos), PEER_FACTOR * peerNanos));
+    }
+
+    private Probe getProbe(long storageId) {
+      return Objects.requireNonNull(probesByStorageId.get(storageId));
+    }
   }
 
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
-  private final LivenessMonitor liveness;
+  private final SharedProbes probes;
 
   /** No shorter delay counts against a node. */
   private final long floorNanos;
-
-  private final Map<Node, Probe> latestProbes = new HashMap<>();
 
   public SuspicionCheck(
       LeaderRuntime runtime, NodeRegistry registry, LivenessMonitor liveness, Duration floor) {
     floorNanos = floor.toNanos();
     this.runtime = runtime;
     this.registry = registry;
-    this.liveness = liveness;
-    runtime.schedulePeriodic(LeaderRuntime.TICK_INTERVAL, this::refreshConnections);
+    probes = new SharedProbes(runtime, registry, liveness);
   }
 
-  /** Returns nothing if all probed members answer, or no member of the chain does. */
-  public CompletableFuture<Optional<AllocatePipelineRequest>> checkRequest(
-      AllocatePipelineRequest request) {
+  /** Takes the suspicion of a request that {@link #checkRequest} has returned. */
+  static boolean justifiesCopy(EarlySuspicion finding) {
+    return finding.getStorageIdsCount() > 0 && finding.getWaitMicros() >= LONG_SILENCE_NANOS / 1000;
+  }
+
+  /**
+   * Returns the request with the silent nodes and their silence, or nothing if its suspects answer.
+   *
+   * @param peers the members and the ready standby
+   * @param cheap whether the replacement of one member copies little
+   */
+  CompletableFuture<Optional<AllocatePipelineRequest>> checkRequest(
+      AllocatePipelineRequest request, List<Node> peers, boolean cheap) {
     if (request.getEarly().getStorageIdsCount() == 0) {
-      boolean belowFloor =
-          request.hasEarly() && request.getEarly().getWaitMicros() < floorNanos / 1000;
       return CompletableFuture.completedFuture(
-          belowFloor ? declineRequest() : Optional.of(request));
+          getWaitNanos(request) < floorNanos ? declineRequest() : Optional.of(request));
     }
-    boolean cheap = request.getAckedLength() <= Limits.MAX_CHEAP_COPY_BYTES;
-    return listSilentMembers(request.getEarly(), cheap ? 0 : PROBE_TIMEOUT_NANOS)
-        .thenApply(
-            silentIds -> {
-              if (silentIds.isEmpty() || silentIds.size() == Limits.REPLICA_COUNT) {
-                return declineRequest();
-              }
-              return Optional.of(replaceSuspects(request, silentIds));
-            });
+    Check check = new Check(request, cheap);
+    Stream.concat(
+            request.getEarly().getStorageIdsList().stream()
+                .limit(Limits.REPLICA_COUNT)
+                .map(registry::findNode)
+                .filter(Objects::nonNull),
+            peers.stream())
+        .forEach(
+            node ->
+                check.probesByStorageId.put(
+                    node.getStorageId(),
+                    probes.getProbe(node, getWaitNanos(request) / WAIT_PER_PROBE_TIMEOUT)));
+    check.probesByStorageId.values().forEach(probe -> probe.addEndListener(check::evaluateProbes));
+    check.evaluateProbes();
+    return check.result;
+  }
+
+  private static long getWaitNanos(AllocatePipelineRequest request) {
+    return 1000 * Math.max(0, Math.min(MAX_WAIT_MICROS, request.getEarly().getWaitMicros()));
   }
 
   private Optional<AllocatePipelineRequest> declineRequest() {
@@ -79,35 +149,9 @@ public final class SuspicionCheck {
     return Optional.empty();
   }
 
-  /** The members behind the suspect get longer, because nothing else indicts them. */
-  private CompletableFuture<List<Long>> listSilentMembers(
-      EarlySuspicion suspicion, long minTimeoutNanos) {
-    long waitNanos = 1000 * Math.max(0, Math.min(MAX_WAIT_MICROS, suspicion.getWaitMicros()));
-    long timeoutNanos = waitNanos / WAIT_PER_PROBE_TIMEOUT;
-    Map<Long, CompletableFuture<Boolean>> answers = new LinkedHashMap<>();
-    for (long storageId : suspicion.getStorageIdsList()) {
-      Node node = registry.findNode(storageId);
-      if (node != null && answers.size() < Limits.REPLICA_COUNT) {
-        answers.put(
-            storageId,
-            awaitAnswer(
-                node,
-                timeoutNanos,
-                Math.max(minTimeoutNanos, answers.isEmpty() ? timeoutNanos : waitNanos)));
-      }
-    }
-    return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            done ->
-                answers.entrySet().stream()
-                    .filter(answer -> !answer.getValue().join())
-                    .map(Map.Entry::getKey)
-                    .toList());
-  }
-
   /** Replaces the writer's guesses about the probed members and their links with the results. */
   private static AllocatePipelineRequest replaceSuspects(
-      AllocatePipelineRequest request, List<Long> silentIds) {
+      AllocatePipelineRequest request, List<Long> silentIds, long silenceNanos) {
     List<Long> probedIds = request.getEarly().getStorageIdsList();
     AllocatePipelineRequest.Builder checked =
         request.toBuilder().clearSuspectStorageIds().clearSuspectLinks();
@@ -119,57 +163,10 @@ public final class SuspicionCheck {
         .forEach(checked::addSuspectLinks);
     return checked
         .addAllSuspectStorageIds(silentIds)
-        .setEarly(EarlySuspicion.newBuilder().addAllStorageIds(silentIds))
+        .setEarly(
+            EarlySuspicion.newBuilder()
+                .addAllStorageIds(silentIds)
+                .setWaitMicros(silenceNanos / 1000))
         .build();
-  }
-
-  private CompletableFuture<Boolean> awaitAnswer(Node node, long maxAgeNanos, long timeoutNanos) {
-    if (!node.isServing()) {
-      return CompletableFuture.completedFuture(false);
-    }
-    Probe probe = getProbe(node, maxAgeNanos);
-    CompletableFuture<Boolean> answered = probe.answered.copy();
-    if (!answered.isDone()) {
-      runtime.schedule(
-          Duration.ofNanos(
-              Math.max(0, probe.startNanos + Math.max(floorNanos, timeoutNanos) - getNanos())),
-          () -> answered.complete(false));
-    }
-    return answered;
-  }
-
-  /** All callers share the running probe, and one that ended at most {@code maxAgeNanos} ago. */
-  private Probe getProbe(Node node, long maxAgeNanos) {
-    Probe latest = latestProbes.get(node);
-    if (latest != null
-        && (!latest.answered.isDone() || getNanos() - latest.endNanos <= maxAgeNanos)) {
-      return latest;
-    }
-    Probe probe = new Probe();
-    probe.startNanos = getNanos();
-    latestProbes.put(node, probe);
-    runtime.handleResult(
-        liveness.checkRunning(node),
-        ready -> finishProbe(probe, /* answered= */ true),
-        error -> finishProbe(probe, /* answered= */ false));
-    return probe;
-  }
-
-  private void finishProbe(Probe probe, boolean answered) {
-    probe.endNanos = getNanos();
-    probe.answered.complete(answered);
-  }
-
-  private void refreshConnections() {
-    latestProbes.keySet().removeIf(node -> !node.isServing());
-    for (Node node : registry.getNodes()) {
-      if (node.isServing()) {
-        getProbe(node, REFRESH_NANOS);
-      }
-    }
-  }
-
-  private long getNanos() {
-    return runtime.getContext().getEventLoop().nanoTime();
   }
 }

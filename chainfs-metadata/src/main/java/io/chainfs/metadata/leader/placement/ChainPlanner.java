@@ -69,9 +69,17 @@ public final class ChainPlanner {
     }
   }
 
-  /** Chooses a writer's next pipeline. {@code block} is null for a new block. */
+  /**
+   * Chooses a writer's next pipeline. Returns none if it would not help the writer.
+   *
+   * @param block null for a new block
+   * @param standby the first choice for a new member
+   */
   public List<Node> choosePipeline(
-      @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
+      @Nullable BlockRecord block,
+      long blockSize,
+      AllocatePipelineRequest request,
+      @Nullable Node standby)
       throws ChainFsException {
     List<Node> suspects =
         request.getSuspectStorageIdsList().stream()
@@ -98,7 +106,12 @@ public final class ChainPlanner {
       List<Node> chain =
           chains.chooseChain(
               constraints,
-              new Preference(listSpares(block, request, constraints), request.getBulk()));
+              new Preference(
+                  listSpares(block, request, constraints),
+                  request.getBulk(),
+                  standby == null || (request.getPlanned() && !addsSpread(constraints, standby))
+                      ? null
+                      : standby));
       List<Long> silentIds = request.getEarly().getStorageIdsList();
       if (chain.stream().anyMatch(node -> silentIds.contains(node.getStorageId()))) {
         runtime.countEvent(LeaderEvent.SUSPICION_DECLINED);
@@ -118,6 +131,36 @@ public final class ChainPlanner {
       runtime.countEvent(LeaderEvent.PLACEMENT_REFUSED);
       throw e;
     }
+  }
+
+  /** A planned move may exist to leave a single rack, so it must not end in one. */
+  private boolean addsSpread(Constraints constraints, Node standby) {
+    return !registry.hasSeveralRacks()
+        || standby.getRack().isEmpty()
+        || constraints.listSurvivors().stream()
+            .anyMatch(survivor -> !survivor.getRack().equals(standby.getRack()));
+  }
+
+  /** Returns whether {@code node} may keep the standby of a block with these members. */
+  public boolean allowsStandby(List<Node> members, Node node) {
+    return !node.isDead()
+        && !node.isDecommissioning()
+        && !node.getLoad().getOpenReplicaLimitReached()
+        && node.hasSpace(Math.max(1, node.getReserveBytes(reservePercent)))
+        && !NodeSelector.sharesHost(members, node);
+  }
+
+  /** Returns null if no node that matches {@code filter} is suitable, or none of those is idle. */
+  public @Nullable Node chooseStandby(
+      List<Node> members, long blockSize, Predicate<Node> filter, Predicate<Node> idle) {
+    return replacements.chooseStandby(
+        members,
+        filter.and(
+            node ->
+                node.hasSentHeartbeat()
+                    && node.isWritable(blockSize + getReservedBytes(node))
+                    && allowsStandby(members, node)),
+        idle);
   }
 
   /** Returns the likely replacement of each member, or none. */

@@ -126,6 +126,10 @@ final class ChainSelector {
       Constraints constraints,
       Predicate<Node> linkFilter,
       Preference preference) {
+    Node standby = preference.standby();
+    if (standby != null && constraints.isUnsuspected(standby) && linkFilter.test(standby)) {
+      NodeSelector.addMember(chain, standby);
+    }
     replacements.extendChain(
         chain,
         node -> constraints.isPreferred(node) && linkFilter.test(node),

@@ -21,13 +21,16 @@ final class ReplacementSelector {
    * What a writer has prepared.
    *
    * @param spares best first; empty for lease recovery
+   * @param standby the node that has most bytes of the block already
    */
-  record Preference(List<Node> spares, boolean bulk) {
-    static final Preference NONE = new Preference(List.of(), false);
+  record Preference(List<Node> spares, boolean bulk, @Nullable Node standby) {
+    static final Preference NONE = new Preference(List.of(), false, null);
   }
 
   /** A longer search would make the nodes of one small rack everybody's spares. */
   private static final int MAX_RACK_SEARCH_LENGTH = 8;
+
+  private static final int MAX_STANDBY_SEARCH_LENGTH = 32;
 
   // A connected node is preferred up to twice another node's load, plus a few streams.
   private static final double MAX_COST_RATIO = 2;
@@ -82,6 +85,32 @@ final class ReplacementSelector {
       spares.add(spare);
     }
     return spares;
+  }
+
+  /**
+   * Returns the first spare in the chain's ring that is {@code idle}. One in another rack outlasts
+   * any member's rack. Otherwise, one in the rack of a single member keeps the chain in two racks.
+   */
+  @Nullable Node chooseStandby(List<Node> chain, Predicate<Node> filter, Predicate<Node> idle) {
+    Node tail = chain.get(2);
+    int ringIndex = rings.findNearestRing(chain.get(1), tail, /* bulk= */ false);
+    Predicate<Node> eligible =
+        node ->
+            filter.test(node)
+                && chain.stream()
+                    .allMatch(member -> member.isDegraded() || LinkGraph.isUsable(member, node));
+    for (int sharedCount = 0; sharedCount < 2 && registry.hasSeveralRacks(); sharedCount++) {
+      int maxSharedCount = sharedCount;
+      Predicate<Node> spread =
+          node ->
+              chain.stream().filter(member -> member.getRack().equals(node.getRack())).count()
+                      <= maxSharedCount
+                  && eligible.test(node);
+      if (rings.findSuccessor(ringIndex, tail, spread, MAX_RACK_SEARCH_LENGTH) != null) {
+        return rings.findSuccessor(ringIndex, tail, idle.and(spread), MAX_RACK_SEARCH_LENGTH);
+      }
+    }
+    return rings.findSuccessor(ringIndex, tail, idle.and(eligible), MAX_STANDBY_SEARCH_LENGTH);
   }
 
   /** Appends eligible nodes to {@code chain} until it is complete or none is left. */

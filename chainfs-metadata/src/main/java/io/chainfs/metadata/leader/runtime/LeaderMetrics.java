@@ -69,6 +69,7 @@ public final class LeaderMetrics {
     registerGauge("files", ClusterSummary::getFileCount);
     registerGauge("blocks", ClusterSummary::getBlockCount);
     registerGauge("open.files", ClusterSummary::getOpenFileCount);
+    registerGauge("unready.standbys", ClusterSummary::getUnreadyStandbyCount);
     registerGauge("repair.backlog", ClusterSummary::getRepairBacklog);
     registerGauge("missing.blocks", ClusterSummary::getMissingBlockCount);
     registerGauge("under.replicated.blocks", ClusterSummary::getUnderReplicatedBlockCount);

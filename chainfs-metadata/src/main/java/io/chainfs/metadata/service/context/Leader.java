@@ -26,7 +26,7 @@ public interface Leader extends StateListener {
   /**
    * Returns the storage IDs of three nodes on distinct hosts, in chain order. A node that holds a
    * valid replica of the block becomes a survivor; any other gets a new replica. The list is empty
-   * if no other node can replace an early suspect.
+   * if the leader declines the request.
    *
    * @param block the open block, or null for a new one
    * @param request the default instance for the first pipeline of a create or append
@@ -38,7 +38,7 @@ public interface Leader extends StateListener {
 
   /** Returns the request with the suspects that a probe confirms, or nothing if it refutes them. */
   default CompletableFuture<Optional<AllocatePipelineRequest>> checkSuspicion(
-      AllocatePipelineRequest request) {
+      BlockRecord block, AllocatePipelineRequest request) {
     return CompletableFuture.completedFuture(Optional.of(request));
   }
 

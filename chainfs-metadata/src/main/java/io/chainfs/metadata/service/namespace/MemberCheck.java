@@ -194,7 +194,7 @@ final class MemberCheck {
   }
 
   /** Returns null without the lease, which the command itself then reports. */
-  private @Nullable BlockRecord findBlock(Caller caller, WriterHandle handle, int blockIndex) {
+  @Nullable BlockRecord findBlock(Caller caller, WriterHandle handle, int blockIndex) {
     try {
       return state.findOpenBlock(state.requireLease(caller, handle), blockIndex);
     } catch (ChainFsException e) {

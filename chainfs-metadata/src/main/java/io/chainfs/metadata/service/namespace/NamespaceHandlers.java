@@ -18,6 +18,7 @@ import io.chainfs.metadata.service.context.LeadershipContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.MetadataState;
+import io.chainfs.metadata.state.block.Standbys;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.query.NamespaceReader;
 import io.chainfs.metadata.state.store.FeatureLevel;
@@ -47,6 +48,7 @@ import io.chainfs.protocol.message.StateVersion;
 import io.chainfs.transport.HostCache;
 import io.chainfs.transport.PeerIdentity;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -319,14 +321,20 @@ public final class NamespaceHandlers {
 
   private CompletableFuture<Pipeline> checkSuspicion(
       PeerIdentity peer, AllocatePipelineRequest request) {
-    return leader
-        .checkSuspicion(request)
+    Caller caller = Permissions.createCaller(peer);
+    BlockRecord block =
+        request.hasEarly()
+            ? memberCheck.findBlock(caller, request.getHandle(), request.getBlockIndex())
+            : null;
+    return (block == null
+            ? CompletableFuture.completedFuture(Optional.of(request))
+            : leader.checkSuspicion(block, request))
         .thenCompose(
             checked ->
                 checked.isEmpty()
                     ? declineSuspicion()
                     : memberCheck
-                        .checkAllocation(Permissions.createCaller(peer), checked.get())
+                        .checkAllocation(caller, checked.get())
                         .thenCompose(confirmed -> allocatePipeline(peer, confirmed)));
   }
 
@@ -345,6 +353,7 @@ public final class NamespaceHandlers {
                     .clearCause()
                     .clearSpareStorageIds()
                     .clearEarly()
+                    .clearPlanned()
                     .clearTriedStorageIds());
     try {
       OpenFile file = state.requireLease(command.getCaller(), request.getHandle());
@@ -354,9 +363,10 @@ public final class NamespaceHandlers {
               ? block.getCapacity()
               : Limits.resolveCapacity(request.getCapacity(), state.getBlockSize(file));
       // A close may have dropped the suspected block during the probe.
-      if (!request.hasEarly()
-          || (block != null && request.getAckedLength() <= Limits.MAX_CHEAP_COPY_BYTES)) {
-        allocate.addAllStorageIds(leader.choosePipeline(block, capacity, request));
+      if (!request.hasEarly() || block != null) {
+        allocate
+            .addAllStorageIds(leader.choosePipeline(block, capacity, request))
+            .setDiscardStandby(block != null && Standbys.hasFailedPromotion(block, request));
       }
     } catch (ChainFsException e) {
       if (e.getCode() == LEASE_LOST) {
@@ -368,8 +378,8 @@ public final class NamespaceHandlers {
       }
       allocate.setPlacementError(e.toResponse());
     }
-    if ((request.hasEarly() || request.getTriedStorageIdsCount() > 0)
-        && allocate.getStorageIdsCount() == 0) {
+    boolean optional = request.hasEarly() || request.getTriedStorageIdsCount() > 0;
+    if (allocate.getStorageIdsCount() == 0 && (optional || !allocate.hasPlacementError())) {
       return declineSuspicion();
     }
     return context

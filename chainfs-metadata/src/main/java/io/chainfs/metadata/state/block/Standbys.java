@@ -3,6 +3,7 @@ package io.chainfs.metadata.state.block;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Pure functions on the standby of an open block. See journal/standby-replica.md. */
@@ -24,6 +25,14 @@ public final class Standbys {
       }
     }
     return null;
+  }
+
+  /** Returns whether the writer has opened a pipeline with the promoted standby, and blames it. */
+  public static boolean hasFailedPromotion(BlockRecord block, AllocatePipelineRequest request) {
+    ReplicaRecord promoted = findPromoted(block);
+    return promoted != null
+        && !request.hasEarly()
+        && request.getSuspectStorageIdsList().contains(promoted.getStorageId());
   }
 
   public static BlockRecord dropStandby(BlockRecord block) {

@@ -1,0 +1,142 @@
+package io.chainfs.metadata.leader.pipeline;
+
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.placement.ChainPlanner;
+import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import io.chainfs.metadata.leader.standby.StandbyManager;
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.state.block.Blocks;
+import io.chainfs.metadata.state.block.Standbys;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.AllocatePipelineRequest;
+import io.chainfs.protocol.message.StandbyState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a writer gets the pipeline that it asks for. A change is <em>cheap</em> if it
+ * copies little: the block is short, or its ready standby is the only new member.
+ */
+public final class PipelineAllocator {
+
+  private final LeaderRuntime runtime;
+  private final NodeRegistry registry;
+  private final ChainPlanner planner;
+  private final StandbyManager standbys;
+  private final SuspicionCheck suspicions;
+
+  public PipelineAllocator(
+      LeaderRuntime runtime,
+      NodeRegistry registry,
+      ChainPlanner planner,
+      StandbyManager standbys,
+      SuspicionCheck suspicions) {
+    this.runtime = runtime;
+    this.registry = registry;
+    this.planner = planner;
+    this.standbys = standbys;
+    this.suspicions = suspicions;
+  }
+
+  /** Returns the request with the suspects that probes confirm, or nothing if they refute them. */
+  public CompletableFuture<Optional<AllocatePipelineRequest>> checkSuspicion(
+      BlockRecord block, AllocatePipelineRequest request) {
+    Node readyStandby = findReadyStandby(block);
+    List<Node> peers = new ArrayList<>();
+    block.getReplicasList().stream()
+        .filter(
+            replica ->
+                block.getPendingStamp() == 0
+                    || block.getPendingReplicaIdsList().contains(replica.getReplicaId()))
+        .forEach(replica -> peers.add(registry.getNode(replica)));
+    if (readyStandby != null) {
+      peers.add(readyStandby);
+    }
+    return suspicions.checkRequest(request, peers, readyStandby != null || isShort(request));
+  }
+
+  /** Returns no node if the leader declines the request. */
+  public List<Node> choosePipeline(
+      @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
+      throws ChainFsException {
+    if (block == null) {
+      return planner.choosePipeline(null, blockSize, request, null);
+    }
+    if (request.getPlanned() && standbys.isCopying(block) && hasHealthyMembers(block)) {
+      return List.of();
+    }
+    Node standby = standbys.findNode(block);
+    if (standby != null
+        && (standby.isDegraded()
+            || standby.isLeaving()
+            || Standbys.hasFailedPromotion(block, request))) {
+      standby = null;
+    }
+    boolean ready = standby != null && findReadyStandby(block) != null;
+    List<Node> chain =
+        planner.choosePipeline(
+            block, blockSize, ready ? clearSuspicion(request, standby) : request, standby);
+    if (request.hasEarly()
+        && !SuspicionCheck.justifiesCopy(request.getEarly())
+        && !isCheap(block, request, chain)) {
+      runtime.countEvent(LeaderEvent.SUSPICION_DECLINED);
+      return List.of();
+    }
+    if (standby != null && chain.contains(standby)) {
+      runtime.countEvent(LeaderEvent.STANDBY_PROMOTED);
+    }
+    return chain;
+  }
+
+  private boolean isCheap(BlockRecord block, AllocatePipelineRequest request, List<Node> chain) {
+    Node readyStandby = findReadyStandby(block);
+    List<Node> holders = Blocks.getValidReplicas(block).stream().map(registry::getNode).toList();
+    return isShort(request)
+        || chain.stream().allMatch(node -> holders.contains(node) || node.equals(readyStandby));
+  }
+
+  private static boolean isShort(AllocatePipelineRequest request) {
+    return request.getAckedLength() <= Limits.MAX_CHEAP_COPY_BYTES;
+  }
+
+  private @Nullable Node findReadyStandby(BlockRecord block) {
+    return standbys.getState(block) == StandbyState.STANDBY_READY ? standbys.findNode(block) : null;
+  }
+
+  private boolean hasHealthyMembers(BlockRecord block) {
+    return Blocks.getValidReplicas(block).stream()
+            .map(registry::getNode)
+            .filter(node -> !node.isDegraded())
+            .count()
+        == Limits.REPLICA_COUNT;
+  }
+
+  /**
+   * A writer remembers a demoted member as a suspect. The standby has caught up since, which is
+   * newer evidence, unless this request's own probe has found it silent.
+   */
+  private static AllocatePipelineRequest clearSuspicion(
+      AllocatePipelineRequest request, @Nullable Node standby) {
+    if (standby == null
+        || request.getEarly().getStorageIdsList().contains(standby.getStorageId())) {
+      return request;
+    }
+    long storageId = standby.getStorageId();
+    return request.toBuilder()
+        .clearSuspectStorageIds()
+        .addAllSuspectStorageIds(
+            request.getSuspectStorageIdsList().stream().filter(id -> id != storageId).toList())
+        .clearSuspectLinks()
+        .addAllSuspectLinks(
+            request.getSuspectLinksList().stream()
+                .filter(link -> link.getDownstreamStorageId() != storageId)
+                .toList())
+        .build();
+  }
+}

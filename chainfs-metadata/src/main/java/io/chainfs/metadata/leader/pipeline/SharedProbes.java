@@ -1,0 +1,79 @@
+package io.chainfs.metadata.leader.pipeline;
+
+import io.chainfs.metadata.leader.health.LivenessMonitor;
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.metadata.leader.health.NodeRegistry;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Shares probes among suspicions, and measures how long healthy nodes take to answer them. */
+final class SharedProbes {
+  /** Below the idle timeout of a connection, so that no check waits for a handshake. */
+  private static final long REFRESH_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Halves a peak in about 5 s. */
+  private static final double PEAK_DECAY_PER_TICK = 0.986;
+
+  private final LeaderRuntime runtime;
+  private final NodeRegistry registry;
+  private final LivenessMonitor liveness;
+  private final Map<Node, Probe> latestProbes = new HashMap<>();
+  private final Map<Node, Long> peakNanosByNode = new HashMap<>();
+  private long typicalPeakNanos;
+
+  SharedProbes(LeaderRuntime runtime, NodeRegistry registry, LivenessMonitor liveness) {
+    this.runtime = runtime;
+    this.registry = registry;
+    this.liveness = liveness;
+    runtime.schedulePeriodic(LeaderRuntime.TICK_INTERVAL, this::refreshProbes);
+  }
+
+  /**
+   * Returns the median of the nodes' longest recent response times. Overload raises it, because it
+   * delays every node now and then, but the pauses of a few nodes do not.
+   */
+  long getTypicalPeakNanos() {
+    return typicalPeakNanos;
+  }
+
+  /** All callers share the running probe, and one that ended at most {@code maxAgeNanos} ago. */
+  Probe getProbe(Node node, long maxAgeNanos) {
+    Probe latest = latestProbes.get(node);
+    if (latest != null && node.isServing() && latest.isCurrent(maxAgeNanos)) {
+      return latest;
+    }
+    Probe probe = new Probe(runtime.getContext().getEventLoop());
+    if (!node.isServing()) {
+      probe.finishCall(/* success= */ false);
+      return probe;
+    }
+    latestProbes.put(node, probe);
+    runtime.handleResult(
+        liveness.checkRunning(node),
+        ready -> {
+          probe.finishCall(/* success= */ true);
+          // A first probe includes the connection's handshake.
+          if (latest != null) {
+            peakNanosByNode.merge(node, probe.getResponseNanos(), Math::max);
+          }
+        },
+        error -> probe.finishCall(/* success= */ false));
+    return probe;
+  }
+
+  private void refreshProbes() {
+    latestProbes.keySet().removeIf(node -> !node.isServing());
+    peakNanosByNode.keySet().retainAll(latestProbes.keySet());
+    peakNanosByNode.replaceAll((node, nanos) -> (long) (nanos * PEAK_DECAY_PER_TICK));
+    long[] peakNanos =
+        peakNanosByNode.values().stream().mapToLong(Long::longValue).sorted().toArray();
+    typicalPeakNanos = peakNanos.length == 0 ? 0 : peakNanos[(peakNanos.length - 1) / 2];
+    for (Node node : registry.getNodes()) {
+      if (node.isServing()) {
+        getProbe(node, REFRESH_NANOS);
+      }
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.chainfs.metadata.leader.standby;
+
+import io.chainfs.metadata.leader.health.LinkGraph;
+import io.chainfs.metadata.leader.health.Node;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FollowReplicaResponse;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's soft state about one open block's standby. */
+final class TrackedBlock {
+  private enum Progress {
+    /** The node has not answered under the current stamp, or has since reported a lag. */
+    UNKNOWN,
+    COPYING,
+    READY,
+    BULK,
+    /** The node has answered with an error. */
+    REFUSED
+  }
+
+  private static final long FAILURE_TIMEOUT_MILLIS = 1000;
+
+  /** A node that returns from a restart or an exclusion within this time needs no copy. */
+  private static final long RETURN_TIMEOUT_MILLIS = 30_000;
+
+  private static final long USABLE = Long.MAX_VALUE;
+
+  final long blockId;
+  final long startMillis;
+
+  /** The time of the next check. */
+  long dueMillis;
+
+  /** No standby is assigned before this time. */
+  long retryMillis;
+
+  boolean proposing;
+
+  /** 0 without a standby. */
+  long replicaId;
+
+  @Nullable Node node;
+
+  /** Whether the node has accepted a call for this replica ID, and so has done any demotion. */
+  boolean answered;
+
+  private Progress progress = Progress.UNKNOWN;
+  private boolean calling;
+  private long callId;
+  private long unusableSinceMillis = USABLE;
+
+  /** Grows with each standby in a row that is replaced before it was ready. */
+  private long backoffMillis;
+
+  TrackedBlock(long blockId, long startMillis) {
+    this.blockId = blockId;
+    this.startMillis = startMillis;
+  }
+
+  void setStandby(long newReplicaId, @Nullable Node newNode) {
+    if (newReplicaId != replicaId) {
+      replicaId = newReplicaId;
+      node = newNode;
+      answered = false;
+      unusableSinceMillis = USABLE;
+      resetProgress();
+    }
+  }
+
+  /** Has no effect if the standby is on another node. */
+  void recordLag(Node reporter) {
+    if (reporter.equals(node)) {
+      resetProgress();
+    }
+  }
+
+  void recordReplacement(long nowMillis, long maxBackoffMillis) {
+    retryMillis = nowMillis + backoffMillis;
+    backoffMillis = Math.min(maxBackoffMillis, Math.max(FAILURE_TIMEOUT_MILLIS, 2 * backoffMillis));
+  }
+
+  boolean isReady() {
+    return progress == Progress.READY && isNodeUsable();
+  }
+
+  boolean isCopying() {
+    return progress == Progress.COPYING && isNodeUsable();
+  }
+
+  boolean isCatchingUp() {
+    return progress == Progress.COPYING || (progress == Progress.UNKNOWN && isNodeUsable());
+  }
+
+  boolean isBulk() {
+    return progress == Progress.BULK;
+  }
+
+  boolean isRefused() {
+    return progress == Progress.REFUSED;
+  }
+
+  boolean needsCall() {
+    return !calling && progress != Progress.READY;
+  }
+
+  /**
+   * Returns whether the standby has been unusable for so long that a copy is worth its cost.
+   *
+   * @param promoted whether it is a pending member, which refuses calls once its stream is open
+   */
+  boolean isOverdue(List<Node> members, boolean promoted, long nowMillis) {
+    Node holder = Objects.requireNonNull(node);
+    if (isNodeUsable()
+        && !isRefused()
+        && members.stream().allMatch(member -> isConnected(member, holder))) {
+      unusableSinceMillis = USABLE;
+      return false;
+    }
+    unusableSinceMillis = Math.min(unusableSinceMillis, nowMillis);
+    if (!holder.isReachable() && !holder.isLeaving()) {
+      return holder.getUnreachableMillis() >= FAILURE_TIMEOUT_MILLIS;
+    }
+    boolean failed = holder.hasHungDisk() || (isRefused() && !promoted && !holder.isLeaving());
+    return nowMillis - unusableSinceMillis
+        >= (failed ? FAILURE_TIMEOUT_MILLIS : RETURN_TIMEOUT_MILLIS);
+  }
+
+  /** Returns the ID under which the result is passed back. */
+  long startCall() {
+    calling = true;
+    return callId;
+  }
+
+  void finishCall(long finishedCallId, FollowReplicaResponse.State state) {
+    if (finishedCallId != callId) {
+      return;
+    }
+    calling = false;
+    answered = true;
+    progress =
+        switch (state) {
+          case READY -> Progress.READY;
+          case BULK -> Progress.BULK;
+          case COPYING, UNRECOGNIZED -> Progress.COPYING;
+        };
+    if (progress == Progress.COPYING) {
+      dueMillis = 0;
+    } else {
+      backoffMillis = 0;
+    }
+  }
+
+  /** A call without a response says nothing about the replica: the node's liveness decides. */
+  void failCall(long failedCallId, ChainFsException error) {
+    if (failedCallId == callId) {
+      calling = false;
+      progress =
+          error.isFromResponse() && error.getCode() != ErrorCode.STALE_HISTORY
+              ? Progress.REFUSED
+              : Progress.UNKNOWN;
+    }
+  }
+
+  /** Discards the result of a running call, and makes the next one due. */
+  void resetProgress() {
+    dueMillis = 0;
+    progress = Progress.UNKNOWN;
+    calling = false;
+    callId++;
+  }
+
+  private boolean isNodeUsable() {
+    return node != null && !node.isDegraded() && !node.isLeaving();
+  }
+
+  /** The links of a failed member say nothing about the standby. */
+  private static boolean isConnected(Node member, Node holder) {
+    return member.isDegraded() || LinkGraph.isUsable(member, holder);
+  }
+}
