@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends and flushes each binary message. It reads from the socket only while the stream's window
- * has space, and holds no thread while it waits.
+ * has space, and holds no thread while it waits. Its handlers must not block.
  *
  * <p>A takeover must not fence its own client's next attempt, however long it is delayed. It reads
  * the stamp counter, lets the client answer a ping, and then fences only writers up to that stamp.
@@ -113,6 +113,7 @@ public final class AppendSocket extends StreamSocket {
       }
       file.acks().acknowledgeLength(resentBytes.getOffset());
     }
+    socket.enableInlineReads();
     return disconnection.thenComposeAsync(
         unused -> {
           resentBytes.close();

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.eclipse.jetty.io.ManagedSelector;
-import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A socket that ends a blocking call when its peer disconnects. Jetty does not read while a request
  * runs, so this class reads ahead, below TLS, and passes those bytes on later.
  */
-public final class MonitoredEndPoint extends SocketChannelEndPoint {
+public final class MonitoredEndPoint extends InlineReadEndPoint {
   /** A disconnect behind this many unread bytes is not visible. */
   private static final int READ_AHEAD_BYTES = 8 << 10;
 
