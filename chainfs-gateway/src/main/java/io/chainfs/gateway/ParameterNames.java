@@ -21,8 +21,12 @@ final class ParameterNames {
 
   private static final Map<String, List<String>> STREAM_SAFEGUARDS =
       Map.of(
-          "APPEND", List.of("writer", "offset"),
-          "FOLLOW", List.of("offset", "fileid", "truncationcount"));
+          "APPEND",
+          List.of("writer", "offset"),
+          "FOLLOW",
+          List.of("offset", "fileid", "truncationcount"),
+          "WATCH",
+          List.of("cursor"));
 
   /**
    * The names that clients of HDFS send with those operations, and the gateway's own. fsspec passes
@@ -34,7 +38,7 @@ final class ParameterNames {
           op user.name doas delegation token noredirect data namenoderpcaddress excludedatanodes
           permission unmaskedpermission owner group overwrite createflag createparent recursive
           blocksize buffersize replication offset length fileid truncationcount events writer recover
-          tempdir
+          cursor tempdir
           """
               .split("\\s", -1));
 

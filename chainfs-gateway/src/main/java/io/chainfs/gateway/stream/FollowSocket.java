@@ -15,8 +15,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.eclipse.jetty.websocket.api.Callback;
 
 /**
  * Sends a file's bytes as they become visible, across writers, until the peer disconnects or the
@@ -105,7 +103,7 @@ public final class FollowSocket extends StreamSocket {
       }
       if (input.awaitData(input.isFileOpen() ? OPEN_FILE_TIMEOUT : PATH_CHECK_INTERVAL)
           && input.read(buffer.clear()) > 0) {
-        awaitSend(sent -> getSession().sendBinary(buffer.flip(), sent));
+        sendBinary(buffer.flip());
       }
     }
   }
@@ -139,11 +137,7 @@ public final class FollowSocket extends StreamSocket {
 
   private void sendEvent(String json) {
     if (sendsEvents) {
-      awaitSend(sent -> getSession().sendText(json, sent));
+      sendText(json);
     }
-  }
-
-  private static void awaitSend(Consumer<Callback.Completable> send) {
-    Callback.Completable.with(send).join();
   }
 }

@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.websocket.server.ServerWebSocketContainer;
 
-/** Turns a request into a WebSocket that appends to a file or follows one. */
+/** Turns a request into a WebSocket that appends, follows or watches. */
 public final class StreamEndpoint {
   /** An appender holds a thread only while it opens or closes its file. */
   private static final int MAX_OPENING_THREAD_COUNT = 256;
@@ -28,7 +28,10 @@ public final class StreamEndpoint {
     this.context = context;
     this.pingInterval = pingInterval;
     appenderExecutor = context.createExecutor("appender", MAX_OPENING_THREAD_COUNT);
-    followerExecutor = context.createExecutor("follower", Admission.MAX_FOLLOWER_COUNT);
+    followerExecutor =
+        context.createExecutor(
+            "follower",
+            Admission.MAX_FOLLOWER_COUNT + context.limits().getDirectoryFollowerCount());
     container = ServerWebSocketContainer.ensure(context.server());
     container.setIdleTimeout(Duration.ZERO);
     container.setInputBufferSize(GatewayLimits.BUFFER_BYTES);
@@ -43,6 +46,7 @@ public final class StreamEndpoint {
   }
 
   public void upgradeConnection(Exchange exchange, PeerIdentity user, Callback callback) {
+    StreamRequest followRequest = new StreamRequest(context, user, followerExecutor, pingInterval);
     StreamSocket socket =
         switch (exchange.getOperation()) {
           case "APPEND" ->
@@ -50,12 +54,14 @@ public final class StreamEndpoint {
                   new StreamRequest(context, user, appenderExecutor, pingInterval),
                   AppendTarget.parseRequest(exchange),
                   exchange.getSocket());
-          case "FOLLOW" ->
-              new FollowSocket(
-                  new StreamRequest(context, user, followerExecutor, pingInterval), exchange);
+          case "FOLLOW" -> new FollowSocket(followRequest, exchange);
+          case "FOLLOWDIRECTORY" -> new DirectorySocket(followRequest, exchange);
+          case "WATCH" -> new WatchSocket(followRequest, exchange);
           default ->
               throw new IllegalArgumentException(
-                  "invalid op=" + exchange.getOperation() + ": expected APPEND or FOLLOW");
+                  "invalid op="
+                      + exchange.getOperation()
+                      + ": expected APPEND, FOLLOW, FOLLOWDIRECTORY or WATCH");
         };
     boolean upgraded =
         container.upgrade(

@@ -86,6 +86,16 @@ public abstract class StreamSocket implements Session.Listener {
     return requireNonNull(session);
   }
 
+  /** Blocks until the socket has taken the message, which bounds the memory for a slow peer. */
+  final void sendText(String text) {
+    Callback.Completable.with(sent -> getSession().sendText(text, sent)).join();
+  }
+
+  /** Blocks like {@link #sendText}. */
+  final void sendBinary(ByteBuffer bytes) {
+    Callback.Completable.with(sent -> getSession().sendBinary(bytes, sent)).join();
+  }
+
   /** Sends the first error as a text message, and closes the connection. */
   final @Nullable Void failStream(Throwable cause) {
     if (!disconnection.isDone() && !lastMessageSent.get()) {

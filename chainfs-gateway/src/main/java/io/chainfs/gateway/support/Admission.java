@@ -7,14 +7,15 @@ import java.util.Map;
 
 /** Counts the running requests and streams, and refuses those beyond the limits. Thread-safe. */
 public final class Admission {
-  /** Each follower holds a thread. */
+  /** Each follower or watch holds a thread. */
   public static final int MAX_FOLLOWER_COUNT = 2048;
 
   /** The kinds of transfer. */
   public enum Kind {
     REQUEST,
     APPENDER,
-    FOLLOWER
+    FOLLOWER,
+    DIRECTORY_FOLLOWER
   }
 
   private final GatewayLimits limits;
@@ -32,6 +33,7 @@ public final class Admission {
           case REQUEST -> limits.getRequestCount();
           case APPENDER -> limits.getTransferCount();
           case FOLLOWER -> MAX_FOLLOWER_COUNT;
+          case DIRECTORY_FOLLOWER -> limits.getDirectoryFollowerCount();
         };
     if (getCount(kind) >= maxCount || totalCount >= limits.getTransferCount()) {
       throw new ChainFsException(

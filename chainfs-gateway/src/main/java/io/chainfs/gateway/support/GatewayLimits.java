@@ -54,6 +54,11 @@ public record GatewayLimits(long memoryBytes, boolean tls) {
     return getTransferCount() / 2;
   }
 
+  /** Each holds up to 8 MiB that it has read ahead, as much that it is sending, and its files. */
+  public int getDirectoryFollowerCount() {
+    return (int) Math.max(1, memoryBytes / (64 << 20));
+  }
+
   /** The requests that may build a page of a listing at once, and likewise a content summary. */
   public int getListingCount() {
     return (int) (memoryBytes / (16 << 20));

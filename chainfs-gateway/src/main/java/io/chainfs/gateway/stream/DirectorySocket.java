@@ -1,0 +1,164 @@
+package io.chainfs.gateway.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.DirectoryFollower;
+import io.chainfs.client.LogPosition;
+import io.chainfs.client.LogUpdate;
+import io.chainfs.gateway.support.Admission;
+import io.chainfs.gateway.support.Exchange;
+import io.chainfs.gateway.support.MonitoredEndPoint;
+import io.chainfs.gateway.support.Tasks;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Sends the bytes of every file of a tree, from the positions that the peer has sent first. */
+public final class DirectorySocket extends StreamSocket {
+  private static final int MAX_POSITION_COUNT = 100_000;
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration POLL_TIMEOUT = Duration.ofMinutes(1);
+  private static final Pattern POSITION = Pattern.compile("([1-9]\\d*) (\\d+) (-1|\\d+)");
+  private static final int CHUNK_HEADER_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES;
+
+  /** Chunks share a message up to this size, which saves both sides a system call for each. */
+  private static final int MESSAGE_BYTES = 64 << 10;
+
+  private final MonitoredEndPoint socket;
+  private final String path;
+  private final Map<Long, LogPosition> positionsByFileId = new HashMap<>();
+  private final CompletableFuture<Void> started = new CompletableFuture<>();
+
+  DirectorySocket(StreamRequest request, Exchange exchange) {
+    super(request, Admission.Kind.DIRECTORY_FOLLOWER);
+    socket = exchange.getSocket();
+    path = exchange.getPath();
+  }
+
+  @Override
+  CompletableFuture<?> startStream(ChainFsClient client) {
+    disconnection.thenRun(() -> started.completeExceptionally(new ClosedChannelException()));
+    getSession().demand();
+    return started
+        .orTimeout(START_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenCompose(unused -> Tasks.startAsync(() -> followTree(client), request.executor()));
+  }
+
+  @Override
+  public void onWebSocketText(String message) {
+    try {
+      addPosition(message.strip());
+    } catch (IllegalArgumentException | ChainFsException e) {
+      failStream(e);
+    }
+  }
+
+  /** Reading resumes after {@code start} only when the follower is open. */
+  private void addPosition(String message) throws ChainFsException {
+    if (started.isDone()) {
+      throw new IllegalArgumentException("no message may follow 'start'");
+    }
+    if (message.equals("start")) {
+      started.complete(null);
+      return;
+    }
+    Matcher fields = POSITION.matcher(message);
+    if (!fields.matches()) {
+      throw new IllegalArgumentException(
+          "expected 'FILE_ID OFFSET TRUNCATION_COUNT' or 'start', but got '%s'".formatted(message));
+    }
+    if (positionsByFileId.size() == MAX_POSITION_COUNT) {
+      throw new ChainFsException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "a stream accepts %d positions; follow subdirectories instead"
+              .formatted(MAX_POSITION_COUNT));
+    }
+    positionsByFileId.put(
+        Long.valueOf(fields.group(1)),
+        new LogPosition(Long.parseLong(fields.group(2)), Long.parseLong(fields.group(3))));
+    getSession().demand();
+  }
+
+  private CompletableFuture<?> followTree(ChainFsClient client) throws IOException {
+    try (DirectoryFollower follower =
+        socket.callReadOnly(() -> client.followDirectory(path, positionsByFileId))) {
+      disconnection.thenRun(follower::close);
+      getSession().demand();
+      sendText("{\"type\":\"start\"}");
+      ByteBuffer message = ByteBuffer.allocate(MESSAGE_BYTES);
+      while (!disconnection.isDone()) {
+        sendUpdates(follower.poll(POLL_TIMEOUT), message);
+      }
+      return disconnection;
+    }
+  }
+
+  private void sendUpdates(List<LogUpdate> updates, ByteBuffer message) throws ChainFsException {
+    for (LogUpdate update : updates) {
+      if (update.type() == LogUpdate.Type.DATA) {
+        addChunks(update, message);
+        continue;
+      }
+      flushMessage(message);
+      if (update.fileId() == 0) {
+        // Another gateway may still reach the metadata service.
+        throw new ChainFsException(ErrorCode.UNAVAILABLE, update.error());
+      }
+      sendText(formatUpdate(update));
+    }
+    flushMessage(message);
+  }
+
+  private void addChunks(LogUpdate update, ByteBuffer message) {
+    byte[] pathBytes = update.path().getBytes(UTF_8);
+    int headerBytes = CHUNK_HEADER_BYTES + pathBytes.length;
+    ByteBuffer data = update.data();
+    for (int index = 0; index < data.limit(); ) {
+      if (message.remaining() <= headerBytes) {
+        flushMessage(message);
+      }
+      int byteCount = Math.min(data.limit() - index, message.remaining() - headerBytes);
+      message
+          .putLong(update.fileId())
+          .putLong(update.offset() + index)
+          .putLong(update.truncationCount())
+          .putInt(pathBytes.length)
+          .putInt(byteCount)
+          .put(pathBytes)
+          .put(data.slice(index, byteCount));
+      index += byteCount;
+    }
+  }
+
+  private void flushMessage(ByteBuffer message) {
+    if (message.position() > 0) {
+      sendBinary(message.flip());
+      message.clear();
+    }
+  }
+
+  private static String formatUpdate(LogUpdate update) {
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("type", update.type().name().toLowerCase(Locale.ROOT))
+        .put("file_id", update.fileId())
+        .put("path", update.path())
+        .put("offset", update.offset())
+        .put("truncation_count", update.truncationCount())
+        .put("error", update.error())
+        .toString();
+  }
+}

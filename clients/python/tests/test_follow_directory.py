@@ -1,0 +1,137 @@
+import asyncio
+import json
+import random
+import threading
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import TIMEOUT
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from websockets.sync.client import connect
+
+import chainfs
+from chainfs import LogWriter, aio
+
+
+class Consumer:
+    def __init__(self):
+        self.contents_by_file_id = defaultdict(bytearray)
+        self.byte_count = 0
+
+    def read_until(self, stream, byte_count):
+        while self.byte_count < byte_count:
+            chunk = stream.poll(TIMEOUT)
+            content = self.contents_by_file_id[chunk.file_id]
+            assert chunk.offset == len(content)
+            content += chunk.data
+            self.byte_count += len(chunk.data)
+
+    def list_contents(self):
+        return sorted(self.contents_by_file_id.values())
+
+
+def test_delivers_every_log_once_while_logs_roll_and_gateways_fail(cluster, path):
+    large_content = random.Random(3).randbytes(3 << 20)
+    cluster.run("put", "-", f"{path}/existing", input_bytes=large_content)
+    stopped = threading.Event()
+
+    def write_logs(seed):
+        generator = random.Random(seed)
+        contents = [b""]
+        with LogWriter(cluster.urls, f"{path}/{seed % 2}/é{seed}.0") as writer:
+            while not stopped.wait(0.02):
+                if contents[-1] and generator.random() < 0.05:
+                    writer.roll(f"{path}/{seed % 2}/é{seed}.{len(contents)}")
+                    contents.append(b"")
+                record = generator.randbytes(generator.randrange(1, 600))
+                contents[-1] += record
+                writer.write(record)
+        return contents
+
+    consumer = Consumer()
+    with chainfs.follow_directory(cluster.urls, path) as stream, ThreadPoolExecutor(8) as executor:
+        results = [executor.submit(write_logs, seed) for seed in range(8)]
+        try:
+            consumer.read_until(stream, len(large_content) + 50_000)
+            for gateway in cluster.gateways:
+                gateway.kill()
+                gateway.start()
+                consumer.read_until(stream, consumer.byte_count + 50_000)
+        finally:
+            stopped.set()
+        expected = [large_content, *(content for r in results for content in r.result())]
+        consumer.read_until(stream, sum(map(len, expected)))
+        assert consumer.list_contents() == sorted(expected)
+        assert stream.poll(0.2) is None
+
+
+def test_continues_from_a_stored_position_after_rotations(cluster, path):
+    consumer = Consumer()
+    cluster.run("put", "-", f"{path}/a", input_bytes=b"a1")
+    cluster.run("put", "-", f"{path}/b", input_bytes=b"b1")
+    with chainfs.follow_directory(cluster.urls, path) as stream:
+        consumer.read_until(stream, 4)
+        position = json.loads(json.dumps(stream.position))
+    for name, destination in (("a", f"{path}/a.1"), ("b", f"{path}-archive")):
+        cluster.run("append", "-", f"{path}/{name}", input_bytes=name.encode() + b"2")
+        cluster.run("mv", f"{path}/{name}", destination)
+    cluster.run("put", "-", f"{path}/a", input_bytes=b"new")
+    with chainfs.follow_directory(cluster.urls, path, position=position) as stream:
+        consumer.read_until(stream, 11)
+        assert stream.poll(0.2) is None
+    assert consumer.list_contents() == [b"a1a2", b"b1b2", b"new"]
+
+
+@pytest.mark.parametrize("command", [("truncate", "--size", 2), ("rm", "--skip-trash")])
+def test_reports_missing_bytes(cluster, path, command):
+    cluster.run("put", "-", f"{path}/log", input_bytes=b"seen")
+    with chainfs.follow_directory(cluster.urls, path) as stream:
+        file_id = stream.poll(TIMEOUT).file_id
+        position = stream.position
+    cluster.run("append", "-", f"{path}/log", input_bytes=b"missed")
+    cluster.run(*command, f"{path}/log")
+    with (
+        chainfs.follow_directory(cluster.urls, path, position=position) as stream,
+        pytest.raises(chainfs.FileTruncatedError, match="offset=4"),
+    ):
+        stream.poll(TIMEOUT)
+
+    async def read_gap():
+        gap = asyncio.Future()
+        async with aio.follow_directory(
+            cluster.urls, path, position=position, on_gap=gap.set_result
+        ) as stream:
+            while not gap.done():
+                await stream.poll(0.05)
+        return gap.result()
+
+    gap = asyncio.run(asyncio.wait_for(read_gap(), TIMEOUT))
+    assert (gap.file_id, gap.offset) == (file_id, 4)
+
+
+def test_refuses_an_absent_directory(cluster, path):
+    with pytest.raises(FileNotFoundError):
+        chainfs.follow_directory(cluster.urls, path)
+
+
+def test_gateway_accepts_exactly_the_valid_positions(cluster, path):
+    cluster.run("mkdir", path)
+    url = f"ws://127.0.0.1:{cluster.gateways[0].port}/stream/v1{path}?op=FOLLOWDIRECTORY"
+    numbers = st.sampled_from([-2, -1, 0, 1 << 40, (1 << 63) - 1, 1 << 63])
+
+    @settings(derandomize=True, database=None, deadline=None, max_examples=60)
+    @given(st.lists(numbers | st.just("x"), min_size=2, max_size=4))
+    def check_position(fields):
+        valid = len(fields) == 3 and all(
+            field != "x" and minimum <= field < 1 << 63
+            for field, minimum in zip(fields, (1, 0, -1), strict=True)
+        )
+        with connect(url) as socket:
+            socket.send(" ".join(map(str, fields)))
+            if valid:
+                socket.send("start")
+            assert ('"start"' if valid else "INVALID_ARGUMENT") in socket.recv(TIMEOUT)
+
+    check_position()

@@ -1,0 +1,32 @@
+# The Python package
+
+## Problem
+
+Ingest processes outside the JVM had to implement the stream protocol. The example script waited for each ack, knew one gateway,
+hung on a frozen one, and could neither roll nor take over.
+
+## Choices
+
+Only the chosen options were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Writing the logic once | Coroutines on `websockets`. The blocking form runs them on one background thread. | A state machine with two drivers: the blocking driver needs a thread anyway, because an idle writer must answer pings and resume before its lease expires. |
+| The cost of that thread | `write` and `flush` touch only a locked buffer and a queue of futures, so a flush has one handoff each way. Iterators decode on the caller's thread, from a queue. | Running each call on the loop: two round trips for each flush, and an interrupted `write` could append later. |
+| When bytes are sent | At once. The sender takes whatever has accumulated. | At `flush`: it needs a threshold, and saves no handoff. |
+| Detecting a frozen gateway | Our own ping after silence, with unlimited transport buffering; the writer's buffer is the bound. | The library's keepalive. Its ping first waits for the send buffer, which a frozen peer never drains. |
+| A gateway that is cut off from the cluster | A timeout for acks, because it still answers pings | Waiting for its `client.write.timeout`, which can outlast the lease |
+| Rolling | Open the successor, close the predecessor, switch. A refusal changes nothing. | Renaming through WebHDFS, whose unknown outcome needs its own recovery. Any other client can rename an open log. |
+| Following a directory | The gateway relays the Java `DirectoryFollower`. The client keeps one position for each file, so the gateway stays stateless. | One stream for each file: 2,000 connections and threads for each consumer. |
+
+## What the design review found
+
+- A resume named its file by path, so a rotation followed by a gateway's crash fenced a healthy writer. A resume now also names the file ID.
+  The gateway looks it up only after a refusal, and the writer ID still decides. `test_resumes_a_renamed_file` covers it.
+- A first draft had `follow(until_closed=True)`. A lost connection closes a writer's file, so that would have been an early EOF in every failover. It was removed.
+- An unanswered first attempt may hold the lease. The writer closes such attempts only when it meets `LEASE_HELD`, which also covers one that a gateway runs late.
+
+## Limit
+
+A consumer's positions name only files of which it has bytes. Another file that leaves the tree between two connections is in neither them nor the next listing.
+A watch cursor in the position would close this gap for moved files, and is not built.
