@@ -8,6 +8,7 @@ import io.chainfs.simulation.fault.FaultInjector;
 import io.chainfs.simulation.history.History;
 import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.simulation.invariant.CleanShutdown;
+import io.chainfs.simulation.invariant.CompleteWatches;
 import io.chainfs.simulation.invariant.Durability;
 import io.chainfs.simulation.invariant.LinearizableNamespace;
 import io.chainfs.simulation.invariant.Liveness;
@@ -56,6 +57,8 @@ public final class SeededRun {
   private Predicate<String> faultNameFilter = name -> true;
   private Predicate<HistoryListener> listenerFilter = listener -> true;
 
+  private boolean watchesEnabled;
+
   public SeededRun(long seed, PlantedBug bug) {
     this.simulation = new Simulation(seed);
     this.bug = bug;
@@ -73,6 +76,12 @@ public final class SeededRun {
     return this;
   }
 
+  /** Adds two watchers, and the content clients. */
+  public SeededRun enableWatches() {
+    watchesEnabled = true;
+    return this;
+  }
+
   /** Throws a {@link Violation}, or whatever a state machine has thrown. */
   public void run() {
     Duration leaseTimeout = Duration.ofSeconds(sampler.choose(List.of(4, 60)));
@@ -87,7 +96,13 @@ public final class SeededRun {
           cause -> history.publish(listener -> listener.onNodeExited(host, cause)));
     }
     Workload workload = new Workload(cluster, sampler, history);
-    boolean contentClients = simulation.getSeed() % CONTENT_SEED_INTERVAL == 0;
+    List<CompleteWatches> watches =
+        watchesEnabled
+            ? List.of(
+                new CompleteWatches(cluster, "watcher-0", "/"),
+                new CompleteWatches(cluster, "watcher-1", "/names/a"))
+            : List.of();
+    boolean contentClients = watchesEnabled || simulation.getSeed() % CONTENT_SEED_INTERVAL == 0;
     if (contentClients) {
       workload.startContentClients(coverage);
     }
@@ -119,6 +134,7 @@ public final class SeededRun {
       workload.verifyAndDeleteContent(liveness);
     }
     liveness.verifyFiles();
+    watches.forEach(watch -> coverage.add("watch events", watch.verifyEvents()));
     new CleanShutdown(cluster).verifyShutdown();
     history.publish(HistoryListener::onRunFinished);
     simulation.runFor(Duration.ZERO);

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -65,6 +66,18 @@ public final class SimulatedLogGroup {
 
   public InMemoryKeyValueStore getStore(String address) {
     return disks.get(address).store;
+  }
+
+  /** Returns the entries that a member has applied, by ascending index. */
+  public Map<Integer, ByteString> listAppliedEntries(String address) {
+    Disk disk = disks.get(address);
+    Map<Integer, ByteString> entries = new TreeMap<>();
+    for (int index = 0; index <= disk.store.getAppliedIndex(); index++) {
+      if (disk.entries.get(index).data() != null) {
+        entries.put(index, disk.entries.get(index).data());
+      }
+    }
+    return entries;
   }
 
   /** Gives every stopped member the content of {@code store}, and a log that ends at its index. */

@@ -1,5 +1,6 @@
 package io.chainfs.simulation.cluster;
 
+import com.google.protobuf.ByteString;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.leader.LeaderFactory;
@@ -71,6 +72,10 @@ public final class MetadataHost extends SimulatedHost {
           return entry.build().toByteString();
         });
     return () -> logGroup.setEntryEditor(UnaryOperator.identity());
+  }
+
+  public Map<Integer, ByteString> listAppliedEntries() {
+    return logGroup.listAppliedEntries(getAddress());
   }
 
   public InMemoryKeyValueStore getStore() {

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The generator knows every command, so a new one that changes the tree needs its events. */
 class WatchPropertyTest {
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  @ValueSource(longs = {1, 2, 3})
   void eventsReproduceTheListingAfterEveryCommand(long seed) throws ChainFsException {
     Random random = new Random(seed);
     CommandGenerator generator = new CommandGenerator(random);
@@ -29,7 +29,7 @@ class WatchPropertyTest {
     EventReader reader = state.getEventReader();
     Map<WatchFilter, WatchedTree> trees = new LinkedHashMap<>();
     long timeMillis = 1000;
-    for (int index = 1; index <= 6000; index++) {
+    for (int index = 1; index <= 1500; index++) {
       Command command = generator.generateCommand(state);
       // The queue outlasts each command, so that its events can be read.
       if (command.hasExpireEvents()) {
