@@ -35,7 +35,9 @@ public record WatchEvent(
     RENAME,
     DELETE,
     TRUNCATE,
-    /** A writer has opened a closed file. Reported only on request. */
+    /**
+     * A writer has opened a closed file, or started its only open block. Reported only on request.
+     */
     APPEND
   }
 

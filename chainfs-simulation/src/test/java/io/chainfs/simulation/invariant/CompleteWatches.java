@@ -21,7 +21,8 @@ import java.util.Map;
 
 /**
  * A watcher that stores its cursor gets each change once and in commit order. After the run, the
- * committed log is replayed, and the events must reproduce the listing after every entry. A restore must end the watch instead.
+ * committed log is replayed, and the events must reproduce the listing after every entry. A restore
+ * must end the watch instead.
  */
 public final class CompleteWatches {
   private static final int WAIT_MILLIS = 1000;

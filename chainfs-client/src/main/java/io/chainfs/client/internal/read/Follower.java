@@ -129,7 +129,9 @@ final class Follower {
   private CompletableFuture<Boolean> pollMembers(long length) {
     LocatedBlock block = blocks.findBlock(length);
     if (block == null) {
-      return retries.awaitBackoff().thenApply(elapsed -> false);
+      // Only a caller with a watch, which reports the next block, lets the wait grow.
+      return (pollWait.equals(POLL_WAIT) ? retries.awaitBackoff() : context.loop().sleep(pollWait))
+          .thenApply(elapsed -> false);
     }
     RetrySchedule poll = new RetrySchedule(context.loop());
     return new ReplicatedLengthPoll(context, blocks, block, pollWait)
@@ -147,7 +149,7 @@ final class Follower {
     if (length > previousLength || open != wasOpen) {
       retries = new RetrySchedule(context.loop());
       pollWait = POLL_WAIT;
-    } else if (blockWritable) {
+    } else if (blockWritable || blocks.findBlock(length) == null) {
       pollWait = Collections.min(List.of(pollWait.multipliedBy(2), maxPollWait));
     }
     for (Waiter waiter : List.copyOf(waiters)) {

@@ -4,6 +4,7 @@ import static io.chainfs.protocol.message.ErrorCode.BLOCK_UNAVAILABLE;
 import static io.chainfs.protocol.message.ErrorCode.INSUFFICIENT_NODES;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static io.chainfs.protocol.message.ErrorCode.STALE_STAMP;
+import static io.chainfs.protocol.message.EventType.EVENT_APPEND;
 import static io.chainfs.protocol.message.EventType.EVENT_CLOSE;
 import static java.util.Objects.requireNonNull;
 
@@ -209,6 +210,10 @@ public final class WriterCommands {
               Locale.ROOT, "cannot seal blockIndex=%d at length=0", commit.getBlockIndex()));
     }
 
+    if (block != null && !request.getCloseFile() && open.blocks().get(0).getStamp() == 0) {
+      // Until now a follower had no replica to poll.
+      tables.events.recordChange(EVENT_APPEND, file.getFileId(), timeMillis);
+    }
     if (block != null && seal) {
       sealBlock(file, block);
     } else if (block != null) {

@@ -72,7 +72,7 @@ public final class WatchedTree {
       case EVENT_CLOSE, EVENT_TRUNCATE ->
           entries.put(path, new Entry(event.getFileId(), false, event.getLength()));
       case EVENT_APPEND -> {
-        assertThat(previous.length()).as("length before %s", event).isEqualTo(event.getLength());
+        assertThat(previous.length()).as("length before %s", event).isIn(OPEN, event.getLength());
         entries.put(path, new Entry(event.getFileId(), false, OPEN));
       }
       case EVENT_DELETE -> entries.keySet().removeAll(selectSubtree(entries, path).keySet());
