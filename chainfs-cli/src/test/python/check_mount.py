@@ -1,4 +1,7 @@
-"""Checks system calls on two mounts of one directory, $FIRST and $SECOND. MountProgramsIT runs it."""
+"""System calls on $FIRST and $SECOND, two mounts of one directory. MountProgramsIT runs this."""
+
+# These tests need only the standard library.
+# ruff: noqa: PT009, PT027
 
 import contextlib
 import errno
@@ -44,7 +47,9 @@ class MountTest(unittest.TestCase):
             offset, size = bounds
             self.assertTrue(os.pread(descriptor, size, offset) == content[offset : offset + size])
 
-        ranges = [(generator.randrange(5_200_000), 2 ** generator.randrange(22)) for _ in range(200)]
+        ranges = [
+            (generator.randrange(5_200_000), 2 ** generator.randrange(22)) for _ in range(200)
+        ]
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(check_range, ranges))
         self.assertTrue(self.remote_file.read_bytes() == content)

@@ -43,9 +43,10 @@ final class ContentReader {
   /** Fills {@code target}, unless the file ends first: programs take a short read for the end. */
   void readData(long offset, ByteBuffer target) throws IOException {
     while (true) {
+      ChainFsInputStream stream = null;
       streamLock.readLock().lock();
-      ChainFsInputStream stream = input;
       try {
+        stream = input;
         if (stream != null) {
           readFromStream(stream, offset, target.clear());
           return;

@@ -11,10 +11,9 @@ import io.chainfs.mount.fuse.ErrnoException;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +36,7 @@ final class PathResolver {
 
   private final ChainFsClient client;
   private final NodeTable nodes;
-  private final Set<CompletableFuture<Void>> pendingRenames =
-      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
+  private final Map<Node, CompletableFuture<Void>> pendingRenames = new ConcurrentHashMap<>();
 
   PathResolver(ChainFsClient client, NodeTable nodes) {
     this.client = client;
@@ -111,17 +109,17 @@ final class PathResolver {
     return writer == null ? stored : writer.addLocalChanges(stored, leased);
   }
 
-  /** Renames {@code node}. The caller has confirmed both paths. */
+  /** Renames {@code node}. The caller holds its lock, and has confirmed both paths. */
   void renameNode(
       Node node, String source, Node.Location location, String destination, boolean overwrite)
       throws IOException {
     CompletableFuture<Void> completion = new CompletableFuture<>();
-    pendingRenames.add(completion);
+    pendingRenames.put(node, completion);
     try {
       client.rename(source, destination, overwrite);
       node.location = location;
     } finally {
-      pendingRenames.remove(completion);
+      pendingRenames.remove(node);
       completion.complete(null);
     }
   }
@@ -154,7 +152,7 @@ final class PathResolver {
       } else {
         error = new ErrnoException(Errno.ESTALE, "fileId=" + node.id + " is no longer at " + path);
       }
-      CompletableFuture.allOf(pendingRenames.toArray(CompletableFuture<?>[]::new)).join();
+      CompletableFuture.allOf(pendingRenames.values().toArray(CompletableFuture<?>[]::new)).join();
       if (nodes.getPath(node).equals(path)) {
         throw error;
       }

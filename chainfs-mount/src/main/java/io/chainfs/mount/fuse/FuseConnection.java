@@ -93,6 +93,7 @@ public final class FuseConnection {
     sendReply(request, -errno.getNumber(), allocateReply(0));
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // Every reply comes from allocateReply.
   private void sendReply(Request request, int status, ByteBuffer reply) {
     putHeader(request, status, reply);
     try {

@@ -115,6 +115,7 @@ public final class Replies {
         .putInt(0);
   }
 
+  @SuppressWarnings("JavaInstantGetSecondsGetNano") // The structure has all seconds first.
   private static ByteBuffer putAttributes(ByteBuffer reply, Attributes attributes) {
     reply.putLong(attributes.inodeNumber()).putLong(attributes.length());
     // With fewer sectors, cp and tar would look for holes.

@@ -14,7 +14,6 @@ interface FileAccess {
   interface Output {
     long getStartOffset();
 
-    /** Writes all of {@code data}, which starts at offset 0 of its array. */
     void write(ByteBuffer data) throws IOException;
 
     int tryWrite(ByteBuffer data) throws IOException;

@@ -87,7 +87,9 @@ record MountAccess(Path writeRoot, Path readRoot) implements FileAccess {
 
     @Override
     public void write(ByteBuffer data) throws IOException {
-      process.write(data.array(), data.remaining());
+      byte[] bytes = new byte[data.remaining()];
+      data.duplicate().get(bytes);
+      process.write(bytes, bytes.length);
     }
 
     /** The pipe holds the few records that a log can have pending. */
