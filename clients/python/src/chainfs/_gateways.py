@@ -9,13 +9,13 @@ import ssl
 import sys
 import time
 from collections.abc import AsyncIterator, Mapping, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any, TypedDict, Unpack
 from urllib.parse import quote, urlencode, urlsplit
 
 from websockets.asyncio.client import ClientConnection, connect
-from websockets.exceptions import InvalidStatus, WebSocketException
+from websockets.exceptions import ConnectionClosed, InvalidStatus, WebSocketException
 
 from .errors import ChainFsError, UnavailableError, create_error
 
@@ -79,7 +79,9 @@ class Connection:
         except TimeoutError:
             if self._pong is not None and not self._pong.done():
                 raise
-            self._pong = asyncio.ensure_future(await self._socket.ping())
+            # The next call reports a close, after any last message that has arrived meanwhile.
+            with suppress(ConnectionClosed):
+                self._pong = asyncio.ensure_future(await self._socket.ping())
             return None
         self._pong = None
         return _decode_message(message)
