@@ -3,6 +3,7 @@ package io.chainfs.protocol;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.ChecksumReplicaResponse;
 import io.chainfs.protocol.message.CopyReplicaRequest;
+import io.chainfs.protocol.message.CopyReplicaResponse;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.FenceReplicaRequest;
 import io.chainfs.protocol.message.FollowReplicaRequest;
@@ -43,8 +44,9 @@ public final class StorageMethods {
   public static final RpcMethod<FenceReplicaRequest, ReplicaLength> FENCE_REPLICA =
       new RpcMethod<>(
           504, "FenceReplica", Role.NODE, FenceReplicaRequest.parser(), ReplicaLength.parser());
-  public static final RpcMethod<CopyReplicaRequest, Empty> COPY_REPLICA =
-      new RpcMethod<>(505, "CopyReplica", Role.NODE, CopyReplicaRequest.parser(), Empty.parser());
+  public static final RpcMethod<CopyReplicaRequest, CopyReplicaResponse> COPY_REPLICA =
+      new RpcMethod<>(
+          505, "CopyReplica", Role.NODE, CopyReplicaRequest.parser(), CopyReplicaResponse.parser());
   public static final RpcMethod<UpdateReplicasRequest, Empty> UPDATE_REPLICAS =
       new RpcMethod<>(
           506, "UpdateReplicas", Role.NODE, UpdateReplicasRequest.parser(), Empty.parser());

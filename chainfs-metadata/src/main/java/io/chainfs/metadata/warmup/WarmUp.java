@@ -11,6 +11,7 @@ import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.CopyReplicaResponse;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.HeartbeatRequest;
@@ -141,7 +142,9 @@ public final class WarmUp {
     server.register(
         StorageMethods.GET_REPLICA_LENGTH,
         (peer, request) -> completedFuture(ReplicaLength.newBuilder().setLength(1).build()));
-    server.register(StorageMethods.COPY_REPLICA, (peer, request) -> done);
+    server.register(
+        StorageMethods.COPY_REPLICA,
+        (peer, request) -> completedFuture(CopyReplicaResponse.getDefaultInstance()));
     server.register(StorageMethods.UPDATE_REPLICAS, (peer, request) -> done);
     // An empty inventory would invalidate all replicas.
     server.register(StorageMethods.LIST_REPLICAS, (peer, request) -> new CompletableFuture<>());

@@ -5,6 +5,7 @@ import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.CopyReplicaRequest;
+import io.chainfs.protocol.message.CopyReplicaResponse;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FenceReplicaRequest;
@@ -19,15 +20,18 @@ import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.ReplicaSeal;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
+import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcServer;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -78,6 +82,12 @@ final class FakeStorageNode {
   private final LeaderFixture cluster;
   private final Set<Long> unreportedDamage = new TreeSet<>();
   private final Set<Long> deletedReplicaIds = new TreeSet<>();
+
+  private record CopyKey(EventLoop processLoop, long replicaId, long stamp) {}
+
+  private record Copy(long startNanos, Duration duration, CompletableFuture<Empty> result) {}
+
+  private final Map<CopyKey, Copy> copies = new HashMap<>();
   private CompletableFuture<Void> lastCopy = CompletableFuture.completedFuture(null);
   private MetadataChannel channel;
   private boolean serving;
@@ -257,7 +267,33 @@ final class FakeStorageNode {
             .build());
   }
 
-  private CompletableFuture<Empty> copyReplica(CopyReplicaRequest request) throws ChainFsException {
+  /** A running copy reports progress in proportion to {@link #copyDuration}. */
+  private CompletableFuture<CopyReplicaResponse> copyReplica(CopyReplicaRequest request)
+      throws ChainFsException {
+    EventLoop loop = process.getEventLoop();
+    CopyKey key = new CopyKey(loop, request.getReplicaId(), request.getStamp());
+    if (!copies.containsKey(key)) {
+      copies.put(key, new Copy(loop.nanoTime(), copyDuration, startCopy(request)));
+    }
+    Copy copy = copies.get(key);
+    CompletableFuture<CopyReplicaResponse> response =
+        copy.result.thenApply(copied -> CopyReplicaResponse.getDefaultInstance());
+    loop.schedule(
+        Duration.ofMillis(request.getWaitMillis()),
+        () -> {
+          double share =
+              Math.min(1, (double) (loop.nanoTime() - copy.startNanos) / copy.duration.toNanos());
+          response.complete(
+              CopyReplicaResponse.newBuilder()
+                  .setRunning(true)
+                  .setCopiedLength((long) (share * request.getLength()))
+                  .setThrottled(serialCopies)
+                  .build());
+        });
+    return response;
+  }
+
+  private CompletableFuture<Empty> startCopy(CopyReplicaRequest request) throws ChainFsException {
     copyRequests.add(request);
     if (failCopies) {
       throw new ChainFsException(ErrorCode.DISK_FAILED, "injected disk failure");

@@ -6,6 +6,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
+import io.chainfs.protocol.message.CopyReplicaResponse;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.HeartbeatRequest;
@@ -137,7 +138,7 @@ final class SimulatedNode {
         (peer, request) -> {
           copyCount++;
           addReplica(request.getReplicaId(), request.getBlockId(), request.getLength());
-          return empty;
+          return completedFuture(CopyReplicaResponse.getDefaultInstance());
         });
     server.register(
         StorageMethods.UPDATE_REPLICAS,

@@ -338,7 +338,10 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
                 ? context.loop().nanoTime() - creditWaitStartNanos
                 : context.flowControl().getOverloadNanos(),
             appender.getDiskWaitNanos());
-    AckFrames.writeEntry(frame, stamp, ackedLength, sendLimit, flags, timings);
+    // Upstream members pass the least limit on, so the writer learns the slowest copy's length.
+    long reportedLimit =
+        appender.isCopying() ? Math.min(sendLimit, active.getReplica().getLength()) : sendLimit;
+    AckFrames.writeEntry(frame, stamp, ackedLength, reportedLimit, flags, timings);
   }
 
   /** Reports a stall, or a smaller window, upstream. Returns whether another tick is needed. */

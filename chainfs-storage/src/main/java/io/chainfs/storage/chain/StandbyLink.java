@@ -6,6 +6,7 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.chain.ChainLinkPool;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What one member knows of its block's standby replica, and the link that a promotion will use. */
@@ -31,7 +32,7 @@ final class StandbyLink {
 
   void recordCatchUp(ReplicaLocation location) {
     caughtUpNanos = loop.nanoTime();
-    if (needsLink && !location.equals(standby)) {
+    if (needsLink && !Objects.equals(location, standby)) {
       close();
       linkRelease = links.keepStandbyLinks(List.of(location), blockId, /* bulk= */ false);
     }

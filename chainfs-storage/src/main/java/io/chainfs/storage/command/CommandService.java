@@ -1,8 +1,6 @@
 package io.chainfs.storage.command;
 
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.Limits;
-import io.chainfs.protocol.message.CopyReplicaRequest;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FenceReplicaRequest;
 import io.chainfs.protocol.message.RegisterNodeResponse;
@@ -11,8 +9,6 @@ import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
 import io.chainfs.storage.access.AccessControl;
 import io.chainfs.storage.active.ReplicaTable;
-import io.chainfs.storage.copy.ReplicaCopier;
-import io.chainfs.storage.copy.ReplicaCopy;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.store.ReplicaStore;
 import java.util.ArrayList;
@@ -20,22 +16,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/**
- * Executes the metadata leader's commands on one shard: fence, copy, seal, delete and inventory.
- */
+/** Executes the metadata leader's commands on one shard: fence, seal, delete and inventory. */
 public final class CommandService {
 
   private final AccessControl access;
   private final ReplicaStore store;
   private final ReplicaTable replicas;
-  private final ReplicaCopier copier;
 
-  public CommandService(
-      AccessControl access, ReplicaStore store, ReplicaTable replicas, ReplicaCopier copier) {
+  public CommandService(AccessControl access, ReplicaStore store, ReplicaTable replicas) {
     this.access = access;
     this.store = store;
     this.replicas = replicas;
-    this.copier = copier;
   }
 
   public CompletableFuture<ReplicaLength> fenceReplica(FenceReplicaRequest request)
@@ -67,50 +58,6 @@ public final class CommandService {
     replica.markAsFenced();
     replica.expediteWrites();
     return replica.sync().thenApply(synced -> response.build());
-  }
-
-  public CompletableFuture<Void> copyReplica(CopyReplicaRequest request) throws ChainFsException {
-    access.checkCommand(request.getAuthority());
-    long stamp = request.getStamp();
-    long length = request.getLength();
-    if (length < 0 || length > Limits.MAX_BLOCK_BYTES || request.getReplicaId() <= 0) {
-      throw new ChainFsException(
-          ErrorCode.INVALID_ARGUMENT,
-          "invalid copy: replicaId=%d length=%d".formatted(request.getReplicaId(), length));
-    }
-    // A new replica has stamp 0 until it is complete, so it answers no reader before then.
-    Replica replica = replicas.getOrCreate(request.getReplicaId(), request.getBlockId(), 0);
-    if (replica.isSealed() && replica.getLength() == length) {
-      return replica.sync();
-    }
-    // A fenced member has the request's stamp already, and must accept it.
-    replicas.supersede(replica, stamp + 1);
-    long sourceStamp = request.getSourceStamp() == 0 ? stamp : request.getSourceStamp();
-    var task = new ReplicaCopy.Task(replica, request.getSourcesList(), sourceStamp, length);
-    ReplicaCopy copy =
-        request.getRepair() ? copier.copyForRepair(task) : copier.copyForRecovery(task);
-    replicas.activate(replica).setAppender(copy);
-    return copy.getResult()
-        .exceptionallyCompose(
-            error ->
-                CompletableFuture.failedFuture(
-                    request.getSourceStamp() != 0 && copy.hasUnreadableRange()
-                        ? new ChainFsException(
-                            ErrorCode.CHECKSUM_MISMATCH,
-                            ChainFsException.from(error).toResponse().getMessage())
-                        : error))
-        .thenCompose(
-            copied -> {
-              if (request.getRepair()) {
-                return replicas
-                    .sealReplica(replica.getReplicaId(), length)
-                    .thenCompose(result -> replica.sync());
-              }
-              if (replica.getStamp() < stamp) {
-                replica.adoptStamp(stamp);
-              }
-              return replica.sync();
-            });
   }
 
   /**

@@ -110,6 +110,7 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
   private int rangeCount;
   private long lastAppendNanos;
   private boolean pollScheduled;
+  private boolean started;
 
   /** A copy has one bandwidth reservation at a time, because a canceled copy returns none. */
   private boolean awaitingBandwidth;
@@ -153,6 +154,11 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
         : 0;
   }
 
+  /** Returns whether a repair waits for the node's rate limit, or for earlier repairs. */
+  public boolean isThrottled() {
+    return !policy.urgent() && !result.isDone() && (!started || awaitingBandwidth);
+  }
+
   long getRemainingBytes() {
     return Math.max(0, task.length() - task.replica().getLength());
   }
@@ -162,6 +168,7 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
   }
 
   void start() {
+    started = true;
     lastAppendNanos = loop.nanoTime();
     requestRanges();
   }

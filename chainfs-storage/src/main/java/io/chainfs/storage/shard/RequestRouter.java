@@ -66,9 +66,7 @@ public final class RequestRouter {
     server.register(
         StorageMethods.COPY_REPLICA,
         (peer, request) ->
-            toEmpty(
-                callShard(
-                    request.getBlockId(), shard -> shard.getCommands().copyReplica(request))));
+            callShard(request.getBlockId(), shard -> shard.getCopies().copyReplica(request)));
     server.register(
         StorageMethods.FOLLOW_REPLICA,
         (peer, request) ->

@@ -12,6 +12,7 @@ import io.chainfs.storage.chain.FlowControl;
 import io.chainfs.storage.chain.StreamService;
 import io.chainfs.storage.chain.TrafficStatistics;
 import io.chainfs.storage.command.CommandService;
+import io.chainfs.storage.command.CopyService;
 import io.chainfs.storage.copy.RepairPacer;
 import io.chainfs.storage.copy.ReplicaCopier;
 import io.chainfs.storage.load.LinkMonitor;
@@ -62,6 +63,7 @@ public final class Shard {
   private final StreamService streams;
   private final ReadService reads;
   private final CommandService commands;
+  private final CopyService copies;
   private final StandbyService standbys;
   private final LoadMonitor monitor;
   private long idleBlockCursor;
@@ -104,7 +106,8 @@ public final class Shard {
             shardIndex,
             environment.shardCount());
     reads = new ReadService(loop, access, replicas, meters);
-    commands = new CommandService(access, store, replicas, copier);
+    commands = new CommandService(access, store, replicas);
+    copies = new CopyService(loop, access, replicas, copier);
     standbys = new StandbyService(network, rpc, access, store, replicas, streams, copier, meters);
     monitor = new LoadMonitor(loop, store, streams, links, statistics);
   }
@@ -166,6 +169,10 @@ public final class Shard {
 
   public CommandService getCommands() {
     return commands;
+  }
+
+  public CopyService getCopies() {
+    return copies;
   }
 
   public StandbyService getStandbys() {

@@ -141,8 +141,8 @@ final class StandbyFollower implements ActiveReplica.Appender {
         loop.schedule(
             timeout,
             () -> {
-              waiters.remove(waiter);
               waiter.complete(createResponse(State.COPYING));
+              waiters.removeIf(CompletableFuture::isDone);
             });
     return waiter.whenComplete((response, error) -> timer.cancel());
   }
@@ -289,7 +289,8 @@ final class StandbyFollower implements ActiveReplica.Appender {
       long batchBytes = Math.max(1, replica.getLength() - startLength);
       intervalNanos =
           state == State.READY
-              ? computeIntervalNanos(batchBytes, nowNanos - caughtUpNanos)
+              ? computeIntervalNanos(
+                  batchBytes, Math.min(LAG_TIMEOUT.toNanos(), nowNanos - caughtUpNanos))
               : RETRY_DELAY.toNanos();
       caughtUpNanos = nowNanos;
       respond(State.READY);
@@ -302,9 +303,9 @@ final class StandbyFollower implements ActiveReplica.Appender {
 
   /** Randomized, so that the standbys of a node do not append at the same moment. */
   private long computeIntervalNanos(long batchBytes, long batchNanos) {
-    double targetNanos = (double) batchNanos * TARGET_BATCH_BYTES / batchBytes;
-    double boundedNanos = Math.max(MIN_INTERVAL_NANOS, Math.min(MAX_INTERVAL_NANOS, targetNanos));
-    return (long) (boundedNanos * loop.getRandom().nextDouble(0.9, 1.05));
+    long targetNanos = batchNanos * TARGET_BATCH_BYTES / batchBytes;
+    long boundedNanos = Math.max(MIN_INTERVAL_NANOS, Math.min(MAX_INTERVAL_NANOS, targetNanos));
+    return boundedNanos / 100 * loop.getRandom().nextInt(90, 105);
   }
 
   private void handleError(ChainFsException error) {

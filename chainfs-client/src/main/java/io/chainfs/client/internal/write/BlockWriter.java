@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.CopyTimeouts;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.protocol.message.ErrorCode;
@@ -198,9 +197,8 @@ final class BlockWriter {
     }
     ChainFault fault = getStream().findFault(timeout.getEarlyNanos(), timeout.getFinalNanos());
     // A request to leave has no effect before the commit.
-    if (state == State.OPENING
-        && abandonedCopyCount < CopyTimeouts.MAX_ABANDONED_COPIES
-        && (fault == null || fault.isPlanned())) {
+    if (state == State.OPENING && (fault == null || fault.isPlanned())) {
+
       ChainFault slowCopy = getStream().findSlowCopy(abandonedCopyCount);
       return slowCopy == null ? fault : slowCopy;
     }

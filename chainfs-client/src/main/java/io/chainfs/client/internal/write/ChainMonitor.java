@@ -1,6 +1,6 @@
 package io.chainfs.client.internal.write;
 
-import io.chainfs.protocol.CopyTimeouts;
+import io.chainfs.protocol.CopyProgress;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
@@ -45,6 +45,7 @@ final class ChainMonitor {
   private long waitStartNanos;
   private boolean silent;
   private long silenceStartNanos;
+  private @Nullable CopyProgress copyProgress;
 
   ChainMonitor(EventLoop loop, Pipeline pipeline, long prefixBytes) {
     this.loop = loop;
@@ -118,10 +119,22 @@ final class ChainMonitor {
     return fault == null ? null : fault.toEarly(getWaitNanos());
   }
 
-  /** Blames the targets of a running copy that has exceeded its timeout. */
-  @Nullable ChainFault findSlowCopy(int abandonedCopyCount) {
-    long timeoutNanos = CopyTimeouts.getSlowCopyTimeout(prefixBytes, abandonedCopyCount).toNanos();
-    if (loop.nanoTime() - waitStartNanos < timeoutNanos) {
+  /**
+   * Blames the targets of a running copy that should be abandoned.
+   *
+   * @param sendLimit the latest credit, which is the copied length unless a node of 0.4.0 copies
+   */
+  @Nullable ChainFault findSlowCopy(int abandonedCopyCount, long sendLimit) {
+    long nowNanos = loop.nanoTime();
+    if (copyProgress == null) {
+      copyProgress =
+          new CopyProgress(
+              CopyProgress.Urgency.RECOVERY, prefixBytes, abandonedCopyCount, waitStartNanos);
+    }
+    if (sendLimit < prefixBytes) {
+      copyProgress.recordReport(sendLimit, /* throttled= */ false, nowNanos);
+    }
+    if (!copyProgress.shouldAbandon(nowNanos)) {
       return null;
     }
     int targetMask = 0;
@@ -138,7 +151,7 @@ final class ChainMonitor {
         targetMask,
         ErrorCode.TIMEOUT,
         "the copy of prefixBytes=%d exceeded %d ms"
-            .formatted(prefixBytes, Duration.ofNanos(timeoutNanos).toMillis()));
+            .formatted(prefixBytes, Duration.ofNanos(nowNanos - waitStartNanos).toMillis()));
   }
 
   private @Nullable ChainFault findCause(

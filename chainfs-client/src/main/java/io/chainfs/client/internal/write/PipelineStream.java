@@ -137,7 +137,7 @@ final class PipelineStream implements StreamLinks.Listener {
   @Nullable ChainFault findSlowCopy(int abandonedCopyCount) {
     return (links.getFlags() & AckFrames.COPYING) == 0
         ? null
-        : monitor.findSlowCopy(abandonedCopyCount);
+        : monitor.findSlowCopy(abandonedCopyCount, links.getSendLimit());
   }
 
   /** Lets {@link #findFault} examine a wait during which nothing arrives. */

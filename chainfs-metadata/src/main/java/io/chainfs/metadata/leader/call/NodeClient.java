@@ -7,11 +7,13 @@ import io.chainfs.metadata.leader.node.NodeSet;
 import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.state.node.NodeTable;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.CopyReplicaRequest;
+import io.chainfs.protocol.message.CopyReplicaResponse;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FenceReplicaRequest;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -44,10 +47,10 @@ public final class NodeClient implements NodeListener<NodeView> {
   private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_HISTORY_RETRY_COUNT = 3;
 
-  /** A copy that stalls fails by itself, so its timeout only has to exceed every working copy. */
-  private static final long MIN_COPY_BYTES_PER_SECOND = 256 << 10;
+  private static final Duration COPY_POLL_INTERVAL = Duration.ofSeconds(1);
 
-  private static final Duration MIN_COPY_TIMEOUT = Duration.ofSeconds(20);
+  /** A node of 0.4.0 answers only at the end of a copy, however long its rate limit makes that. */
+  private static final Duration UNREPORTED_COPY_TIMEOUT = Duration.ofHours(1);
 
   /** The reads of a verification yield to all other work of their disk. */
   private static final long MIN_VERIFIED_BYTES_PER_SECOND = 32 << 10;
@@ -95,24 +98,54 @@ public final class NodeClient implements NodeListener<NodeView> {
         COMMAND_TIMEOUT);
   }
 
-  public CompletableFuture<Empty> copyReplica(NodeView node, CopyReplicaRequest.Builder request) {
-    return copyReplica(node, request, 1);
-  }
-
-  public CompletableFuture<Empty> copyReplica(
-      NodeView node, CopyReplicaRequest.Builder request, int timeoutFactor) {
-    Duration timeout = getCopyTimeout(request.getLength()).multipliedBy(timeoutFactor);
+  /**
+   * Polls a copy until it is durable.
+   *
+   * @param abandonmentCheck receives each report, and fails the call with {@code TIMEOUT} if true
+   */
+  public CompletableFuture<Void> copyReplica(
+      NodeView node,
+      CopyReplicaRequest.Builder request,
+      Predicate<CopyReplicaResponse> abandonmentCheck) {
     List<ReplicaLocation> sources = runtime.getHostCache().addHints(request.getSourcesList());
-    return callNode(
-        node,
-        StorageMethods.COPY_REPLICA,
-        request.clearSources().addAllSources(sources).setAuthority(createAuthority(node)).build(),
-        timeout);
+    request
+        .clearSources()
+        .addAllSources(sources)
+        .setWaitMillis((int) COPY_POLL_INTERVAL.toMillis());
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    pollCopy(node, request, abandonmentCheck, result);
+    return result;
   }
 
-  /** Returns the timeout of a copy of {@code length} bytes with a {@code timeoutFactor} of 1. */
-  public static Duration getCopyTimeout(long length) {
-    return MIN_COPY_TIMEOUT.plusSeconds(length / MIN_COPY_BYTES_PER_SECOND);
+  private void pollCopy(
+      NodeView node,
+      CopyReplicaRequest.Builder request,
+      Predicate<CopyReplicaResponse> abandonmentCheck,
+      CompletableFuture<Void> result) {
+    Duration timeout =
+        FeatureLevel.of(runtime.getView().getSummary()).reportsCopyProgress()
+            ? COMMAND_TIMEOUT.multipliedBy(2)
+            : UNREPORTED_COPY_TIMEOUT;
+    runtime.handleResult(
+        callNode(
+            node,
+            StorageMethods.COPY_REPLICA,
+            request.setAuthority(createAuthority(node)).build(),
+            timeout),
+        report -> {
+          if (!report.getRunning()) {
+            result.complete(null);
+          } else if (abandonmentCheck.test(report)) {
+            result.completeExceptionally(
+                new ChainFsException(
+                    ErrorCode.TIMEOUT,
+                    "the copy to %s is abandoned at copiedLength=%d of length=%d"
+                        .formatted(node, report.getCopiedLength(), request.getLength())));
+          } else {
+            pollCopy(node, request, abandonmentCheck, result);
+          }
+        },
+        result::completeExceptionally);
   }
 
   public CompletableFuture<ListReplicasResponse> listReplicas(

@@ -15,19 +15,30 @@ import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.CopyProgress;
 import io.chainfs.protocol.message.CopyReplicaRequest;
-import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaLocation;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The final length of a fenced block, and the copies that bring three nodes to that length. */
 final class BlockRecoveryPlan {
+  /** The attempt that runs the plan. */
+  interface CopyListener {
+    int getAbandonedCopyCount();
+
+    /** Returns whether the copies are no longer needed. */
+    boolean hasEnded();
+
+    void onCopyFailed(BlockRecoveryPlan plan, Node target);
+  }
+
   private final RecoveryContext context;
   private final LeaderRuntime runtime;
   private final FenceCollector fence;
@@ -39,7 +50,7 @@ final class BlockRecoveryPlan {
 
   private final List<ReplicaLocation> sources;
   private final List<Node> members;
-  private final List<Node> copyingNodes = new ArrayList<>();
+  private final Map<Node, CopyProgress> runningCopies = new LinkedHashMap<>();
 
   private BlockRecoveryPlan(
       RecoveryContext context,
@@ -122,7 +133,7 @@ final class BlockRecoveryPlan {
 
   /** Returns the targets whose copies are running. */
   List<Node> listCopyingNodes() {
-    return List.copyOf(copyingNodes);
+    return List.copyOf(runningCopies.keySet());
   }
 
   /** Returns whether {@code node} holds every flushed byte, and so copies only unflushed ones. */
@@ -133,20 +144,24 @@ final class BlockRecoveryPlan {
 
   /** Returns whether another node could now replace a target whose copy is running. */
   boolean hasAlternativeTarget(List<Node> suspects) {
-    return !copyingNodes.isEmpty()
+    return !runningCopies.isEmpty()
         && context
             .planner()
             .hasUnsuspectedNode(
                 new Constraints(fence.listUnfencedNodes(), members, suspects, this::hasSpace),
-                members.stream().filter(node -> !copyingNodes.contains(node)).toList());
+                members.stream().filter(node -> !runningCopies.containsKey(node)).toList());
   }
 
   boolean hasShorterSafeLength() {
     return minSafeLength < length;
   }
 
-  long getLength() {
-    return length;
+  boolean hasSlowCopy() {
+    return runningCopies.values().stream().anyMatch(progress -> progress.shouldAbandon(getNanos()));
+  }
+
+  private long getNanos() {
+    return runtime.getContext().getEventLoop().nanoTime();
   }
 
   boolean isFeasible(PeerProber.Reachability reachability) {
@@ -170,15 +185,15 @@ final class BlockRecoveryPlan {
     return length < block.getCapacity();
   }
 
-  /** Records the replacements and runs the copies. Reports each node on which a copy fails. */
-  CompletableFuture<RecoveredBlock> replicateBlock(Consumer<Node> failureListener) {
+  /** Records the replacements and runs the copies. */
+  CompletableFuture<RecoveredBlock> replicateBlock(CopyListener listener) {
     if (!decision.isCertain()) {
       runtime.countEvent(LeaderEvent.LEASE_RECOVERY_FROM_RESTARTED);
     }
     List<Long> targetStorageIds =
         members.stream().filter(node -> findAnswer(node) == null).map(Node::getStorageId).toList();
     if (targetStorageIds.isEmpty()) {
-      return copyReplicas(block, failureListener);
+      return copyReplicas(block, listener);
     }
 
     AddRecoveryTargetsCommand.Builder command =
@@ -189,11 +204,11 @@ final class BlockRecoveryPlan {
             .addAllStorageIds(targetStorageIds);
     return runtime
         .propose(Command.newBuilder().setAddRecoveryTargets(command), RequestClass.RECOVERY)
-        .thenCompose(result -> copyReplicas(result.getBlock(), failureListener));
+        .thenCompose(result -> copyReplicas(result.getBlock(), listener));
   }
 
   private CompletableFuture<RecoveredBlock> copyReplicas(
-      BlockRecord blockWithTargets, Consumer<Node> failureListener) {
+      BlockRecord blockWithTargets, CopyListener listener) {
     RecoveredBlock.Builder recovered =
         RecoveredBlock.newBuilder().setBlockId(block.getBlockId()).setLength(length);
     List<CompletableFuture<?>> copies = new ArrayList<>();
@@ -209,7 +224,7 @@ final class BlockRecoveryPlan {
             answer == null
                 ? LeaderEvent.LEASE_RECOVERY_REPLICA_REPLACED
                 : LeaderEvent.LEASE_RECOVERY_REPLICA_EXTENDED);
-        copies.add(copyReplica(node, replicaId, failureListener));
+        copies.add(copyReplica(node, replicaId, listener));
       }
     }
     return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
@@ -224,8 +239,7 @@ final class BlockRecoveryPlan {
                     : CompletableFuture.completedFuture(recovered.build()));
   }
 
-  private CompletableFuture<Empty> copyReplica(
-      Node node, long replicaId, Consumer<Node> failureListener) {
+  private CompletableFuture<Void> copyReplica(Node node, long replicaId, CopyListener listener) {
     CopyReplicaRequest.Builder request =
         CopyReplicaRequest.newBuilder()
             .setBlockId(block.getBlockId())
@@ -234,15 +248,24 @@ final class BlockRecoveryPlan {
             .setLength(length)
             .setSourceStamp(decision.usesDamagedMembers() ? block.getStamp() : 0)
             .addAllSources(sources);
-    copyingNodes.add(node);
+    var progress =
+        new CopyProgress(
+            CopyProgress.Urgency.RECOVERY, length, listener.getAbandonedCopyCount(), getNanos());
+    runningCopies.put(node, progress);
     return context
         .nodeClient()
-        .copyReplica(node, request)
+        .copyReplica(
+            node,
+            request,
+            report -> {
+              progress.recordReport(report.getCopiedLength(), report.getThrottled(), getNanos());
+              return listener.hasEnded();
+            })
         .whenComplete(
             (copied, error) -> {
-              copyingNodes.remove(node);
+              runningCopies.remove(node);
               if (error != null) {
-                failureListener.accept(node);
+                listener.onCopyFailed(this, node);
               }
             });
   }

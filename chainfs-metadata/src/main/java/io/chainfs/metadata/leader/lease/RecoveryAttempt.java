@@ -12,7 +12,6 @@ import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.CopyTimeouts;
 import io.chainfs.protocol.message.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Recovers a file under one recovery stamp: fence, copy, commit. It waits without a limit for
  * trusted answers and for three nodes, and fails if a copy or the commit fails.
  */
-final class RecoveryAttempt {
+final class RecoveryAttempt implements BlockRecoveryPlan.CopyListener {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
   private static final long MIN_POLL_MILLIS = 50;
   private static final long BLOCKED_SYNC_MICROS = 1_000_000;
@@ -99,7 +98,13 @@ final class RecoveryAttempt {
     return partition;
   }
 
-  int getAbandonedCopyCount() {
+  @Override
+  public boolean hasEnded() {
+    return result.isDone() || !isCurrent();
+  }
+
+  @Override
+  public int getAbandonedCopyCount() {
     return abandonedCopyCount;
   }
 
@@ -159,11 +164,8 @@ final class RecoveryAttempt {
     runtime.handleResult(
         executePlans(plans), closed -> result.complete(null), result::completeExceptionally);
     boolean copying = plans.stream().anyMatch(plan -> !plan.listTargets().isEmpty());
-    if (copying && abandonedCopyCount < CopyTimeouts.MAX_ABANDONED_COPIES) {
-      long byteCount = plans.stream().mapToLong(BlockRecoveryPlan::getLength).sum();
-      runtime.schedule(
-          CopyTimeouts.getSlowCopyTimeout(byteCount, abandonedCopyCount),
-          () -> abandonSlowCopies(plans));
+    if (copying) {
+      abandonSlowCopies(plans);
     }
     if (reachability == null && copying) {
       runtime.schedule(PROBE_DELAY, () -> probeTargets(plans));
@@ -178,17 +180,17 @@ final class RecoveryAttempt {
 
   private void abandonSlowCopies(List<BlockRecoveryPlan> plans) {
     List<Node> targets = plans.stream().flatMap(plan -> plan.listCopyingNodes().stream()).toList();
-    if (targets.isEmpty() || result.isDone() || !isCurrent()) {
+    if (hasEnded()) {
       return;
     }
-    if (wouldRepeatCopies(plans, targets)) {
+    if (plans.stream().noneMatch(BlockRecoveryPlan::hasSlowCopy)
+        || wouldRepeatCopies(plans, targets)) {
       runtime.schedule(MAX_POLL_INTERVAL, () -> abandonSlowCopies(plans));
       return;
     }
     abandonedCopyCount++;
     copiesAbandoned = true;
-    plans.forEach(
-        plan -> plan.listCopyingNodes().forEach(target -> recordCopyFailure(plan, target)));
+    plans.forEach(plan -> plan.listCopyingNodes().forEach(target -> onCopyFailed(plan, target)));
     result.completeExceptionally(
         new ChainFsException(
             ErrorCode.TIMEOUT, "the copies to targets=%s are too slow".formatted(targets)));
@@ -207,7 +209,7 @@ final class RecoveryAttempt {
 
   /** Ends the attempt if a target's disk blocks, which no ping shows. */
   private void watchTargets(List<Node> targets) {
-    if (targets.isEmpty() || result.isDone() || !isCurrent()) {
+    if (targets.isEmpty() || hasEnded()) {
       return;
     }
     for (Node target : targets) {
@@ -277,8 +279,7 @@ final class RecoveryAttempt {
     for (BlockRecoveryPlan plan : plans) {
       command =
           command.thenCombine(
-              plan.replicateBlock(target -> recordCopyFailure(plan, target)),
-              (builder, block) -> builder.addBlocks(block));
+              plan.replicateBlock(this), (builder, block) -> builder.addBlocks(block));
     }
     return command.thenCompose(
         finish ->
@@ -286,7 +287,8 @@ final class RecoveryAttempt {
   }
 
   /** An abandoned copy of unflushed bytes may have a slow source, and the next attempt omits it. */
-  private void recordCopyFailure(BlockRecoveryPlan plan, Node target) {
+  @Override
+  public void onCopyFailed(BlockRecoveryPlan plan, Node target) {
     if (!copiesAbandoned || !plan.holdsSafeLength(target)) {
       addSuspect(target);
     }

@@ -15,12 +15,13 @@ import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.CopyProgress;
 import io.chainfs.protocol.message.CopyReplicaRequest;
 import io.chainfs.protocol.message.ErrorCode;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,11 +37,8 @@ final class BlockCopier {
   private static final long BYTES_PER_SLOT = 512 << 10;
   private static final int MAX_SLOTS_PER_COPY = 16;
 
-  private static final int MAX_TIMEOUT_FACTOR = 1024;
-  private static final int MAX_TIMEOUT_ENTRIES = 65_536;
-
-  /** A target's timeout in durations of a recent copy. One more copy can halve each one's rate. */
-  private static final int TIMEOUT_MARGIN = 3;
+  /** A copy that is this old shows the speed of its target. */
+  private static final Duration MIN_JUDGED_AGE = Duration.ofSeconds(10);
 
   /** A node has separate slots for each direction. */
   enum Role {
@@ -49,8 +47,6 @@ final class BlockCopier {
   }
 
   private record SlotOwner(long storageId, Role role) {}
-
-  private record TargetTimeout(int factor, long expiryMillis) {}
 
   private final JobRuntime runtime;
   private final NodeStatusTable nodes;
@@ -61,14 +57,8 @@ final class BlockCopier {
   private final Map<SlotOwner, Integer> usedSlots = new HashMap<>();
   private final Set<Long> activeBlockIds = new HashSet<>();
 
-  /** By block ID. Each timeout doubles the next, because only the target knows its rate limit. */
-  private final Map<Long, Integer> timeoutFactors = new LinkedHashMap<>();
-
-  /** The timeout factors that targets' recent copies require, for the other blocks of a backlog. */
-  private final Map<SlotOwner, TargetTimeout> targetTimeouts = new HashMap<>();
-
-  /** The reduced budgets of targets. A timeout halves one, and a completed copy adds its slots. */
-  private final Map<SlotOwner, Integer> slotLimits = new HashMap<>();
+  /** By the storage ID of their target. */
+  private final Map<Long, Set<CopyProgress>> runningCopies = new HashMap<>();
 
   BlockCopier(
       JobRuntime runtime,
@@ -92,23 +82,17 @@ final class BlockCopier {
   /** Urgent copies have twice the budget, so they start at once and then displace the others. */
   boolean hasFreeSlot(NodeView node, Role role, boolean urgent) {
     return getUsedSlots(node, role)
-        < (urgent ? 2 : 1) * getSlotLimit(new SlotOwner(node.getStorageId(), role));
+        < (urgent ? 2 : 1)
+            * MAX_SLOTS_PER_COPY
+            * settings.get(LeaderSettings.REPAIR_COPIES_PER_NODE);
   }
 
-  private int getSlotLimit(SlotOwner owner) {
-    return Math.min(getMaxSlotCount(), slotLimits.getOrDefault(owner, Integer.MAX_VALUE));
-  }
-
-  private int getMaxSlotCount() {
-    return MAX_SLOTS_PER_COPY * settings.get(LeaderSettings.REPAIR_COPIES_PER_NODE);
-  }
-
-  private void setSlotLimit(SlotOwner owner, int slotLimit) {
-    if (slotLimit < getMaxSlotCount()) {
-      slotLimits.put(owner, Math.max(1, slotLimit));
-    } else {
-      slotLimits.remove(owner);
-    }
+  /**
+   * Returns whether a running copy to {@code target} is far slower than its rate limit explains.
+   */
+  boolean isStalled(NodeView target) {
+    return runningCopies.getOrDefault(target.getStorageId(), Set.of()).stream()
+        .anyMatch(progress -> progress.isBehindSchedule(MIN_JUDGED_AGE, getNanos()));
   }
 
   private static int countSlots(long blockLength) {
@@ -130,9 +114,14 @@ final class BlockCopier {
    *
    * @param sources a nonempty result of {@link #listSources}
    * @param vacatedStorageIds nodes whose replicas the new one replaces although they are healthy
+   * @param abandonedCopyCount see {@link CopyProgress}
    */
   CompletableFuture<Void> copyBlock(
-      BlockRecord block, List<Holder> sources, NodeStatus target, List<Long> vacatedStorageIds) {
+      BlockRecord block,
+      List<Holder> sources,
+      NodeStatus target,
+      List<Long> vacatedStorageIds,
+      int abandonedCopyCount) {
     long blockId = block.getBlockId();
     int slotCount = countSlots(block.getLength());
     List<SlotOwner> owners =
@@ -152,7 +141,7 @@ final class BlockCopier {
         .submitUpdate(
             BlockUpdate.newBuilder().setBlockId(blockId).addTargetStorageIds(target.getStorageId()),
             vacatedStorageIds)
-        .thenCompose(recorded -> fillTarget(request, target, vacatedStorageIds))
+        .thenCompose(recorded -> fillTarget(request, target, vacatedStorageIds, abandonedCopyCount))
         .whenComplete(
             (copied, error) -> {
               activeBlockIds.remove(blockId);
@@ -168,7 +157,10 @@ final class BlockCopier {
   }
 
   private CompletableFuture<Void> fillTarget(
-      CopyReplicaRequest.Builder request, NodeStatus target, List<Long> vacatedStorageIds) {
+      CopyReplicaRequest.Builder request,
+      NodeStatus target,
+      List<Long> vacatedStorageIds,
+      int abandonedCopyCount) {
     long blockId = request.getBlockId();
     BlockRecord block = runtime.getView().getBlock(blockId);
     // A copy starts only on a block without targets, so there is at most one.
@@ -180,7 +172,7 @@ final class BlockCopier {
     }
     long replicaId = targetIds.get(0);
     BlockUpdate.Builder outcome = BlockUpdate.newBuilder().setBlockId(blockId);
-    return runCopy(target, request.setReplicaId(replicaId))
+    return runCopy(target, request.setReplicaId(replicaId), abandonedCopyCount)
         .exceptionallyCompose(
             error -> {
               logger.warn(
@@ -198,46 +190,31 @@ final class BlockCopier {
                 completeCopy(outcome.addCompletedReplicaIds(replicaId), target, vacatedStorageIds));
   }
 
-  private CompletableFuture<?> runCopy(NodeStatus target, CopyReplicaRequest.Builder request) {
-    long blockId = request.getBlockId();
-    SlotOwner owner = new SlotOwner(target.getStorageId(), Role.TARGET);
-    int timeoutFactor =
-        Math.max(timeoutFactors.getOrDefault(blockId, 1), getTargetTimeoutFactor(owner));
-    long startMillis = runtime.getTimeMillis();
+  private CompletableFuture<Void> runCopy(
+      NodeStatus target, CopyReplicaRequest.Builder request, int abandonedCopyCount) {
+    var progress =
+        new CopyProgress(
+            CopyProgress.Urgency.REPAIR, request.getLength(), abandonedCopyCount, getNanos());
+    Set<CopyProgress> copies =
+        runningCopies.computeIfAbsent(target.getStorageId(), unused -> new HashSet<>());
+    copies.add(progress);
     return nodeClient
-        .copyReplica(target, request, timeoutFactor)
+        .copyReplica(
+            target,
+            request,
+            report -> {
+              progress.recordReport(report.getCopiedLength(), report.getThrottled(), getNanos());
+              return progress.shouldAbandon(getNanos());
+            })
         .whenComplete(
             (copied, error) -> {
-              recordCopyDuration(owner, request.getLength(), runtime.getTimeMillis() - startMillis);
-              if (error == null) {
-                timeoutFactors.remove(blockId);
-                setSlotLimit(owner, getSlotLimit(owner) + countSlots(request.getLength()));
-              } else if (ChainFsException.from(error).getCode() == ErrorCode.TIMEOUT) {
-                setSlotLimit(owner, getSlotLimit(owner) / 2);
-                timeoutFactors.put(blockId, Math.min(MAX_TIMEOUT_FACTOR, 2 * timeoutFactor));
-                if (timeoutFactors.size() > MAX_TIMEOUT_ENTRIES) {
-                  timeoutFactors.remove(timeoutFactors.keySet().iterator().next());
-                }
-              }
+              copies.remove(progress);
+              runningCopies.remove(target.getStorageId(), Set.<CopyProgress>of());
             });
   }
 
-  private int getTargetTimeoutFactor(SlotOwner owner) {
-    TargetTimeout timeout = targetTimeouts.get(owner);
-    return timeout == null || timeout.expiryMillis() < runtime.getTimeMillis()
-        ? 1
-        : timeout.factor();
-  }
-
-  /** A factor applies for as long as the timeout that it gives, unless a later copy renews it. */
-  private void recordCopyDuration(SlotOwner owner, long length, long durationMillis) {
-    long baseMillis = NodeClient.getCopyTimeout(length).toMillis();
-    int factor =
-        (int) Math.min(MAX_TIMEOUT_FACTOR, 1 + TIMEOUT_MARGIN * durationMillis / baseMillis);
-    if (factor >= getTargetTimeoutFactor(owner)) {
-      targetTimeouts.put(
-          owner, new TargetTimeout(factor, runtime.getTimeMillis() + factor * baseMillis));
-    }
+  private long getNanos() {
+    return runtime.getContext().getEventLoop().nanoTime();
   }
 
   /** An inventory comparison that starts meanwhile skips the target, so the copy is abandoned. */

@@ -197,7 +197,11 @@ final class Rebalancer {
     runtime.runAfter(
         copier
             .copyBlock(
-                block, copier.listSources(assessment), target, List.of(source.getStorageId()))
+                block,
+                copier.listSources(assessment),
+                target,
+                List.of(source.getStorageId()),
+                /* abandonedCopyCount= */ 0)
             .thenRun(() -> runtime.countEvent(LeaderEvent.REPLICA_MOVED)),
         () ->
             runtime.schedule(

@@ -15,9 +15,9 @@ import io.chainfs.metadata.message.BlockUpdate;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,7 +41,6 @@ final class RepairScheduler {
   private static final int MAX_UPDATING_BLOCKS = 512;
   private static final int MAX_FAILED_TARGETS = 16;
   private static final int MAX_FAILED_TARGETS_PER_RACK = 3;
-  private static final long MIN_STALL_MILLIS = 10_000;
 
   private enum Outcome {
     PROGRESS,
@@ -53,7 +52,11 @@ final class RepairScheduler {
 
   /** The delay applies while the block has {@code durableCount} durable replicas. */
   private record Backoff(
-      long delayMillis, long endMillis, int durableCount, List<NodeStatus> failedTargets) {
+      long delayMillis,
+      long endMillis,
+      int durableCount,
+      int abandonedCopyCount,
+      List<NodeStatus> failedTargets) {
     void addFailedTarget(NodeStatus target) {
       failedTargets.add(target);
       if (failedTargets.size() > MAX_FAILED_TARGETS) {
@@ -89,9 +92,6 @@ final class RepairScheduler {
 
   private final Set<Long> updatingBlockIds = new HashSet<>();
   private final Map<Long, Backoff> backoffs = new LinkedHashMap<>();
-
-  /** By storage ID, when a copy to a target last failed after {@code MIN_STALL_MILLIS} or more. */
-  private final Map<Long, Long> stallTimesMillis = new HashMap<>();
 
   private final AtomicInteger runningCopyCount = new AtomicInteger();
   private boolean stepScheduled;
@@ -278,10 +278,10 @@ final class RepairScheduler {
           if (answered) {
             backoffs.remove(blockId);
           } else {
-            extendBackoff(blockId, durableCount);
+            extendBackoff(blockId, durableCount, /* copyAbandoned= */ false);
           }
         },
-        error -> extendBackoff(blockId, durableCount));
+        error -> extendBackoff(blockId, durableCount, /* copyAbandoned= */ false));
   }
 
   private void updatePriority(BlockUpdate.Builder update) {
@@ -317,7 +317,7 @@ final class RepairScheduler {
       List<NodeView> members, Predicate<NodeStatus> usable) {
     Predicate<NodeStatus> healthy = usable.and(NodeStatus::isHealthy);
     for (Predicate<NodeStatus> eligible :
-        List.of(healthy.and(node -> !isStalled(node)), healthy, usable)) {
+        List.of(healthy.and(node -> !copier.isStalled(node)), healthy, usable)) {
       Predicate<NodeStatus> filter = selector.applyTopology(members, eligible);
       if (selector.findRandomNode(filter) != null) {
         return filter;
@@ -326,34 +326,27 @@ final class RepairScheduler {
     return null;
   }
 
-  /** A stall ends with a successful repair, or expires while no copy to {@code target} runs. */
-  private boolean isStalled(NodeStatus target) {
-    Long stallMillis = stallTimesMillis.get(target.getStorageId());
-    return stallMillis != null
-        && (runtime.getTimeMillis() < stallMillis + MAX_BACKOFF_MILLIS
-            || copier.getUsedSlots(target, BlockCopier.Role.TARGET) > 0);
-  }
-
   private void repairBlock(BlockRecord block, List<Holder> sources, NodeStatus target) {
+    Backoff backoff = backoffs.get(block.getBlockId());
     runningCopyCount.incrementAndGet();
-    long startMillis = runtime.getTimeMillis();
-    CompletableFuture<Void> copy = copier.copyBlock(block, sources, target, List.of());
+    CompletableFuture<Void> copy =
+        copier.copyBlock(
+            block, sources, target, List.of(), backoff == null ? 0 : backoff.abandonedCopyCount());
     runtime.handleResult(
         copy,
         copied -> {
           backoffs.remove(block.getBlockId());
-          stallTimesMillis.remove(target.getStorageId());
           runtime.countEvent(LeaderEvent.REPLICA_REPAIRED);
           if (!sources.get(0).status().isValid()) {
             runtime.countEvent(LeaderEvent.REPAIR_FROM_INVALID);
           }
         },
-        error -> {
-          extendBackoff(block.getBlockId(), block.getRepairPriority()).addFailedTarget(target);
-          if (runtime.getTimeMillis() - startMillis >= MIN_STALL_MILLIS) {
-            stallTimesMillis.put(target.getStorageId(), runtime.getTimeMillis());
-          }
-        });
+        error ->
+            extendBackoff(
+                    block.getBlockId(),
+                    block.getRepairPriority(),
+                    error.getCode() == ErrorCode.TIMEOUT)
+                .addFailedTarget(target));
     runtime.runAfter(
         copy,
         () -> {
@@ -362,7 +355,7 @@ final class RepairScheduler {
         });
   }
 
-  private Backoff extendBackoff(long blockId, int durableCount) {
+  private Backoff extendBackoff(long blockId, int durableCount, boolean copyAbandoned) {
     Backoff previous = backoffs.remove(blockId);
     long delayMillis =
         previous == null
@@ -373,6 +366,7 @@ final class RepairScheduler {
             delayMillis,
             runtime.getTimeMillis() + delayMillis,
             durableCount,
+            (previous == null ? 0 : previous.abandonedCopyCount()) + (copyAbandoned ? 1 : 0),
             previous == null ? new ArrayList<>() : previous.failedTargets());
     backoffs.put(blockId, backoff);
     if (backoffs.size() > MAX_BACKOFF_ENTRIES) {

@@ -101,7 +101,7 @@ public final class RestoredFileRecovery {
   }
 
   private void searchSources(Attempt attempt) {
-    if (!isCurrent(attempt)) {
+    if (!isCurrent(attempt.file())) {
       return;
     }
     List<BlockRecord> blocks = listBlocks(runtime.getView(), attempt.file());
@@ -136,7 +136,7 @@ public final class RestoredFileRecovery {
   }
 
   private void startCopies(Attempt attempt, List<BlockRecord> blocks, SourceEvidence evidence) {
-    if (!isCurrent(attempt)) {
+    if (!isCurrent(attempt.file())) {
       return;
     }
     List<BlockCopy> copies = new ArrayList<>();
@@ -270,7 +270,7 @@ public final class RestoredFileRecovery {
     boolean mayShorten = longestAccepted;
     return context
         .nodeClient()
-        .copyReplica(target, request)
+        .copyReplica(target, request, report -> !isCurrent(file))
         .exceptionallyCompose(
             failure -> {
               ChainFsException error = ChainFsException.from(failure);
@@ -292,9 +292,9 @@ public final class RestoredFileRecovery {
             });
   }
 
-  private boolean isCurrent(Attempt attempt) {
-    OpenFile current = runtime.getView().getOpenFiles().get(attempt.file().getFileId());
-    return current != null && current.getRecoveryStamp() == attempt.file().getRecoveryStamp();
+  private boolean isCurrent(OpenFile file) {
+    OpenFile current = runtime.getView().getOpenFiles().get(file.getFileId());
+    return current != null && current.getRecoveryStamp() == file.getRecoveryStamp();
   }
 
   /** A later command of the same log entry may have removed the blocks. */

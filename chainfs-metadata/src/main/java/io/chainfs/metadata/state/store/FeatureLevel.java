@@ -212,6 +212,11 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_5);
   }
 
+  /** Every node answers a running copy's request with its progress. */
+  public boolean reportsCopyProgress() {
+    return isAtLeast(LEVEL_5);
+  }
+
   /** Each leadership skips a random number of block IDs. */
   public boolean skipsBlockIds() {
     return isAtLeast(LEVEL_5);
