@@ -297,7 +297,9 @@ final class LeaderFixture {
     return allocatePipeline(request);
   }
 
+  /** Acts as a writer whose chain has ended, so the members need not store its acked length. */
   CompletableFuture<Pipeline> allocatePipeline(AllocatePipelineRequest.Builder request) {
+    request.setChainEnded(true);
     return channel.mutate(
         NamespaceMethods.ALLOCATE_PIPELINE, call -> request.setCall(call).build(), CALL_TIMEOUT);
   }
