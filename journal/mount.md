@@ -1,0 +1,75 @@
+# The mount
+
+## Problem
+
+Programs outside the JVM had to implement the gateway's protocol. A mount gives them the promises from `write` and `fsync`.
+The kernel's caches and its asynchronous `RELEASE` can break those promises, and a log host has hundreds of `fsync` calls pending.
+
+All figures are from a busy host (load average 10 to 70 on 32 cores). Three storage nodes, one metadata member, the mount and its writers shared four cores and one disk.
+
+## jnr-fuse or the kernel's protocol
+
+The prototype on jnr-fuse 0.5.8 and libfuse 2.9.9 is commit `b05faed3`. Python processes each wrote 200 bytes and called `fdatasync`, at most every 5 ms.
+The table has three alternated runs of 5 s, after one for warm-up; both JVMs were still getting faster.
+
+| 200 processes | jnr-fuse | `/dev/fuse` |
+|---|---|---|
+| Flushes per second, of 40,000 offered | 2,614, 4,481, 5,418 | 13,448, 19,293, 18,467 |
+| p50, ms | 64, 38, 33 | 11.0, 7.6, 7.5 |
+| p99, ms | 259, 145, 100 | 42, 28, 27 |
+| The mount's CPU per flush, µs | 709, 413, 361 | 81, 49, 51 |
+| p50 of one process, ms | 1.04, 0.95, 2.65 | 0.80, 0.87, 1.39 |
+
+libfuse 2 needs a thread per blocked call, and ends a thread when more than ten are idle (`fuse_loop_mt.c`). Sampling saw 1,045 to 2,294 different threads per run.
+
+Its path-based API also answers wrongly. After another client had rotated a log, `fstat` on an open descriptor returned the inode number and size of the new file,
+because one kernel inode stands for one path. With file IDs as node IDs it returns the old file's.
+
+So the mount reads `/dev/fuse` itself, through JNA, and the client's event loop answers `fsync`. libfuse 3 only attaches the mount. Its low-level API would have needed
+a callback and a C structure per operation, for no less decoding. jfuse needs Java 22. The two gains, fewer threads and fewer native transitions, were not measured separately.
+
+## Choices
+
+The kernel's behavior is from `fs/fuse/file.c` and `linux/fuse.h`, and `check_mount.py` tests it. None of the rejected options was built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Caches | No timeouts for names and attributes, and direct I/O | The page cache for readers would allow shared read-only mappings. But it pads a log's last page with zeros, and a new length and that page's invalidation are two steps. `FUSE_DIRECT_IO_ALLOW_MMAP` also allows writable mappings. |
+| `O_SYNC` | Read from each write's flags | Direct writes send no `FSYNC`. |
+| End of a lease | `FLUSH` makes the bytes durable, and `RELEASE` closes. A second writer waits 1 s. | Closing at `FLUSH` breaks `dup` and `fork`. Deciding by the order of requests needs a single reading thread, and says nothing about another mount. |
+| Modification time | Set again after the close | The close would overwrite what `cp -p` and `tar` have set. |
+| Proof of an own lease | The writer ID is a hash of the boot ID, host name, path and inode of the mount point, which the mount locks. The cluster already recovers a lease only under its writer ID. | A host name and path alone also match a live predecessor after a lazy unmount. A stored ID gets copied with a machine image. |
+| After a crash | The dead mount stays and answers `ENOTCONN` | With `auto_unmount`, programs would reopen their logs on the local disk, and `fsync` would succeed there. |
+| Interrupts | Not supported | Any handled signal would fail an `fsync`, and a mutation could take effect after its call had returned. |
+
+## What was wrong at first
+
+- A reader opened the file again whenever its modification time changed. It could then have continued bytes that a recovery had discarded with those of the next writer. It now does so only after a truncation.
+- `lseek` to the end returned the length from before an `O_TRUNC`. `test_end_of_file_after_truncating_open` failed with that.
+- `ftruncate` confirmed the file ID, closed the file and truncated its path. A rotation in between would have destroyed the new file, so `TruncateRequest` has an expected file ID.
+- The guess that direct I/O bypasses the page cache everywhere. `sendfile` on an old descriptor returned 0 after a remote flush: the kernel splices up to its last known length and asks nobody.
+  An invalidation by the mount would come after the flush has returned, so this is a limit. A new descriptor or an `fstat` sees the flush.
+
+Other changes through a descriptor (`fchmod`, `futimens`, `unlinkat`, `renameat`) still confirm the ID and then use the path. If another machine replaces that file or directory between the two calls,
+the change applies to the replacement, as it would if the program had named the path. Closing that gap needs an expected ID in each request.
+
+## Against the Java client
+
+`bench wal` and `bench wal --backend mount`, alternated. The mount's latency includes two pipe transfers between the driver and a Python process. With 200 writers, the four cores were saturated.
+
+| Writers | Java p50, ms | Mount p50, ms | Java p99, ms | Mount p99, ms |
+|---|---|---|---|---|
+| 1 at 2 ms, first series | 2.30, 0.85, 3.22 | 4.05, 2.37, 4.35 | 5.6, 3.9, 15.3 | 15.2, 12.1, 9.7 |
+| 1 at 2 ms, 20 minutes later | 0.83, 0.78, 0.77 | 0.98, 0.90, 0.92 | 3.0, 2.7, 3.4 | 4.3, 63.2, 3.2 |
+| 50 at 5 ms | 1.60, 0.65, 0.60 | 2.98, 0.98, 1.16 | 4.6, 3.6, 4.0 | 13.0, 6.9, 10.3 |
+| 200 at 5 ms | 4.6, 4.5, 4.9 | 10.6, 12.2, 11.7 | 35, 20, 15 | 77, 36, 42 |
+
+With 200 writers, the mount used 26 to 37 µs of CPU per flush, and the Java driver with its clients 37 to 38 µs. The series differ by more than the backends do, so they need repeating on an idle host.
+
+After the kill of one of four storage nodes under ten writers, the longest stall was 170, 74 and 72 ms in Java, and 70, 74 and 59 ms through the mount.
+One process created 2,000 logs in 5.2 s, and SIGTERM closed them and unmounted in 0.46 s. `tar` extracted 141 small entries in 2.4 s, because each takes several commits in sequence.
+
+| 400 MiB, MB/s | `bench stream` | `dd bs=1M` | `dd bs=128k` |
+|---|---|---|---|
+| Write | 288, 297, 324 | 227, 241, 255 | 231, 242, 259 |
+| Cached read | 1,040, 1,559, 1,218 | 964, 956, 1,425 | 982, 1,214, 1,246 |
