@@ -151,6 +151,10 @@ public final class DatasetLoader {
   private Map<ByteBuffer, List<Mutation>> generateRanges(int shardIndex) {
     Map<ByteBuffer, List<Mutation>> rowsByPrefix = new HashMap<>();
     for (Mutation row : Shard.generateRows(dataset, base, shardIndex)) {
+      // The shards' events have equal positions, and a cluster of this size has expired them.
+      if (row.key()[0] == 'e' || (row.key()[0] == 'Q' && row.key()[2] == 'e')) {
+        continue;
+      }
       rowsByPrefix.computeIfAbsent(getRangePrefix(row.key()), unused -> new ArrayList<>()).add(row);
     }
     for (List<Mutation> rows : rowsByPrefix.values()) {
