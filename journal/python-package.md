@@ -30,3 +30,17 @@ Only the chosen options were built.
 
 A consumer's positions name only files of which it has bytes. Another file that leaves the tree between two connections is in neither them nor the next listing.
 A watch cursor in the position would close this gap for moved files, and is not built.
+
+## Measurements
+
+`clients/python/benchmarks/measure_logs.py` on four cores of a busy host, which also ran the gateway and three storage nodes. Latencies count from the due time, so they include the overshoot of `time.sleep`.
+
+| One writer at 5 ms, p50 in ms | Java client | Python, blocking |
+|---|---|---|
+| Before [the gateway's inline reads](gateway-cpu.md) | 1.06, 0.96 | 1.71, 1.68 |
+| After | 0.91, 0.83 | 1.48, 1.41 |
+
+That is 0.57 ms more than Java, against a target of 0.5. In one run of 2,000 asyncio writers at 2 s, a flush took 1.70 ms at p50 and 10.2 at p99, and one consumer had each record 1.95 and 12.2 ms after its due time.
+
+An earlier run of that load resumed files that it had just closed. The busy loop timed out although the last ack had arrived, and its ping then raised the close before that ack was read.
+`test_delivers_a_last_message_that_arrives_just_before_a_ping` failed without the fix.

@@ -51,3 +51,12 @@ def test_refuses_a_gateway_of_another_authority(cluster, path, tmp_path):
 def test_names_a_directory_without_certificates(cluster, path, tmp_path):
     with pytest.raises(chainfs.ChainFsError, match=f"tls_directory={tmp_path}"):
         chainfs.LogWriter(cluster.urls, path, tls_directory=tmp_path)
+
+
+def test_watch_refuses_the_cursor_of_another_cluster(cluster, shared_cluster):
+    shared_cluster.start_gateways()
+    with chainfs.watch(shared_cluster.urls, "/") as stream:
+        cursor = stream.position
+    tls_directory = cluster.issue_certificate("admin", "watcher")
+    with pytest.raises(chainfs.CursorExpiredError):
+        chainfs.watch(cluster.urls, "/", cursor=cursor, tls_directory=tls_directory)
