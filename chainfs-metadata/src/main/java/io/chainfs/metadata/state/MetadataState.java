@@ -35,7 +35,6 @@ import io.chainfs.metadata.state.store.HistoryTable;
 import io.chainfs.metadata.state.store.StateListener;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.VersionRange;
-import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.ArrayList;
@@ -204,16 +203,7 @@ public final class MetadataState implements StateView {
   }
 
   public @Nullable BlockRecord findOpenBlock(OpenFile file, int blockIndex) {
-    return loadOpenBlocks(file).findBlock(blockIndex);
-  }
-
-  public OpenBlocks loadOpenBlocks(OpenFile file) {
-    return OpenBlocks.load(tables, file);
-  }
-
-  /** Returns whether a new member of the requested pipeline would have to copy acked bytes. */
-  public boolean needsCopy(OpenFile file, AllocatePipelineRequest request) {
-    return request.getAckedLength() > 0 && !loadOpenBlocks(file).canContinue(request);
+    return OpenBlocks.load(tables, file).findBlock(blockIndex);
   }
 
   /** Returns the file whose live lease the caller holds. */

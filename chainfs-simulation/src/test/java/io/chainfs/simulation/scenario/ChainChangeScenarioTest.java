@@ -172,6 +172,7 @@ class ChainChangeScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(strings = {"leader", "target", "source", "connection"})
   void closeSurvivesAFailureDuringTheCopy(String failedComponent) {
+    keepStandbysEmpty();
 
     chain.get(0).pause();
     simulation.runFor(Duration.ofSeconds(8));

@@ -3,6 +3,8 @@ package io.chainfs.simulation.scenario;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.FollowReplicaResponse;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.Frames;
@@ -56,6 +58,20 @@ abstract class Scenario {
           }
         });
     return intercepted;
+  }
+
+  /** Answers the leader in place of each standby, so that a rebuild must copy its whole block. */
+  void keepStandbysEmpty() {
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(StorageMethods.FOLLOW_REPLICA)) {
+            frame.forgeResponse(
+                FollowReplicaResponse.newBuilder()
+                    .setState(FollowReplicaResponse.State.BULK)
+                    .build());
+            frame.drop();
+          }
+        });
   }
 
   /** Runs until a matching frame is sent, and holds it. */

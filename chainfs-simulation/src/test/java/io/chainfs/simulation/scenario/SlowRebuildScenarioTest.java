@@ -28,6 +28,7 @@ class SlowRebuildScenarioTest extends Scenario {
 
   SlowRebuildScenarioTest() {
     super(new ClusterOptions().setSeparateDataDiskCount(1));
+    keepStandbysEmpty();
     log = new ScenarioFile(cluster, "large", 32 << 20, PREFIX_BYTES + 50);
     for (int length = 0; length < PREFIX_BYTES; length += FLUSH_BYTES) {
       log.writeAndFlush(FLUSH_BYTES);
