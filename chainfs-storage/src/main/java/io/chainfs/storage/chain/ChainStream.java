@@ -431,7 +431,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private void checkPacketRange(long offset, int payloadBytes) throws ChainFsException {
     if (offset != appender.getReceivedLength()
         || offset + payloadBytes > Math.min(capacity, highestSendLimit)
-        || appender.isCopying()) {
+        || payloadBytes > appender.getWritableBytes()) {
       throw new ChainFsException(
           ErrorCode.INVALID_ARGUMENT,
           "unexpected packet: offset=%d payloadBytes=%d receivedLength=%d capacity=%d sendLimit=%d"

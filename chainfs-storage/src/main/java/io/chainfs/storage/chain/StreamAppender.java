@@ -3,6 +3,7 @@ package io.chainfs.storage.chain;
 import io.chainfs.protocol.AckFrames;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.storage.active.ActiveReplica;
@@ -11,6 +12,7 @@ import io.chainfs.storage.copy.ReplicaCopy;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,14 @@ final class StreamAppender {
   private final ActiveReplica active;
   private final Replica replica;
   private final ChainStream stream;
+  private final long startLength;
   private @Nullable ReplicaCopy prefixCopy;
+
+  /**
+   * The bytes that have arrived during {@link #prefixCopy}. On the heap, so it needs no release.
+   */
+  private ByteBuf earlyBytes = Unpooled.EMPTY_BUFFER;
+
   private boolean stopped;
   private long receivedLength;
   private long durableLength = AckFrames.NOT_ACKED;
@@ -39,6 +48,7 @@ final class StreamAppender {
     this.active = active;
     this.stream = stream;
     replica = active.getReplica();
+    this.startLength = startLength;
     receivedLength = startLength;
     syncLength = startLength;
   }
@@ -49,12 +59,19 @@ final class StreamAppender {
       syncPrefix();
     } else {
       prefixCopy = copier.copyPrefix(replica, pipeline, receivedLength);
-      continueAfter(prefixCopy.getResult(), this::syncPrefix);
+      earlyBytes = Unpooled.buffer(0, Limits.INITIAL_CREDIT_BYTES);
+      continueAfter(prefixCopy.getResult(), this::finishCopy);
     }
   }
 
   void appendPacket(ByteBuf frame, boolean flush, boolean bulk) throws ChainFsException {
     int payloadBytes = ChainFrames.getPayloadBytes(frame);
+    if (prefixCopy != null) {
+      earlyBytes.writeBytes(frame, ChainFrames.getPayloadIndex(frame), payloadBytes);
+      receivedLength += payloadBytes;
+      syncLength = flush ? receivedLength : syncLength;
+      return;
+    }
     // All replicas are prefixes of one byte sequence, so bytes that are present need no rewrite.
     int presentBytes = (int) Math.min(payloadBytes, replica.getLength() - receivedLength);
     boolean unlogged = bulk && payloadBytes >= MIN_UNLOGGED_PACKET_BYTES;
@@ -102,6 +119,11 @@ final class StreamAppender {
     return durableLength;
   }
 
+  /** Returns how many more bytes the copy of the prefix permits. */
+  long getWritableBytes() {
+    return prefixCopy == null ? Long.MAX_VALUE : earlyBytes.maxWritableBytes();
+  }
+
   boolean isCopying() {
     return prefixCopy != null;
   }
@@ -118,8 +140,19 @@ final class StreamAppender {
     return durableLength < syncLength;
   }
 
+  private void finishCopy() {
+    try {
+      if (earlyBytes.isReadable()) {
+        replica.append(earlyBytes, 0, earlyBytes.readableBytes(), /* unlogged= */ false);
+      }
+      earlyBytes = Unpooled.EMPTY_BUFFER;
+      syncPrefix();
+    } catch (ChainFsException e) {
+      stream.cancel(e);
+    }
+  }
+
   private void syncPrefix() {
-    long prefixLength = receivedLength;
     prefixCopy = null;
     waitStartNanos = loop.nanoTime();
     replica.setDurabilityListener(this::updateDurableLength);
@@ -127,7 +160,7 @@ final class StreamAppender {
     continueAfter(
         replica.sync(),
         () -> {
-          active.raiseVisibleLength(prefixLength);
+          active.raiseVisibleLength(startLength);
           active.confirmComplete();
           recordProgress();
         });

@@ -1,5 +1,6 @@
 package io.chainfs.client.internal.write;
 
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.EarlySuspicion;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
@@ -39,6 +40,22 @@ record ChainFault(
 
   ChainFault(Kind kind, Pipeline pipeline, int memberMask, ErrorCode code, String reason) {
     this(kind, pipeline, memberMask, code, reason, 0, false);
+  }
+
+  /** {@code memberIndex} is the member at fault, or -1. */
+  static ChainFault fromError(Pipeline pipeline, int memberIndex, ChainFsException error) {
+    // Only metadata can end a writer. A node's refusal, as of an expired token, needs a new chain.
+    ErrorCode code =
+        switch (error.getCode()) {
+          case PERMISSION_DENIED, INVALID_ARGUMENT, LIMIT_EXCEEDED -> ErrorCode.UNAVAILABLE;
+          default -> error.getCode();
+        };
+    return new ChainFault(
+        Kind.FAILED,
+        pipeline,
+        memberIndex < 0 ? 0 : 1 << memberIndex,
+        code,
+        error.toResponse().getMessage());
   }
 
   ChainFault toEarly(long waitNanos) {

@@ -188,19 +188,7 @@ final class PipelineStream implements StreamLinks.Listener {
     if (ended) {
       return;
     }
-    // Only metadata can end a writer. A node's refusal, as of an expired token, needs a new chain.
-    ErrorCode code =
-        switch (error.getCode()) {
-          case PERMISSION_DENIED, INVALID_ARGUMENT, LIMIT_EXCEEDED -> ErrorCode.UNAVAILABLE;
-          default -> error.getCode();
-        };
-    failure =
-        new ChainFault(
-            ChainFault.Kind.FAILED,
-            getPipeline(),
-            memberIndex < 0 ? 0 : 1 << memberIndex,
-            code,
-            error.toResponse().getMessage());
+    failure = ChainFault.fromError(getPipeline(), memberIndex, error);
     end(ChainFrames.ABORT);
     file.advance();
   }
@@ -239,8 +227,11 @@ final class PipelineStream implements StreamLinks.Listener {
   }
 
   private long getSendLimit() {
-    // A member may still be copying the prefix, and a change of class waits for all acks.
-    if ((startLength > 0 && ackedLength < 0) || bulk != file.getDemand().bulk) {
+    // Unacked bytes directly behind OpenStream share its round trip and sync.
+    boolean mayBeCopying = startLength > 0 && ackedLength < 0;
+    if ((mayBeCopying && (bulk || !getPipeline().getAcceptsEarlyPackets()))
+        // A change of class waits for all acks.
+        || bulk != file.getDemand().bulk) {
       return 0;
     }
     // Credit that returns in small amounts accumulates, so that waiting writes share a packet.

@@ -16,11 +16,24 @@ final class SharedProbes {
   /** Halves a peak in about 5 s. */
   private static final double PEAK_DECAY_PER_TICK = 0.986;
 
+  /** A node's two longest recent response times. One pause of the whole cluster raises only one. */
+  private record Peaks(long highestNanos, long secondNanos) {
+    Peaks addSample(long nanos) {
+      return new Peaks(
+          Math.max(highestNanos, nanos), Math.max(secondNanos, Math.min(highestNanos, nanos)));
+    }
+
+    Peaks applyDecay() {
+      return new Peaks(
+          (long) (highestNanos * PEAK_DECAY_PER_TICK), (long) (secondNanos * PEAK_DECAY_PER_TICK));
+    }
+  }
+
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
   private final Map<Node, Probe> latestProbes = new HashMap<>();
-  private final Map<Node, Long> peakNanosByNode = new HashMap<>();
+  private final Map<Node, Peaks> peaksByNode = new HashMap<>();
   private long typicalPeakNanos;
 
   SharedProbes(LeaderRuntime runtime, NodeRegistry registry, LivenessMonitor liveness) {
@@ -31,8 +44,8 @@ final class SharedProbes {
   }
 
   /**
-   * Returns the median of the nodes' longest recent response times. Overload raises it, because it
-   * delays every node now and then, but the pauses of a few nodes do not.
+   * Returns the median of the nodes' second longest recent response times. Overload raises it,
+   * because it delays every node now and then, but the pauses of a few nodes do not.
    */
   long getTypicalPeakNanos() {
     return typicalPeakNanos;
@@ -56,7 +69,11 @@ final class SharedProbes {
           probe.finishCall(/* success= */ true);
           // A first probe includes the connection's handshake.
           if (latest != null) {
-            peakNanosByNode.merge(node, probe.getResponseNanos(), Math::max);
+            peaksByNode.put(
+                node,
+                peaksByNode
+                    .getOrDefault(node, new Peaks(0, 0))
+                    .addSample(probe.getResponseNanos()));
           }
         },
         error -> probe.finishCall(/* success= */ false));
@@ -65,10 +82,10 @@ final class SharedProbes {
 
   private void refreshProbes() {
     latestProbes.keySet().removeIf(node -> !node.isServing());
-    peakNanosByNode.keySet().retainAll(latestProbes.keySet());
-    peakNanosByNode.replaceAll((node, nanos) -> (long) (nanos * PEAK_DECAY_PER_TICK));
+    peaksByNode.keySet().retainAll(latestProbes.keySet());
+    peaksByNode.replaceAll((node, peaks) -> peaks.applyDecay());
     long[] peakNanos =
-        peakNanosByNode.values().stream().mapToLong(Long::longValue).sorted().toArray();
+        peaksByNode.values().stream().mapToLong(Peaks::secondNanos).sorted().toArray();
     typicalPeakNanos = peakNanos.length == 0 ? 0 : peakNanos[(peakNanos.length - 1) / 2];
     for (Node node : registry.getNodes()) {
       if (node.isServing()) {

@@ -460,7 +460,10 @@ public final class NamespaceHandlers {
     HostCache hosts = context.getRpcClient().getHostCache();
     Pipeline extended =
         hosts.addHints(
-            pipeline.toBuilder().addAllSpares(leader.chooseSpares(pipeline, bulk)).build());
+            pipeline.toBuilder()
+                .addAllSpares(leader.chooseSpares(pipeline, bulk))
+                .setAcceptsEarlyPackets(FeatureLevel.of(state.getSummary()).acceptsEarlyPackets())
+                .build());
     return getTokens().signPipeline(extended, context.getEventLoop().currentTimeMillis());
   }
 

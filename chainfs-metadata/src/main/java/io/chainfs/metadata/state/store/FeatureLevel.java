@@ -217,6 +217,11 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_5);
   }
 
+  /** Every node keeps the packets that arrive while it copies a block's prefix. */
+  public boolean acceptsEarlyPackets() {
+    return isAtLeast(LEVEL_5);
+  }
+
   /** Each leadership skips a random number of block IDs. */
   public boolean skipsBlockIds() {
     return isAtLeast(LEVEL_5);
