@@ -25,6 +25,9 @@ import io.chainfs.simulation.invariant.PipelineTracker;
 import io.chainfs.simulation.invariant.Prefix;
 import io.chainfs.simulation.invariant.RackSpread;
 import io.chainfs.simulation.invariant.SingleWriter;
+import io.chainfs.simulation.invariant.StandbyContent;
+import io.chainfs.simulation.invariant.StandbyIsolation;
+import io.chainfs.simulation.invariant.StandbyRecords;
 import io.chainfs.simulation.invariant.ThreeCopies;
 import io.chainfs.simulation.invariant.Visibility;
 import io.chainfs.simulation.workload.Workload;
@@ -46,6 +49,9 @@ public final class SeededRun {
 
   /** One seed of this many adds clients that edit, delete and restore closed files. */
   private static final int CONTENT_SEED_INTERVAL = 5;
+
+  /** One seed of this many adds clients that append atomically. */
+  private static final int STAGED_APPEND_SEED_INTERVAL = 3;
 
   /** One seed of this many has two or three racks. */
   private static final int RACK_SEED_INTERVAL = 7;
@@ -106,6 +112,10 @@ public final class SeededRun {
     if (contentClients) {
       workload.startContentClients(coverage);
     }
+    boolean stagedAppends = simulation.getSeed() % STAGED_APPEND_SEED_INTERVAL == 1;
+    if (stagedAppends) {
+      workload.startStagedAppendClients(coverage);
+    }
     FaultInjector faults =
         new FaultInjector(
             cluster, workload.getNamespaceClients(), sampler, history, coverage, faultNameFilter);
@@ -127,6 +137,10 @@ public final class SeededRun {
     workload.requestStop();
     Liveness liveness = new Liveness(cluster, history);
     liveness.awaitIdleClients(workload);
+    if (stagedAppends) {
+      workload.verifyAndDeleteAppends(liveness);
+    }
+    liveness.awaitReadyStandby();
     if (leaseTimeout.toMinutes() == 0 && sampler.chooseBoolean(0.5)) {
       liveness.awaitLeaseExpiry();
     }
@@ -201,6 +215,9 @@ public final class SeededRun {
         new NoDiscardedFollowerBytes(cluster),
         new ThreeCopies(cluster, pipelines),
         new NoStaleReplicas(cluster, pipelines),
+        new StandbyIsolation(cluster, pipelines),
+        new StandbyContent(cluster, pipelines),
+        new StandbyRecords(cluster),
         new LinearizableNamespace(),
         new NoUnprovenDamage(cluster),
         new NoUnrequestedDeletions(cluster),
@@ -208,6 +225,7 @@ public final class SeededRun {
         new NoUnexplainedExits(cluster),
         new NoUnexplainedWaits(cluster),
         new NoServiceFromMountPoints(cluster),
+        new StandbyCounter(coverage),
         new RecoveryPathCounter(coverage));
   }
 }

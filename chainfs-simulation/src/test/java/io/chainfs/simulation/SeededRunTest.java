@@ -19,12 +19,23 @@ class SeededRunTest {
     assertThat(runner.listFailures()).isEmpty();
     assertThat(runner.getCoverage().getCounts().keySet())
         .containsAll(Stream.of(RecoveryPath.values()).map(RecoveryPath::getEventName).toList());
+    // A fifth of the seeds has only three nodes.
+    assertThat(getSeedShare(runner, StandbyCounter.FOLLOWED)).isGreaterThan(0.7);
+    assertThat(getSeedShare(runner, StandbyCounter.PROMOTED)).isGreaterThan(0.15);
+    assertThat(getSeedShare(runner, StandbyCounter.DEMOTED)).isGreaterThan(0.08);
+    assertThat(getSeedShare(runner, StandbyCounter.PROMOTED_AFTER_DEMOTION)).isGreaterThan(0.01);
+    assertThat(runner.getCoverage().getCounts()).containsKey("staged append: published");
   }
 
   @Test
   void sameSeedReplaysEveryFrameAtTheSameTime() {
     List<Long> trafficHashes = computeTrafficHashes();
     assertThat(computeTrafficHashes()).isEqualTo(trafficHashes).doesNotHaveDuplicates();
+  }
+
+  private static double getSeedShare(SeedRunner runner, String event) {
+    return runner.getCoverage().getCounts().getOrDefault(StandbyCounter.getSeedEvent(event), 0L)
+        / (double) SeedRunner.CI_SEED_COUNT;
   }
 
   private static List<Long> computeTrafficHashes() {

@@ -12,6 +12,9 @@ import io.chainfs.simulation.invariant.NoStaleReplicas;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
 import io.chainfs.simulation.invariant.NoUnprovenDamage;
 import io.chainfs.simulation.invariant.SingleWriter;
+import io.chainfs.simulation.invariant.StandbyContent;
+import io.chainfs.simulation.invariant.StandbyIsolation;
+import io.chainfs.simulation.invariant.StandbyRecords;
 import io.chainfs.simulation.invariant.ThreeCopies;
 import io.chainfs.simulation.invariant.Violation;
 import io.chainfs.simulation.invariant.Visibility;
@@ -93,6 +96,46 @@ class PlantedBugTest {
   @Test
   void unavailableReplicaTakenForDamagedIsReported() {
     assertDetected(UnavailableReplicaTakenForDamaged::new, NoUnprovenDamage.class);
+  }
+
+  @Test
+  void standbyListedForReadersIsReported() {
+    assertDetected(StandbyBugs.ListedForReaders::new, StandbyIsolation.class);
+  }
+
+  @Test
+  void lengthOfAStandbyShortensReads() {
+    assertDetected(StandbyBugs.AskedByReaders::new, Visibility.class);
+  }
+
+  @Test
+  void recoveryAtTheLengthOfAStandbyLosesFlushedBytes() {
+    assertDetected(StandbyBugs.AskedByLeaseRecovery::new, Durability.class);
+  }
+
+  @Test
+  void standbyCountedWithoutItsAckIsReported() {
+    assertDetected(StandbyBugs.CountedWithoutAck::new, StandbyIsolation.class);
+  }
+
+  @Test
+  void batchAppendedTwiceBreaksThePrefix() {
+    assertDetected(StandbyBugs.BatchAppendedTwice::new, StandbyContent.class);
+  }
+
+  @Test
+  void stampRaisedByFollowingIsReported() {
+    assertDetected(StandbyBugs.FollowingRaisesStamp::new, StandbyIsolation.class);
+  }
+
+  @Test
+  void stampKeptByADemotionIsReported() {
+    assertDetected(StandbyBugs.DemotionKeepsStamp::new, StandbyIsolation.class);
+  }
+
+  @Test
+  void standbyLeftBehindIsReported() {
+    assertDetected(StandbyBugs.NeverDeleted::new, StandbyRecords.class);
   }
 
   private static void assertDetected(Supplier<PlantedBug> bugFactory, Class<?> expectedInvariant) {

@@ -103,14 +103,18 @@ public final class ClientHost extends SimulatedHost {
   }
 
   public static CompletableFuture<Long> writeAndClose(FileWriter writer, ByteBuffer content) {
+    return writeAll(writer, content).thenCompose(written -> writer.close());
+  }
+
+  public static CompletableFuture<Void> writeAll(FileWriter writer, ByteBuffer content) {
     try {
       writer.write(content);
     } catch (ChainFsException e) {
       return CompletableFuture.failedFuture(e);
     }
     return content.hasRemaining()
-        ? writer.whenWritable().thenCompose(writable -> writeAndClose(writer, content))
-        : writer.close();
+        ? writer.whenWritable().thenCompose(writable -> writeAll(writer, content))
+        : CompletableFuture.completedFuture(null);
   }
 
   public static AsyncClient createClient(

@@ -72,11 +72,17 @@ public final class Frames {
   /** Acks a packet in place of its receiver. */
   public static void forgeAck(SimulatedFrame frame) {
     ByteBuf packet = wrap(frame);
+    forgeAck(
+        frame,
+        ChainFrames.getStamp(packet),
+        ChainFrames.getOffset(packet) + ChainFrames.getPayloadBytes(packet));
+  }
+
+  /** Answers a frame with an ack, in place of its receiver. */
+  public static void forgeAck(SimulatedFrame frame, long stamp, long length) {
     ByteBuf ack = Unpooled.buffer();
-    long length = ChainFrames.getOffset(packet) + ChainFrames.getPayloadBytes(packet);
     int startIndex = AckFrames.startFrame(ack);
-    AckFrames.writeEntry(
-        ack, ChainFrames.getStamp(packet), length, length + Limits.MIN_BLOCK_BYTES, 0, 0);
+    AckFrames.writeEntry(ack, stamp, length, length + Limits.MIN_BLOCK_BYTES, 0, 0);
     AckFrames.finishFrame(ack, startIndex);
     frame.forgeReply(ByteBufUtil.getBytes(ack));
   }

@@ -19,6 +19,7 @@ import io.chainfs.transport.simulation.Simulation;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -107,6 +108,19 @@ public final class StorageHost extends SimulatedHost {
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  /** An entry starts with its replica ID, and has 32 bytes. */
+  public boolean hasWitnessEntry(long replicaId) {
+    for (WitnessMemory memory : witnessMemories.values()) {
+      ByteBuffer entries = memory.mapBytes(0);
+      for (int offset = 0; offset < entries.capacity(); offset += 32) {
+        if (entries.getLong(offset) == replicaId) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   public List<Replica> listReplicas() {

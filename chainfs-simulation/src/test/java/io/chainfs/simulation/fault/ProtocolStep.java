@@ -30,6 +30,8 @@ final class ProtocolStep {
           StorageMethods.GET_REPLICA_LENGTH,
           StorageMethods.FENCE_REPLICA,
           StorageMethods.COPY_REPLICA,
+          StorageMethods.FOLLOW_REPLICA,
+          StorageMethods.READ_BATCH,
           StorageMethods.UPDATE_REPLICAS,
           StorageMethods.LIST_REPLICAS);
   private static final List<Byte> CHAIN_FRAME_TYPES =
@@ -43,6 +45,9 @@ final class ProtocolStep {
                   && Frames.parseControlMessage(frame, OpenStream.parser()).getStartLength() > 0,
           frame -> frame.getType() == FrameType.REQUEST && Frames.isChainChangeCommit(frame),
           frame -> frame.getType() == FrameType.RESPONSE && Frames.isChainChangeCommit(frame),
+          frame ->
+              frame.isRequest(StorageMethods.FOLLOW_REPLICA)
+                  && frame.parseRequest(StorageMethods.FOLLOW_REPLICA).getDemotedReplicaId() != 0,
           frame ->
               frame.isRequest(StorageMethods.READ_REPLICA)
                   && frame.getSource().startsWith("storage"),

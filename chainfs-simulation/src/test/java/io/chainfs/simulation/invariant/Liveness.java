@@ -2,10 +2,14 @@ package io.chainfs.simulation.invariant;
 
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ListNodesRequest;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.NodeInfo;
+import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenFileInfo;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.StandbyState;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
@@ -58,18 +62,48 @@ public final class Liveness {
         () -> workload.listBusyClients().stream().findFirst().map(name -> name + " is still busy"));
   }
 
+  /** A new log gets a ready standby if four nodes are healthy. It stays open. */
+  public void awaitReadyStandby() {
+    FileRecord file = new FileRecord("/logs/standby/log");
+    RecordedWriter writer = openWriter(file, client.create(file.getPath(), 0));
+    awaitCall("flush of " + file, writer.write(100).thenCompose(written -> writer.flush()));
+    awaitResolution(
+        () ->
+            listOpenFiles().stream()
+                .filter(open -> open.getPath().equals(file.getPath()))
+                .filter(open -> open.getStandbyState() != StandbyState.STANDBY_READY)
+                .filter(open -> countHealthyHosts() > Limits.REPLICA_COUNT)
+                .findFirst()
+                .map(open -> file + " stays at " + open.getStandbyState()));
+    writer.abort();
+  }
+
+  private long countHealthyHosts() {
+    return awaitCall(
+            "listing nodes",
+            client.getClient().call(AdminMethods.LIST_NODES, ListNodesRequest.getDefaultInstance()))
+        .getNodesList()
+        .stream()
+        .filter(node -> node.getState() == NodeState.NODE_HEALTHY)
+        .filter(node -> node.getLoad().getAvailableBytes() >= RackSpread.MIN_AVAILABLE_BYTES)
+        .map(NodeInfo::getHost)
+        .distinct()
+        .count();
+  }
+
+  private List<OpenFileInfo> listOpenFiles() {
+    return awaitCall(
+            "listing open files",
+            client
+                .getClient()
+                .call(AdminMethods.LIST_OPEN_FILES, ListOpenFilesRequest.getDefaultInstance()))
+        .getFilesList();
+  }
+
   public void awaitLeaseExpiry() {
     awaitResolution(
         () ->
-            awaitCall(
-                    "listing open files",
-                    client
-                        .getClient()
-                        .call(
-                            AdminMethods.LIST_OPEN_FILES,
-                            ListOpenFilesRequest.getDefaultInstance()))
-                .getFilesList()
-                .stream()
+            listOpenFiles().stream()
                 .filter(file -> !isUndecidedInTrash(file))
                 .findFirst()
                 .map(file -> file.getPath() + " is still open: " + file.getPendingReason()));
@@ -107,14 +141,14 @@ public final class Liveness {
     awaitResolution(() -> findReplicaProblem(contents));
   }
 
-  private void appendRecord(FileRecord file) {
+  private RecordedWriter openWriter(
+      FileRecord file, CompletableFuture<ClientHost.OpenedWriter> call) {
     long requestNanos = simulation.nanoTime();
-    RecordedWriter writer =
-        new RecordedWriter(
-            history,
-            file,
-            awaitCall("append to " + file, client.append(file.getPath())),
-            requestNanos);
+    return new RecordedWriter(history, file, awaitCall("opening " + file, call), requestNanos);
+  }
+
+  private void appendRecord(FileRecord file) {
+    RecordedWriter writer = openWriter(file, client.append(file.getPath()));
     awaitCall("write to " + file, writer.write(1).thenCompose(written -> writer.close()));
   }
 
@@ -236,7 +270,7 @@ public final class Liveness {
     }
   }
 
-  private <T> T awaitCall(String description, CompletableFuture<T> call) {
+  public <T> T awaitCall(String description, CompletableFuture<T> call) {
     if (!simulation.tryRunUntil(call::isDone, TIMEOUT)) {
       throw new Violation(this, description + " does not finish");
     }

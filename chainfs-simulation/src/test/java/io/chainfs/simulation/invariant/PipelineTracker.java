@@ -1,6 +1,7 @@
 package io.chainfs.simulation.invariant;
 
 import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.CommitRequest;
 import io.chainfs.protocol.message.OpenStream;
@@ -71,6 +72,18 @@ public final class PipelineTracker implements HistoryListener {
 
   Pipeline getPipeline(long stamp) {
     return pipelinesByStamp.get(stamp).pipeline;
+  }
+
+  boolean isAckedByAllMembers(long stamp) {
+    return pipelinesByStamp.get(stamp).ackedLengthsByHost.values().stream()
+            .filter(length -> length >= 0)
+            .count()
+        == Limits.REPLICA_COUNT;
+  }
+
+  boolean isCommitted(long stamp) {
+    ObservedPipeline observed = pipelinesByStamp.get(stamp);
+    return observed != null && observed.commitNanos != Long.MAX_VALUE;
   }
 
   List<ObservedPipeline> listCommittedPipelines(long blockId) {

@@ -23,7 +23,7 @@ public final class RackSpread {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
   /** Exceeds the workload's largest block and a node's reserve. */
-  private static final long MIN_AVAILABLE_BYTES = 8 << 20;
+  static final long MIN_AVAILABLE_BYTES = 8 << 20;
 
   private final Simulation simulation;
   private final AsyncClient client;

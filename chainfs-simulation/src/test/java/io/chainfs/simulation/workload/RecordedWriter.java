@@ -43,7 +43,7 @@ public final class RecordedWriter {
     return recordFlush(writer.close());
   }
 
-  void abort() {
+  public void abort() {
     aborted = true;
     writer.abort();
   }

@@ -13,6 +13,7 @@ import io.chainfs.simulation.Sampler;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.history.History;
+import io.chainfs.simulation.invariant.AtomicAppends;
 import io.chainfs.simulation.invariant.LinearizableContent;
 import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.transport.PeerIdentity;
@@ -21,10 +22,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The clients of a seeded run. A client that restarts runs a new instance of its actor. */
 public final class Workload {
+  private static final int STAGED_APPEND_BLOCK_BYTES = 10_000;
+
   final Simulation simulation;
   final Sampler sampler;
   final History history;
@@ -34,6 +38,7 @@ public final class Workload {
   private final List<ClientHost> namespaceClients;
   private final PeerIdentity identity;
   private final LinearizableContent contentInvariant = new LinearizableContent();
+  private final AtomicAppends appendInvariant = new AtomicAppends();
   private int fileCount;
   private long suspensionEndNanos;
   private boolean stopping;
@@ -75,6 +80,30 @@ public final class Workload {
             2,
             1,
             (workload, host) -> new ContentActor(workload, host, contentInvariant, coverage)));
+  }
+
+  public void startStagedAppendClients(Coverage coverage) {
+    simulation.await(
+        cluster
+            .getDefaultClient()
+            .create(StagedAppendActor.PATH, STAGED_APPEND_BLOCK_BYTES)
+            .thenCompose(opened -> opened.writer().close()));
+    startClients(
+        "appender",
+        2,
+        1,
+        (workload, host) -> new StagedAppendActor(workload, host, appendInvariant, coverage));
+  }
+
+  /** Reads the target of the staged appends, and deletes it so that no replica may remain. */
+  public void verifyAndDeleteAppends(Liveness liveness) {
+    ClientHost client = cluster.getDefaultClient();
+    Consumer<byte[]> check = appendInvariant.startRead();
+    check.accept(
+        liveness.awaitCall("read of the appends", client.readFile(StagedAppendActor.PATH)));
+    liveness.awaitCall(
+        "deletion of the appends",
+        client.getClient().delete(StagedAppendActor.PATH, /* recursive= */ false));
   }
 
   /** Reads the files of the content clients, and deletes them so that no replica may remain. */
