@@ -211,7 +211,8 @@ final class WarmUp implements Shard.Listener {
     return IntStream.rangeClosed(1, BLOCK_COUNT)
         .mapToObj(
             blockId ->
-                WarmUpWriter.writeBlock(links, nodes, blockId)
+                new WarmUpBlock(links, rpc, stepTimeout, nodes, blockId)
+                    .writeBlock()
                     .thenCompose(length -> retireBlock(rpc, blockId, length)))
         .reduce(
             CompletableFuture.completedFuture(0L),
@@ -220,7 +221,7 @@ final class WarmUp implements Shard.Listener {
 
   /** Reads and deletes the head's replica, as follows the roll of a log. Returns the bytes read. */
   private CompletableFuture<Long> retireBlock(RpcClient rpc, long blockId, long length) {
-    long replicaId = WarmUpWriter.getHeadReplicaId(blockId);
+    long replicaId = WarmUpBlock.getHeadReplicaId(blockId);
     ReadReplicaRequest request =
         ReadReplicaRequest.newBuilder()
             .setBlockId(blockId)

@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 
 class WarmUpTest {
   @Test
-  void everyBlockIsWrittenThroughBothPipelines() throws IOException {
+  void everyBlockIsWrittenThroughAllItsPipelines() throws IOException {
     assertThat(WarmUp.runWorkload(Settings.empty(), Duration.ofMinutes(1)))
-        .isEqualTo(2 * 64 * (3000 + 15 * 300));
+        .isEqualTo((64 + 16 * 5) * (3000 + 15 * 300));
   }
 }
