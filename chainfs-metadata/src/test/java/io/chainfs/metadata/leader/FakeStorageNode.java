@@ -9,6 +9,7 @@ import io.chainfs.protocol.message.CopyReplicaResponse;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FenceReplicaRequest;
+import io.chainfs.protocol.message.FollowReplicaResponse;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.HeartbeatResponse;
 import io.chainfs.protocol.message.LinkLatency;
@@ -122,6 +123,13 @@ final class FakeStorageNode {
         (peer, request) ->
             CompletableFuture.completedFuture(
                 Authority.newBuilder().setStorageId(storageId).setJournalLost(false).build()));
+    server.register(
+        StorageMethods.FOLLOW_REPLICA,
+        (peer, request) ->
+            CompletableFuture.completedFuture(
+                FollowReplicaResponse.newBuilder()
+                    .setState(FollowReplicaResponse.State.BULK)
+                    .build()));
     server.register(StorageMethods.FENCE_REPLICA, (peer, request) -> fenceReplica(request));
     server.register(StorageMethods.COPY_REPLICA, (peer, request) -> copyReplica(request));
     server.register(StorageMethods.UPDATE_REPLICAS, (peer, request) -> updateReplicas(request));

@@ -71,13 +71,8 @@ public final class PipelineAllocator {
     if (request.getPlanned() && standbys.isCopying(block) && hasHealthyMembers(block)) {
       return List.of();
     }
-    Node standby = standbys.findNode(block);
-    if (standby != null
-        && (standby.isDegraded()
-            || standby.isLeaving()
-            || Standbys.hasFailedPromotion(block, request))) {
-      standby = null;
-    }
+    Node standby =
+        Standbys.hasFailedPromotion(block, request) ? null : standbys.findPromotableNode(block);
     boolean ready = standby != null && findReadyStandby(block) != null;
     List<Node> chain =
         planner.choosePipeline(

@@ -93,6 +93,15 @@ public final class StandbyManager implements NodeRegistry.Listener {
     return standby == null ? null : registry.getNode(standby);
   }
 
+  /** Like {@link #findNode}, unless the node is unhealthy, or has said that it copies nothing. */
+  public @Nullable Node findPromotableNode(BlockRecord block) {
+    Node node = findNode(block);
+    TrackedBlock tracked = blocksById.get(block.getBlockId());
+    boolean stopped =
+        block.hasStandby() && tracked != null && (tracked.isBulk() || tracked.isRefused());
+    return node == null || stopped || node.isDegraded() || node.isLeaving() ? null : node;
+  }
+
   public StandbyState getState(BlockRecord block) {
     TrackedBlock tracked = blocksById.get(block.getBlockId());
     if (tracked == null || !needsStandby(tracked)) {
