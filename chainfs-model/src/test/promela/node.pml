@@ -49,7 +49,7 @@ inline replace_appender(id, new_appender) {
 inline record_ack(id) {
   replicas[id].visible_length = max(replicas[id].visible_length, replicas[id].next_ack);
   if
-  :: replicas[id].certain || replicas[id].next_ack >= get_attempt(id).resend_length
+  :: replicas[id].certain || replicas[id].visible_length >= get_attempt(id).resend_length
       || BUG == CERTAIN_BEFORE_RESEND ->
     replicas[id].certain = 1;
     replicas[id].witness_length = replicas[id].visible_length + 1

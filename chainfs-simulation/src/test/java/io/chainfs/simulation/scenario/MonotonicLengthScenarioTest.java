@@ -12,8 +12,11 @@ import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.MetadataHost;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,6 +95,36 @@ class MonotonicLengthScenarioTest extends Scenario {
     simulation.runFor(Duration.ofMillis(50));
     file.getClient().pause();
     var status = startReaderWithout(middle, tail).getStatus(file.getPath(), LengthMode.FLUSHED);
+    simulation.runFor(Duration.ofSeconds(2));
+    network.heal();
+
+    assertThat(simulation.await(status).length()).isEqualTo(150);
+  }
+
+  @Test
+  void survivorOnAnOldDiskDoesNotShortenTheLengthBeforeTheResend() {
+    List<SimulatedDisk.Snapshot> oldDisks = middle.takeSnapshot();
+    file.startFlush(50);
+    holdNextFrame(
+        frame -> frame.getType() == FrameType.ACK && frame.getSource().equals(head.getName()));
+    file.getClient().pause();
+    assertThat(getLengthWithout(middle, tail)).isEqualTo(150);
+
+    middle.rollBack(oldDisks);
+    middle.start();
+    simulation.runUntil(middle::isReady);
+    network.addInterceptor(
+        frame -> {
+          if (matchDataPacketTo(middle).test(frame)) {
+            file.getClient().pause();
+            frame.hold();
+          }
+        });
+    CompletableFuture<SimulatedFrame> resend =
+        interceptOnce(matchDataPacketTo(middle), frame -> {});
+    file.getClient().resume();
+    simulation.await(resend);
+    var status = startReaderWithout(head, tail).getStatus(file.getPath(), LengthMode.FLUSHED);
     simulation.runFor(Duration.ofSeconds(2));
     network.heal();
 

@@ -47,6 +47,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private final FlushTimer flushTimer = new FlushTimer();
   private final long stamp;
   private final long capacity;
+  private final long resendLength;
   private final Pipeline pipeline;
   private final int memberIndex;
   private final boolean forwarding;
@@ -86,6 +87,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     pipeline = request.getPipeline();
     stamp = pipeline.getStamp();
     capacity = pipeline.getCapacity();
+    resendLength = request.getResendLength();
 
     memberIndex = request.getMemberIndex();
     forwarding = !request.getFanOut() && memberIndex + 1 < pipeline.getMembersCount();
@@ -97,7 +99,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     highestSendLimit = sendLimit;
     downstreamAckedLength = forwarding ? AckFrames.NOT_ACKED : Long.MAX_VALUE;
     downstreamSendLimit = forwarding ? highestSendLimit : Long.MAX_VALUE;
-    appender = new StreamAppender(context.loop(), active, windowStart, this);
+    appender = new StreamAppender(context.loop(), active.getReplica(), windowStart, this);
   }
 
   void start(OpenStream request, ReplicaCopier copier) {
@@ -264,7 +266,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     ackedLength = length;
     windowStart = length;
     stalledTickCount = 0;
-    active.raiseVisibleLength(length);
+    raiseVisibleLength(length);
     if (memberIndex == 0) {
       replicatedLength.raiseLength(length);
       replicatedLength.forwardLength(downstream, downstreamFlags);
@@ -275,6 +277,17 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     }
     if (!ended) {
       window.recordAck(length);
+    }
+  }
+
+  /**
+   * A replica on an old disk may lack bytes that a reader has seen, so it stays uncertain until
+   * they are resent. The writer counts no earlier ack.
+   */
+  void raiseVisibleLength(long length) {
+    active.raiseVisibleLength(length);
+    if (active.isRestarted() && active.getVisibleLength() >= resendLength) {
+      active.confirmComplete();
     }
   }
 

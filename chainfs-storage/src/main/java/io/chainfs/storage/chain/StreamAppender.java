@@ -6,7 +6,6 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
-import io.chainfs.storage.active.ActiveReplica;
 import io.chainfs.storage.copy.ReplicaCopier;
 import io.chainfs.storage.copy.ReplicaCopy;
 import io.chainfs.storage.replica.Replica;
@@ -22,7 +21,6 @@ final class StreamAppender {
   private static final int MIN_UNLOGGED_PACKET_BYTES = 64 << 10;
 
   private final EventLoop loop;
-  private final ActiveReplica active;
   private final Replica replica;
   private final ChainStream stream;
   private final long startLength;
@@ -43,11 +41,10 @@ final class StreamAppender {
   private long waitStartNanos;
   private long lastWaitNanos;
 
-  StreamAppender(EventLoop loop, ActiveReplica active, long startLength, ChainStream stream) {
+  StreamAppender(EventLoop loop, Replica replica, long startLength, ChainStream stream) {
     this.loop = loop;
-    this.active = active;
     this.stream = stream;
-    replica = active.getReplica();
+    this.replica = replica;
     this.startLength = startLength;
     receivedLength = startLength;
     syncLength = startLength;
@@ -160,8 +157,7 @@ final class StreamAppender {
     continueAfter(
         replica.sync(),
         () -> {
-          active.raiseVisibleLength(startLength);
-          active.confirmComplete();
+          stream.raiseVisibleLength(startLength);
           recordProgress();
         });
   }

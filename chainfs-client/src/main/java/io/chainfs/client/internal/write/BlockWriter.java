@@ -256,6 +256,7 @@ final class BlockWriter {
             range,
             pipeline,
             ackedLength,
+            resendLength,
             /* keepalive= */ failures.getBackoffMillis() > 0);
     if (recovery != null) {
       recovery.startAttempt(context.loop().nanoTime());

@@ -54,6 +54,7 @@ final class PipelineStream implements StreamLinks.Listener {
       BlockRange range,
       Pipeline pipeline,
       long startLength,
+      long resendLength,
       boolean keepalive) {
     this.context = context;
     this.file = file;
@@ -66,6 +67,7 @@ final class PipelineStream implements StreamLinks.Listener {
         OpenStream.newBuilder()
             .setPipeline(pipeline)
             .setStartLength(startLength)
+            .setResendLength(resendLength)
             .setBulk(bulk)
             .setUnflushed(!file.getDemand().flushed)
             .setKeepalive(keepalive)
