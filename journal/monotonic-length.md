@@ -30,6 +30,14 @@ restart. Committing the pipeline only after the resend needs no state, and puts 
 
 The record also notes that a reader has waited 10 s for the members that did not restart, so later opens do not wait again.
 
+## A survivor on an old disk
+
+[The model](protocol-model.md) found a fifth case. The head acks 150 and a reader returns it, but the writer misses that ack. A member restarts on an undetected old disk with 100, and the writer
+reopens it at its acked length of 100. That made the member certain, so the next reader got 100 until the resend arrived. No flushed byte was at risk.
+
+`OpenStream` now names the length that earlier streams have sent, and an uncertain member becomes certain only when it shows that length. The commit already waits for the same ack.
+Writers of 0.4.0 do not send the field, and keep the old window. `survivorOnAnOldDiskDoesNotShortenTheLengthBeforeTheResend` got 100 without the fix.
+
 ## Limit
 
 A recorded length can include bytes that only one member had made durable. If that member and the writer both die, a
