@@ -44,6 +44,11 @@ public interface Disk {
   /** Returns a zeroed buffer for {@link Directory.Mode#SYNCHRONOUS} writes. Thread-safe. */
   ByteBuffer allocateAlignedBuffer(int capacity);
 
+  /** Returns the schedule of a {@link Directory.Location#deviceId}. */
+  default DeviceSchedule openSchedule(String deviceId) {
+    return new DeviceSchedule();
+  }
+
   /** The task completes on {@code loop}. */
   void submit(EventLoop loop, Queue queue, Task task);
 

@@ -90,7 +90,8 @@ public final class FileDeletionQueue {
       boolean due = retryNanosByReplica.getOrDefault(replica, nowNanos) - nowNanos <= 0;
       if (due && (writer == null || !writer.isWriting())) {
         batch.add(replica);
-        remainingBytes -= replica.getStoredLength();
+        remainingBytes -=
+            writer == null ? replica.getStoredLength() : writer.getContent().fileLength;
       }
     }
     return new DeletionTask(batch, logBusy);

@@ -5,22 +5,19 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.chainfs.storage.active.WitnessMemory;
+import io.chainfs.storage.disk.SharedMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.attribute.UserPrincipal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A locked, mapped file in a tmpfs. A failure costs only the witness, so it is merely logged. */
 final class SharedMemoryFile implements WitnessMemory {
   private static final Logger logger = LoggerFactory.getLogger(SharedMemoryFile.class);
-  private static final Path MOUNT_POINT = Path.of("/dev/shm");
 
   private final Path path;
   private final FileChannel channel;
@@ -45,27 +42,12 @@ final class SharedMemoryFile implements WitnessMemory {
   /** Returns {@link WitnessMemory#NONE} if the shard's memory cannot be used. */
   static WitnessMemory openMemory(long storageId, int shardIndex) {
     try {
-      return new SharedMemoryFile(createDirectory().resolve(storageId + "-" + shardIndex));
+      return new SharedMemoryFile(
+          SharedMemory.createDirectory().resolve(storageId + "-" + shardIndex));
     } catch (IOException | OverlappingFileLockException e) {
-      logFailure(MOUNT_POINT, e);
+      logFailure(SharedMemory.MOUNT_POINT, e);
       return NONE;
     }
-  }
-
-  private static Path createDirectory() throws IOException {
-    // A file on a disk could lose its last writes in a power loss, and would then vouch wrongly.
-    if (!Files.getFileStore(MOUNT_POINT).type().equals("tmpfs")) {
-      throw new IOException(MOUNT_POINT + " is not a tmpfs");
-    }
-    UserPrincipal user = Files.getOwner(Path.of("/proc/self"));
-    Path directory = MOUNT_POINT.resolve("chainfs-" + user.getName());
-    Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    if (!Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS).equals(user)) {
-      throw new IOException(directory + " belongs to another user");
-    }
-    return directory;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.chainfs.storage.volume;
 
+import io.chainfs.storage.disk.DeviceSchedule;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.transport.EventLoop;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A task advances the virtual time of its class by its duration divided by the weight, and the
  * class with the lowest virtual time runs next. The log never waits here. While its flushes are
  * frequent, no class may run ahead of the elapsed time, and the {@link BackgroundThrottle} scales
- * the weights of the background classes.
+ * the weights of the background classes. Each of their tasks then also waits for a slot in the
+ * {@link DeviceSchedule}, so that all classes and processes together stay within that share.
  */
 public final class FairQueue {
   /**
@@ -47,6 +49,7 @@ public final class FairQueue {
 
   private final int threadCount;
   private final BackgroundThrottle throttle;
+  private final DeviceSchedule schedule;
   private final Map<WorkClass, Flow> flows = new EnumMap<>(WorkClass.class);
   private final Map<Disk.Queue, Integer> runningCounts = new EnumMap<>(Disk.Queue.class);
   private final List<Request> runningReads = new ArrayList<>();
@@ -56,7 +59,8 @@ public final class FairQueue {
   private long lastUpdateNanos;
   private long wakeUpNanos;
 
-  FairQueue(int threadCount, long nowNanos) {
+  FairQueue(int threadCount, DeviceSchedule schedule, long nowNanos) {
+    this.schedule = schedule;
     throttle = new BackgroundThrottle(nowNanos);
     this.threadCount = threadCount;
     logActivityEndNanos = nowNanos;
@@ -162,7 +166,7 @@ public final class FairQueue {
     long minDelayNanos = Long.MAX_VALUE;
     for (Flow flow : flows.values()) {
       if (flow.canStart()) {
-        long delayNanos = logBusy ? flow.getDelayNanos(nowNanos) : 0;
+        long delayNanos = logBusy ? flow.reserveStart(nowNanos) : 0;
         if (delayNanos > 0) {
           minDelayNanos = Math.min(minDelayNanos, delayNanos);
         } else if (next == null || flow.virtualNanos < next.virtualNanos) {
@@ -176,6 +180,7 @@ public final class FairQueue {
     }
     virtualNanos = Math.max(virtualNanos, next.virtualNanos);
     next.virtualNanos = Math.max(next.virtualNanos, virtualNanos - MAX_CREDIT_NANOS);
+    next.hasSlot = false;
     Request request = next.requests.remove();
     // The estimate keeps a class from starting several tasks before the first is charged.
     request.estimatedCharge = next.lastCharge;
@@ -214,6 +219,10 @@ public final class FairQueue {
 
   private synchronized void chargeRequest(Request request, long durationNanos) {
     Flow flow = request.flow;
+    if (request.task != null) {
+      flow.meanDurationNanos +=
+          (Math.min(durationNanos, MAX_CHARGE_NANOS) - flow.meanDurationNanos) / 4;
+    }
     boolean throttled = flow.workClass.isBackground() && isLogBusy(request.loop.nanoTime());
     double scaledNanos = durationNanos / (throttled ? throttle.getShare() : 1);
     flow.lastCharge = Math.min((long) scaledNanos, MAX_CHARGE_NANOS) * 100 / flow.workClass.weight;
@@ -232,6 +241,9 @@ public final class FairQueue {
     private long virtualNanos;
     private long lastCharge;
     private int runningCount;
+    private long meanDurationNanos;
+    private boolean hasSlot;
+    private long slotStartNanos;
 
     Flow(WorkClass workClass) {
       this.workClass = workClass;
@@ -246,10 +258,24 @@ public final class FairQueue {
     }
 
     /** Returns for how long the class must wait beside a busy log, or a value of at most 0. */
-    long getDelayNanos(long nowNanos) {
-      return Math.max(
-          virtualNanos - FairQueue.this.virtualNanos,
-          workClass.isBackground() ? throttle.getPauseNanos(nowNanos) : 0);
+    long reserveStart(long nowNanos) {
+      long delayNanos = virtualNanos - FairQueue.this.virtualNanos;
+      if (!workClass.isBackground()) {
+        return delayNanos;
+      }
+      long pauseNanos = throttle.getPauseNanos(nowNanos);
+      // The tasks whose slots fall into a pause would otherwise start together at its end.
+      hasSlot &= pauseNanos == 0 || slotStartNanos - nowNanos >= pauseNanos;
+      delayNanos = Math.max(delayNanos, pauseNanos);
+      if (delayNanos > 0) {
+        return delayNanos;
+      }
+      if (!hasSlot) {
+        hasSlot = true;
+        slotStartNanos =
+            schedule.reserveSlot(nowNanos, (long) (meanDurationNanos / throttle.getShare()));
+      }
+      return slotStartNanos - nowNanos;
     }
 
     void addRunningTasks(int count) {

@@ -22,7 +22,11 @@ public final class VolumeFactory {
   public Volume createVolume(Disk disk, String deviceId, Directory.Space space) {
     Device device =
         devicesById.computeIfAbsent(
-            deviceId, absent -> new Device(new FairQueue(threadCount, clock.getAsLong()), space));
+            deviceId,
+            absent ->
+                new Device(
+                    new FairQueue(threadCount, disk.openSchedule(deviceId), clock.getAsLong()),
+                    space));
     device.space = space;
     return new Volume(disk, device, reservedBytes, clock);
   }

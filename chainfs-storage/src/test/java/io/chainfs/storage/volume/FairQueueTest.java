@@ -2,6 +2,7 @@ package io.chainfs.storage.volume;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.storage.disk.DeviceSchedule;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.SimulatedDisk;
@@ -9,6 +10,7 @@ import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -21,15 +23,14 @@ class FairQueueTest {
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = simulation.startProcess("host").getEventLoop();
   private final SimulatedDisk disk = new SimulatedDisk("disk", 1);
-  private final Volume volume =
-      new VolumeFactory(loop::nanoTime, 1, 0)
-          .createVolume(disk, "device", new Directory.Space(0, 0));
-  private final FairQueue queue = volume.getQueue();
+  private final DeviceSchedule schedule = new DeviceSchedule();
+  private final List<Volume> volumes = new ArrayList<>(List.of(createVolume()));
   private final Map<WorkClass, Integer> taskCounts = new EnumMap<>(WorkClass.class);
 
   private final Map<WorkClass, Long> busyNanos = new EnumMap<>(WorkClass.class);
   private Duration flushInterval = Duration.ofMillis(1);
-  private boolean running;
+  private int runningCount;
+  private int overlappingTaskCount;
 
   FairQueueTest() {
     disk.setAddedLatency(Duration.ofMillis(5));
@@ -62,11 +63,26 @@ class FairQueueTest {
    */
   @Test
   void backgroundWorkTakesAsMuchAsKeepsTheLogAtItsTarget() {
-    IntSupplier logWriteMicros = () -> running ? 3000 : 1000;
+    IntSupplier logWriteMicros = () -> runningCount > 0 ? 3000 : 1000;
     keepBacklogged(WorkClass.BULK);
     runLog(Duration.ofSeconds(5), logWriteMicros);
 
     assertThat(measureBusyFraction(WorkClass.BULK, logWriteMicros)).isBetween(0.15, 0.3);
+  }
+
+  @Test
+  void processesOnOneDeviceTakeTheSameShareTogetherAndRarelyOverlap() {
+    for (int index = 1; index < 4; index++) {
+      volumes.add(createVolume());
+    }
+    IntSupplier logWriteMicros = () -> 1000 + 1000 * runningCount;
+    keepBacklogged(WorkClass.BULK);
+    runLog(Duration.ofSeconds(5), logWriteMicros);
+    taskCounts.clear();
+    overlappingTaskCount = 0;
+
+    assertThat(measureBusyFraction(WorkClass.BULK, logWriteMicros)).isBetween(0.35, 0.55);
+    assertThat(overlappingTaskCount).isLessThan(taskCounts.get(WorkClass.BULK) / 50);
   }
 
   @Test
@@ -114,26 +130,37 @@ class FairQueueTest {
 
   private void runLog(Duration duration, IntSupplier writeMicros) {
     for (long count = duration.dividedBy(flushInterval); count > 0; count--) {
-      queue.recordLogWrite(1, loop.nanoTime(), loop.nanoTime() + 1000L * writeMicros.getAsInt());
+      long endNanos = loop.nanoTime() + 1000L * writeMicros.getAsInt();
+      volumes.forEach(volume -> volume.getQueue().recordLogWrite(1, loop.nanoTime(), endNanos));
       simulation.runFor(flushInterval);
     }
   }
 
+  /** Each volume stands for another process on the device. */
+  private Volume createVolume() {
+    FairQueue queue = new FairQueue(1, schedule, loop.nanoTime());
+    return new Volume(disk, new Device(queue, new Directory.Space(0, 0)), 0, loop::nanoTime);
+  }
+
   private void keepBacklogged(WorkClass workClass) {
+    volumes.forEach(volume -> keepBacklogged(volume, workClass));
+  }
+
+  private void keepBacklogged(Volume volume, WorkClass workClass) {
     volume.submit(
         loop,
         workClass,
         () -> {
-          loop.execute(() -> keepBacklogged(workClass));
+          loop.execute(() -> keepBacklogged(volume, workClass));
           long startNanos = loop.nanoTime();
-          running = true;
+          overlappingTaskCount += runningCount++ > 0 ? 1 : 0;
           return new Disk.Task() {
             @Override
             public void run(Directory directory) {}
 
             @Override
             public void complete(IOException error) {
-              running = false;
+              runningCount--;
               busyNanos.merge(workClass, loop.nanoTime() - startNanos, Long::sum);
               taskCounts.merge(workClass, 1, Integer::sum);
             }
