@@ -119,6 +119,7 @@ public final class Shard {
         .forEach(replica -> replicas.reportDamage(replica.getReplicaId()));
     replicas.setDamageListener(listener::onReplicaDamaged);
     streams.setFirstStreamListener(listener::onFirstStream);
+    store.setOverloadSignal(streams::isOverloaded);
     store.setListener(
         new ReplicaStore.Listener() {
           @Override

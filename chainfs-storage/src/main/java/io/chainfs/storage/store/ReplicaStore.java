@@ -6,6 +6,7 @@ import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.stall.StallHistory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ public interface ReplicaStore {
   }
 
   void setListener(Listener listener);
+
+  /** While {@code overloadSignal} is true, a full cache evicts bytes without rewriting them. */
+  void setOverloadSignal(BooleanSupplier overloadSignal);
 
   /** Returns the positive random ID that formatting assigned. */
   long getStorageId();

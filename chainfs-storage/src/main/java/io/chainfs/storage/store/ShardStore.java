@@ -238,6 +238,11 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     }
   }
 
+  @Override
+  public void setOverloadSignal(BooleanSupplier overloadSignal) {
+    compactor.setOverloadSignal(overloadSignal);
+  }
+
   private void notifyListener(Consumer<Listener> event) {
     loop.execute(
         () -> {

@@ -79,6 +79,26 @@ class CompactionTest {
   }
 
   @Test
+  void fullCacheOfAnOverloadedShardEvictsWithoutRewriting() throws Exception {
+    startLargeStore("4MiB");
+    fixture.store.setOverloadSignal(() -> true);
+    List<Replica> logs = createLogs(0, 100);
+    appendRecords(logs, 400);
+
+    assertThat(fixture.getCount("chainfs.storage.rewritten.bytes")).isZero();
+    assertThat(fixture.meters.get("chainfs.storage.cached.bytes").gauge().value())
+        .isLessThanOrEqualTo(4 * MIB);
+    fixture.assertIntact(1, 400 * RECORD_BYTES);
+
+    fixture.store.setOverloadSignal(() -> false);
+    simulation.runFor(Duration.ofSeconds(10));
+    appendRecords(logs, 200);
+    assertThat(fixture.getCount("chainfs.storage.rewritten.bytes")).isPositive();
+    fixture.restartAfterPowerLoss();
+    logs.forEach(log -> fixture.assertIntact(log.getReplicaId(), 600 * RECORD_BYTES));
+  }
+
+  @Test
   void restartReadsOnlyTheEndOfTheLogAndReadsUseTheIndex() throws Exception {
     startLargeStore("32MiB");
     appendRecords(createLogs(0, 100), 800);
