@@ -45,7 +45,9 @@ class ClusterSizingTest {
     ClusterSizing sizing =
         ClusterSizing.compute(ClusterSpec.DEFAULT, new HostResources(2, 2 * GIB, 1024, 2 * GIB));
 
-    assertThat(sizing.storage().settings()).containsEntry("storage.journal.size", "32MiB");
+    assertThat(sizing.storage().settings())
+        .containsEntry("storage.journal.size", "32MiB")
+        .containsEntry("storage.journal.min.segment.size", "4096KiB");
   }
 
   @Test

@@ -9,7 +9,7 @@ import io.chainfs.storage.volume.Volume;
 
 /**
  * How much space one shard's log may take. <i>Pinned</i> segments are those that only the bytes of
- * replicas keep. Half of the preallocated size is left for those that replay needs, and spares.
+ * replicas keep. Half of the minimum size is left for those that replay needs, and spares.
  */
 public final class JournalBudget {
   private final Volume volume;

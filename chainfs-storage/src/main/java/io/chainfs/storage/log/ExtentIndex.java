@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  */
 public final class ExtentIndex {
   /** Bounds the records that a read visits in vain. An entry takes 12 bytes. */
-  private static final int MAX_RECORDS_PER_EXTENT = 64;
+  static final int MAX_RECORDS_PER_EXTENT = 64;
 
   private static final int MAX_EXTENT_BYTES = 256 << 10;
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -17,6 +18,15 @@ import java.util.zip.CRC32C;
 public final class LogRange {
   private static final int PREFETCH_READ_BYTES = 512 << 10;
 
+  /** Transferring this many bytes takes as long as one random read on a fast device. */
+  private static final int MIN_SEQUENTIAL_DISTANCE_BYTES = 32 << 10;
+
+  /** Converts the duration of a slower read into such a distance, at a hard disk's rate. */
+  private static final int SEQUENTIAL_NANOS_PER_BYTE = 4;
+
+  private static final int MIN_PREFETCH_RECORD_COUNT = 8;
+
+  private final LongSupplier clock;
   private final Directory directory;
   private final LogLayout layout;
   private final SegmentPool segments;
@@ -31,6 +41,7 @@ public final class LogRange {
   private int readCount;
 
   LogRange(
+      LongSupplier clock,
       Directory directory,
       LogLayout layout,
       SegmentPool segments,
@@ -38,6 +49,7 @@ public final class LogRange {
       ExtentIndex extents,
       int start,
       int end) {
+    this.clock = clock;
     this.directory = directory;
     this.layout = layout;
     this.segments = segments;
@@ -80,16 +92,28 @@ public final class LogRange {
       String name = layout.getSegmentName(LogLayout.getSegmentNumber(lastAddresses[index]));
       try (DiskFile file = directory.open(name, mode)) {
         if (mode == Directory.Mode.READ && prefetchedExtents.get(index)) {
-          prefetchSegment(file);
+          prefetchBytes(file, 0, file.getSize());
         }
         int offset = LogLayout.getOffset(lastAddresses[index]);
+        int prefetchedOffset = mode == Directory.Mode.READ ? offset : 0;
         while (offset != DataRecord.NO_PREVIOUS_RECORD && remainingEnd > start) {
+          long startNanos = clock.getAsLong();
           if (!readRecord(file, offset, remainingEnd)) {
             throw new CorruptDataException(
                 "invalid record at offset=%d of %s".formatted(offset, name));
           }
+          long maxDistance =
+              Math.max(
+                  MIN_SEQUENTIAL_DISTANCE_BYTES,
+                  (clock.getAsLong() - startNanos) / SEQUENTIAL_NANOS_PER_BYTE);
           remainingEnd = copyPayload(destination, remainingEnd);
-          offset = record.getInt(DataRecord.PREVIOUS_INDEX);
+          int previousOffset = record.getInt(DataRecord.PREVIOUS_INDEX);
+          if (previousOffset >= Math.max(0, offset - maxDistance)
+              && previousOffset < Math.min(offset, prefetchedOffset)) {
+            prefetchedOffset =
+                prefetchPredecessors(file, offset, offset - previousOffset, remainingEnd - start);
+          }
+          offset = previousOffset;
         }
       }
     }
@@ -142,13 +166,37 @@ public final class LogRange {
     return recordStart;
   }
 
-  /** Fills the page cache sequentially, for the other replicas in the segment. */
-  private static void prefetchSegment(DiskFile file) throws IOException {
-    long size = file.getSize();
-    ByteBuffer discarded = ByteBuffer.allocate((int) Math.min(size, PREFETCH_READ_BYTES));
-    for (long position = 0; position < size; position += discarded.capacity()) {
+  /**
+   * Records link backward, which defeats the kernel's read-ahead. This loads the part of the
+   * segment that holds the predecessors of the current record, if they have about its size and
+   * distance. Returns the start of that part, or {@code offset} if few records remain.
+   */
+  private int prefetchPredecessors(DiskFile file, int offset, int distance, int remainingBytes)
+      throws IOException {
+    int recordCount =
+        Math.min(
+            ExtentIndex.MAX_RECORDS_PER_EXTENT,
+            remainingBytes / record.getInt(DataRecord.LENGTH_INDEX));
+    if (recordCount < MIN_PREFETCH_RECORD_COUNT) {
+      return offset;
+    }
+    int startOffset = Math.max(0, offset - recordCount * distance);
+    prefetchBytes(file, startOffset, offset);
+    return startOffset;
+  }
+
+  /** Fills the page cache sequentially, which also serves the other replicas in the segment. */
+  private static void prefetchBytes(DiskFile file, long startOffset, long endOffset)
+      throws IOException {
+    if (file.isCached(startOffset, endOffset - startOffset)) {
+      return;
+    }
+    ByteBuffer discarded =
+        ByteBuffer.allocate((int) Math.min(endOffset - startOffset, PREFETCH_READ_BYTES));
+    for (long position = startOffset; position < endOffset; position += discarded.capacity()) {
       file.read(
-          position, discarded.clear().limit((int) Math.min(discarded.capacity(), size - position)));
+          position,
+          discarded.clear().limit((int) Math.min(discarded.capacity(), endOffset - position)));
     }
   }
 }

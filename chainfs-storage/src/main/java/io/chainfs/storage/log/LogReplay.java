@@ -35,7 +35,7 @@ public final class LogReplay {
   /** Until {@link #replayRecords} succeeds, describes an empty log after the existing segments. */
   public LogReplay(Directory directory, List<String> fileNames, int shardIndex) {
     this.directory = directory;
-    layout = LogLayout.create(shardIndex, 0);
+    layout = LogLayout.create(shardIndex, 0, 0);
     segmentNumbers = layout.parseSegmentNumbers(fileNames);
     endAddress = LogLayout.toAddress(segmentNumbers.isEmpty() ? 0 : segmentNumbers.last() + 1, 0);
   }
@@ -69,11 +69,17 @@ public final class LogReplay {
   }
 
   /** Sets the size of the continued log, and allocates the segments that it lacks. */
-  public LogReplay preallocateSegments(Disk disk, long minBytes) throws IOException {
-    layout = LogLayout.create(layout.shardIndex(), minBytes);
+  public LogReplay preallocateSegments(Disk disk, long preallocatedBytes, long minSegmentBytes)
+      throws IOException {
+    layout = LogLayout.create(layout.shardIndex(), preallocatedBytes, minSegmentBytes);
     endAddress = layout.normalizeAddress(endAddress);
     SegmentPool.preallocateSegments(
-        disk, directory, layout, segmentNumbers, LogLayout.getSegmentNumber(endAddress));
+        disk,
+        directory,
+        layout,
+        segmentNumbers,
+        LogLayout.getSegmentNumber(endAddress),
+        preallocatedBytes / layout.segmentBytes());
     return this;
   }
 

@@ -38,13 +38,16 @@ public final class SegmentPool {
 
     void onError(IOException error);
 
-    /** Returns whether the recent batches were shorter than a page. */
-    boolean hasSmallBatches();
+    /** Returns the mean size of the recent batches. */
+    int getMeanBatchBytes();
   }
 
   private static final int SPARE_SEGMENT_COUNT = 2;
   private static final Duration FREE_SEGMENT_RETENTION = Duration.ofMinutes(5);
   private static final int ZERO_WRITE_BYTES = 2 << 20;
+
+  /** At this size, a batch's allocation costs the device about as much as writing its zeros. */
+  private static final int MAX_ZEROED_BATCH_BYTES = 16 << 10;
 
   /** The random reads of this many extents take as long as one sequential read of the segment. */
   private static final int PREFETCH_EXTENT_COUNT = 8;
@@ -106,24 +109,25 @@ public final class SegmentPool {
   }
 
   /**
-   * Blocks until the log has its preallocated size or the disk is full, and adds the new segments
-   * to {@code numbers}.
+   * Blocks until the log has {@code segmentCount} segments or the disk is full, and adds the new
+   * segments to {@code numbers}.
    */
   static void preallocateSegments(
       Disk disk,
       Directory directory,
       LogLayout layout,
       NavigableSet<Integer> numbers,
-      int firstNumber)
+      int firstNumber,
+      long segmentCount)
       throws IOException {
     directory.delete(layout.getZeroedSegmentName());
-    if (numbers.size() >= layout.getMinSegmentCount()) {
+    if (numbers.size() >= segmentCount) {
       return;
     }
     ByteBuffer zeros =
         disk.allocateAlignedBuffer(Math.min(ZERO_WRITE_BYTES, layout.segmentBytes()));
     for (int number = firstNumber;
-        numbers.size() < layout.getMinSegmentCount()
+        numbers.size() < segmentCount
             && directory.getSpace().usableBytes() > 4L * layout.segmentBytes();
         number++) {
       if (numbers.add(number)) {
@@ -225,6 +229,10 @@ public final class SegmentPool {
     return ++segment.readExtentCount == PREFETCH_EXTENT_COUNT;
   }
 
+  void onBytesLogged(int byteCount) {
+    zeroedSegment.onBytesLogged(byteCount);
+  }
+
   void recordReads(int readCount) {
     readCounter.increment(readCount);
   }
@@ -318,7 +326,7 @@ public final class SegmentPool {
     if (!preparing
         && freeSegments.isEmpty()
         && segments.higherKey(preparedNumber) == null
-        && listener.hasSmallBatches()
+        && listener.getMeanBatchBytes() < MAX_ZEROED_BATCH_BYTES
         && volume.getAvailableBytes() > layout.minBytes()) {
       zeroedSegment.startWriting();
     }

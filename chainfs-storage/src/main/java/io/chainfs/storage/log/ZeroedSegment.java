@@ -10,16 +10,26 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A file that is filled with zeros in the background, and becomes a growing log's next segment. */
+/**
+ * A file that is filled with zeros in the background, and becomes a growing log's next segment. Its
+ * writes follow the log's progress, because a burst of them would delay flushes.
+ */
 final class ZeroedSegment implements Disk.Task {
   /** A log write waits in the device for at most one step. */
   private static final int STEP_BYTES = 256 << 10;
+
+  /** The file is complete when the log has used half of a segment. */
+  private static final int BYTES_PER_LOGGED_BYTE = 2;
 
   private final EventLoop loop;
   private final Volume volume;
   private final LogLayout layout;
   private @Nullable ByteBuffer zeros;
   private int writtenBytes;
+
+  /** The bytes that should have been written by now. It is 0 until {@link #startWriting}. */
+  private long dueBytes;
+
   private boolean writing;
   private boolean stopped;
 
@@ -31,7 +41,19 @@ final class ZeroedSegment implements Disk.Task {
 
   /** The rename that follows {@link #take} must have completed. */
   void startWriting() {
-    if (!writing && writtenBytes < layout.segmentBytes()) {
+    dueBytes = Math.max(dueBytes, 1);
+    writeDueBytes();
+  }
+
+  void onBytesLogged(int byteCount) {
+    if (dueBytes > 0) {
+      dueBytes += (long) BYTES_PER_LOGGED_BYTE * byteCount;
+      writeDueBytes();
+    }
+  }
+
+  private void writeDueBytes() {
+    if (!writing && writtenBytes < Math.min(dueBytes, layout.segmentBytes())) {
       writing = true;
       volume.submit(loop, WorkClass.LOG_GROWTH, () -> stopped ? null : this);
     }
@@ -42,6 +64,7 @@ final class ZeroedSegment implements Disk.Task {
     boolean complete = writtenBytes == layout.segmentBytes();
     if (complete) {
       writtenBytes = 0;
+      dueBytes = 0;
     }
     return complete;
   }
@@ -70,7 +93,9 @@ final class ZeroedSegment implements Disk.Task {
     writing = false;
     if (error == null) {
       writtenBytes += getStepBytes();
-      startWriting();
+      writeDueBytes();
+    } else {
+      dueBytes = 0;
     }
   }
 

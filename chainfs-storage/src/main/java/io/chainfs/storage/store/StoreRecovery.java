@@ -169,8 +169,12 @@ final class StoreRecovery {
   }
 
   private CompletableFuture<?> preallocateLog(Shard shard) {
-    long minBytes = settings.get(StoreSettings.JOURNAL_SIZE) / shardCount;
-    return call(journalDisk, directory -> shard.replay.preallocateSegments(journalDisk, minBytes));
+    long preallocatedBytes = settings.get(StoreSettings.JOURNAL_SIZE) / shardCount;
+    long minSegmentBytes = settings.get(StoreSettings.JOURNAL_MIN_SEGMENT_SIZE);
+    return call(
+        journalDisk,
+        directory ->
+            shard.replay.preallocateSegments(journalDisk, preallocatedBytes, minSegmentBytes));
   }
 
   private CompletableFuture<Void> restoreStores(JournalScan journal) {

@@ -37,6 +37,13 @@ public final class StoreSettings {
               "Size of the journal at which flushes wait for its oldest bytes to move to replica files.")
           .withRange("64KiB", "1024GiB");
 
+  public static final Setting<Long> JOURNAL_MIN_SEGMENT_SIZE =
+      Setting.ofSize(
+              "storage.journal.min.segment.size",
+              "0B",
+              "Least size of a segment, for small journals on a shared disk. Each shard may then take 16 segments, whatever the other sizes are.")
+          .withRange("0B", "16MiB");
+
   public static final Setting<Long> CACHE_SIZE =
       Setting.ofSize(
               "storage.cache.size",
@@ -101,6 +108,7 @@ public final class StoreSettings {
           JOURNAL_DIRECTORY,
           JOURNAL_SIZE,
           JOURNAL_MAX_SIZE,
+          JOURNAL_MIN_SEGMENT_SIZE,
           CACHE_SIZE,
           REWRITE_DELAY,
           BUFFER_SIZE,
