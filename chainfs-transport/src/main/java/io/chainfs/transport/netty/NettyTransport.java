@@ -137,17 +137,23 @@ public final class NettyTransport implements AutoCloseable {
   }
 
   private NettyNetwork createSharedNetwork(Settings settings) {
-    return new NettyNetwork(
-        this,
-        loops.computeIfAbsent(
-            Math.floorMod(nextLoopIndex.getAndIncrement(), loopCount), index -> loopFactory.get()),
-        settings);
+    return new NettyNetwork(this, selectSharedLoop(), settings);
   }
 
-  /** Like {@link #createNetwork}, with a new loop for the sockets of its bulk connections. */
+  private NettyEventLoop selectSharedLoop() {
+    return loops.computeIfAbsent(
+        Math.floorMod(nextLoopIndex.getAndIncrement(), loopCount), index -> loopFactory.get());
+  }
+
+  /**
+   * Like {@link #createNetwork}, with paced polls, and a new loop for the sockets of its bulk
+   * connections.
+   */
   public Network createNetworkWithBulkLoop(Settings settings) {
+    NettyEventLoop loop = selectSharedLoop();
+    loop.enablePacing();
     return new RelayNetwork(
-        createNetwork(settings), createDedicatedNetwork(bulkLoopFactory, settings));
+        new NettyNetwork(this, loop, settings), createDedicatedNetwork(bulkLoopFactory, settings));
   }
 
   /** Returns a network on a new loop, for work that must not wait behind data. */
