@@ -26,6 +26,7 @@ import io.chainfs.transport.rpc.RpcClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -169,14 +170,28 @@ final class ClusterProbe implements AutoCloseable {
             : call(node, StorageMethods.PING, Empty.getDefaultInstance()));
   }
 
+  /** Asks all storage nodes at once, because each first answer takes a cold JVM a while. */
+  List<LocalNode> listUnreadyNodes(List<LocalNode> nodes) {
+    Map<LocalNode, CompletableFuture<?>> readsByNode = new HashMap<>();
+    nodes.stream()
+        .filter(node -> node.getRole() == ServerRole.STORAGE)
+        .forEach(node -> readsByNode.put(node, startRead(node)));
+    return nodes.stream()
+        .filter(node -> !readsByNode.containsKey(node) || !isAnswered(readsByNode.get(node)))
+        .toList();
+  }
+
   private boolean isReady(LocalNode node) {
     if (node.getRole() == ServerRole.METADATA) {
       MemberStatus status = getMemberStatus(node).join();
       return status.getVoting() && !status.getLeaderAddress().isEmpty();
     }
-    // Until it has registered, a storage node refuses every read with UNAVAILABLE.
-    return isAnswered(
-        call(node, StorageMethods.READ_REPLICA, ReadReplicaRequest.getDefaultInstance()));
+    return isAnswered(startRead(node));
+  }
+
+  /** Until it has registered, a storage node refuses every read with UNAVAILABLE. */
+  private CompletableFuture<?> startRead(LocalNode node) {
+    return call(node, StorageMethods.READ_REPLICA, ReadReplicaRequest.getDefaultInstance());
   }
 
   private int countWritableNodes() {
