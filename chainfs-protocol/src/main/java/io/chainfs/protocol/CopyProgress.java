@@ -94,6 +94,6 @@ public final class CopyProgress {
     }
     double nanosPerByte =
         (double) (ageNanos - firstAgeNanos) / Math.max(1, copiedLength - firstLength);
-    return Math.max(nanosPerByte * (length - copiedLength), ageNanos - progressAgeNanos);
+    return Math.max(nanosPerByte * (length - copiedLength), (double) (ageNanos - progressAgeNanos));
   }
 }

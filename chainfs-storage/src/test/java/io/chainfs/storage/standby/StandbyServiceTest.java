@@ -141,7 +141,7 @@ class StandbyServiceTest {
     assertThat(standby.getReplica(4).getLength()).isBetween(3L << 20, 5L << 20);
     assertThat(awaitState(request)).isEqualTo(State.READY);
     assertContent(standby.getReplica(4));
-    assertThat(standby.getCopiedBytes("standby")).isEqualTo(writer.sentLength);
+    assertThat(standby.getCopiedBytes("standby")).isEqualTo((double) writer.sentLength);
   }
 
   @Test
