@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.chainfs.config.Settings;
+import io.chainfs.metadata.leader.runtime.JobRuntime;
+import io.chainfs.metadata.leader.standby.StandbyManager;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.service.MetadataService;
 import io.chainfs.protocol.ChainFsException;
@@ -14,6 +16,7 @@ import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.CopyReplicaResponse;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FollowReplicaResponse;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.protocol.message.NodeLoad;
@@ -58,6 +61,11 @@ public final class WarmUp {
   /** Enough for the optimizing compiler. */
   private static final int MAX_ROUND_COUNT = 200;
 
+  /** In each, another node pauses, and its writers promote their standbys. */
+  private static final int PROMOTION_ROUND_COUNT = 16;
+
+  private static final Duration PAUSE_POLL_INTERVAL = Duration.ofMillis(10);
+
   private static final String CLUSTER_ID = "warm-up";
   private static final int CONNECTIONS_PER_ROUND = 4;
   private static final int NODE_COUNT = 16;
@@ -72,6 +80,8 @@ public final class WarmUp {
 
   /** The nodes up to this one have failed. */
   private volatile long failedStorageId;
+
+  private volatile long pausedStorageId;
 
   private WarmUp(Network network, List<String> addresses) {
     this.network = network;
@@ -134,8 +144,15 @@ public final class WarmUp {
           if (authority.getStorageId() <= failedStorageId) {
             throw new ChainFsException(ErrorCode.UNAVAILABLE, "the node has failed");
           }
-          return done;
+          return awaitResumption(network.getEventLoop(), authority.getStorageId());
         });
+    server.register(
+        StorageMethods.FOLLOW_REPLICA,
+        (peer, request) ->
+            completedFuture(
+                FollowReplicaResponse.newBuilder()
+                    .setState(FollowReplicaResponse.State.READY)
+                    .build()));
     server.register(
         StorageMethods.FENCE_REPLICA,
         (peer, request) -> completedFuture(ReplicaLength.newBuilder().setLength(1).build()));
@@ -162,6 +179,12 @@ public final class WarmUp {
     return server;
   }
 
+  private CompletableFuture<Empty> awaitResumption(EventLoop loop, long storageId) {
+    return storageId == pausedStorageId
+        ? loop.sleep(PAUSE_POLL_INTERVAL).thenCompose(elapsed -> awaitResumption(loop, storageId))
+        : completedFuture(Empty.getDefaultInstance());
+  }
+
   private CompletableFuture<Integer> runRounds(BooleanSupplier idle) {
     IntStream.range(0, WRITER_COUNT)
         .forEach(index -> writers.add(new WarmUpWriter(channel, "/logs/" + index)));
@@ -182,7 +205,29 @@ public final class WarmUp {
             sent ->
                 runAll(WRITER_COUNT, index -> writers.get(index).runRound(round, failedStorageId)))
         .thenCompose(finished -> runAll(CONNECTIONS_PER_ROUND, index -> relayCall()))
+        .thenCompose(
+            finished -> round + 1 == ROUND_COUNT ? runPromotionRounds() : completedFuture(null))
         .thenCompose(finished -> runRounds(round + 1, idle));
+  }
+
+  private CompletableFuture<Void> runPromotionRounds() {
+    EventLoop loop = network.getEventLoop();
+    CompletableFuture<Void> rounds =
+        loop.sleep(Duration.ofMillis(StandbyManager.MIN_BLOCK_AGE_MILLIS));
+    for (int round = 0; round < PROMOTION_ROUND_COUNT; round++) {
+      long storageId = NODE_COUNT - round % (NODE_COUNT - failedStorageId);
+      rounds =
+          rounds
+              .thenCompose(finished -> runAll(NODE_COUNT, this::sendHeartbeat))
+              .thenCompose(sent -> loop.sleep(JobRuntime.TICK_INTERVAL))
+              .thenCompose(
+                  ready -> {
+                    pausedStorageId = storageId;
+                    return runAll(WRITER_COUNT, index -> writers.get(index).suspectNode(storageId));
+                  })
+              .thenRun(() -> pausedStorageId = 0);
+    }
+    return rounds;
   }
 
   /** After a leader's failure, each client connects to a member that has had no connections. */

@@ -7,6 +7,7 @@ import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.BlockCommit;
 import io.chainfs.protocol.message.CommitRequest;
 import io.chainfs.protocol.message.CreateRequest;
+import io.chainfs.protocol.message.EarlySuspicion;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.Pipeline;
@@ -86,6 +87,34 @@ final class WarmUpWriter {
             WarmUp.TIMEOUT)
         .thenCompose(this::commitPipeline)
         .thenRun(() -> changeCount++);
+  }
+
+  /** Suspects the node early, if it is a member. The leader may decline. */
+  CompletableFuture<?> suspectNode(long storageId) {
+    if (pipeline.getMembersList().stream()
+        .noneMatch(member -> member.getStorageId() == storageId)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    AllocatePipelineRequest.Builder request =
+        AllocatePipelineRequest.newBuilder()
+            .setHandle(handle)
+            .setAckedLength(1L + Limits.MAX_CHEAP_COPY_BYTES)
+            .setFlushing(true)
+            .setCause("no answer to a ping")
+            .setEarly(EarlySuspicion.newBuilder().addStorageIds(storageId).setWaitMicros(15_000))
+            .addSuspectStorageIds(storageId)
+            .addSuspectLinks(SuspectLink.newBuilder().setDownstreamStorageId(storageId))
+            .addAllSpareStorageIds(Spares.listStorageIds(pipeline));
+    return channel
+        .mutate(
+            NamespaceMethods.ALLOCATE_PIPELINE,
+            call -> request.setCall(call).build(),
+            WarmUp.TIMEOUT)
+        .thenCompose(
+            allocated ->
+                allocated.getStamp() == 0
+                    ? CompletableFuture.completedFuture(null)
+                    : commitPipeline(allocated).thenRun(() -> changeCount++));
   }
 
   private CompletableFuture<Empty> closeFile() {

@@ -12,9 +12,9 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class WarmUpTest {
   @Test
-  void everyWriterChangesItsChainInEveryRound() throws IOException {
+  void everyWriterChangesItsChainInEveryRoundAndSomePromoteStandbys() throws IOException {
     assertThat(WarmUp.runWorkload(Settings.empty(), () -> false))
-        .isEqualTo(WarmUp.WRITER_COUNT * WarmUp.ROUND_COUNT);
+        .isGreaterThan(WarmUp.WRITER_COUNT * WarmUp.ROUND_COUNT);
   }
 
   /** The leader declares a node unreachable 30 s after its last heartbeat. */
@@ -31,6 +31,6 @@ class WarmUpTest {
               return System.nanoTime() - endNanos < 0;
             });
 
-    assertThat(changeCount).isGreaterThan(WarmUp.WRITER_COUNT * WarmUp.ROUND_COUNT);
+    assertThat(changeCount).isGreaterThan(2 * WarmUp.WRITER_COUNT * WarmUp.ROUND_COUNT);
   }
 }

@@ -29,6 +29,8 @@ public final class PipelineRecoveryLog {
   private static final int MAX_CAUSE_LENGTH = 300;
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(10);
 
+  private static final Duration LOG_DELAY = Duration.ofMillis(50);
+
   private final LeaderRuntime runtime;
   private final Map<Long, Start> startsByBlockId = new HashMap<>();
   private final Deque<PipelineRecoveryInfo> recentRecoveries = new ArrayDeque<>();
@@ -73,6 +75,12 @@ public final class PipelineRecoveryLog {
       return;
     }
     long durationMillis = runtime.getTimeMillis() - start.timeMillis();
+    // The writers of this log entry wait for their responses.
+    runtime.schedule(LOG_DELAY, () -> logRecovery(block, start, newStamp, durationMillis));
+    runtime.countEvent(LeaderEvent.PIPELINE_RECOVERED);
+  }
+
+  private void logRecovery(BlockRecord block, Start start, long newStamp, long durationMillis) {
     String path =
         Objects.requireNonNullElse(runtime.getView().getPath(block.getFileId()), "(deleted)");
     logger.info(
@@ -84,7 +92,6 @@ public final class PipelineRecoveryLog {
         start.suspectAddress(),
         durationMillis,
         start.cause());
-    runtime.countEvent(LeaderEvent.PIPELINE_RECOVERED);
     recentRecoveries.addFirst(
         PipelineRecoveryInfo.newBuilder()
             .setTimeMillis(runtime.getContext().getEventLoop().currentTimeMillis())

@@ -59,6 +59,11 @@ public final class LinkGraph {
     return link == null || !(link.hasFailed() || link.slow);
   }
 
+  /** Ignores the links of degraded nodes, which say nothing about {@code peer}. */
+  public static boolean reachesHealthyNodes(Node peer, List<Node> nodes) {
+    return nodes.stream().allMatch(node -> node.isDegraded() || isUsable(node, peer));
+  }
+
   public static long countUnusableLinks(Node node) {
     return node.links.keySet().stream().filter(peer -> !isUsable(node, peer)).count();
   }

@@ -95,10 +95,7 @@ final class ReplacementSelector {
     Node tail = chain.get(2);
     int ringIndex = rings.findNearestRing(chain.get(1), tail, /* bulk= */ false);
     Predicate<Node> eligible =
-        node ->
-            filter.test(node)
-                && chain.stream()
-                    .allMatch(member -> member.isDegraded() || LinkGraph.isUsable(member, node));
+        candidate -> filter.test(candidate) && LinkGraph.reachesHealthyNodes(candidate, chain);
     for (int sharedCount = 0; sharedCount < 2 && registry.hasSeveralRacks(); sharedCount++) {
       int maxSharedCount = sharedCount;
       Predicate<Node> spread =

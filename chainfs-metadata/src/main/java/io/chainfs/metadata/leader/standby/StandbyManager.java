@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StandbyManager implements NodeRegistry.Listener {
   /** Small files and the blocks of fast streams end sooner, and get no standby. */
-  private static final long MIN_BLOCK_AGE_MILLIS = 2000;
+  public static final long MIN_BLOCK_AGE_MILLIS = 2000;
 
   private static final long RECHECK_MILLIS = 1000;
   private static final long MAX_BACKOFF_MILLIS = 30_000;
@@ -230,7 +230,7 @@ public final class StandbyManager implements NodeRegistry.Listener {
           planner.chooseStandby(
               listMembers(block),
               block.getCapacity(),
-              node -> !node.equals(previous),
+              node -> !Objects.equals(node, previous),
               node -> copyCounts.getOrDefault(node, 0) < MAX_COPIES_PER_NODE);
     }
     if (successor != null) {

@@ -113,9 +113,7 @@ final class TrackedBlock {
    */
   boolean isOverdue(List<Node> members, boolean promoted, long nowMillis) {
     Node holder = Objects.requireNonNull(node);
-    if (isNodeUsable()
-        && !isRefused()
-        && members.stream().allMatch(member -> isConnected(member, holder))) {
+    if (isNodeUsable() && !isRefused() && LinkGraph.reachesHealthyNodes(holder, members)) {
       unusableSinceMillis = USABLE;
       return false;
     }
@@ -174,10 +172,5 @@ final class TrackedBlock {
 
   private boolean isNodeUsable() {
     return node != null && !node.isDegraded() && !node.isLeaving();
-  }
-
-  /** The links of a failed member say nothing about the standby. */
-  private static boolean isConnected(Node member, Node holder) {
-    return member.isDegraded() || LinkGraph.isUsable(member, holder);
   }
 }
