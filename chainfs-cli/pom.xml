@@ -151,6 +151,22 @@
         </plugins>
       </build>
     </profile>
+    <!-- Tests the mount with the programs of .ci/install-mount-programs. -->
+    <profile>
+      <id>mount-programs</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <chainfs.mount.programs>true</chainfs.mount.programs>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <id>promtool</id>
       <build>

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
 class MountProgramsIT {
   @RegisterExtension
   static final ClusterFixture CLUSTER = new ClusterFixture(3, 1, Map.of("block.size", "1MiB"));
+
+  /** Set by the profile {@code mount-programs}. */
+  private static final String PROGRAMS_PROPERTY = "chainfs.mount.programs";
 
   private static final String CREATE_TREE =
       """
@@ -114,6 +118,7 @@ class MountProgramsIT {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = PROGRAMS_PROPERTY, matches = "true")
   void rsyncTransfersOnlyChanges() throws IOException {
     String script =
         """
@@ -151,6 +156,7 @@ class MountProgramsIT {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = PROGRAMS_PROPERTY, matches = "true")
   void logrotateRotatesLogOfRunningProgram() throws IOException {
     String script =
         """
@@ -196,6 +202,7 @@ class MountProgramsIT {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = PROGRAMS_PROPERTY, matches = "true")
   void fioVerifiesItsWrites() throws IOException {
     String script =
         """
@@ -209,6 +216,7 @@ class MountProgramsIT {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = PROGRAMS_PROPERTY, matches = "true")
   void pyarrowReadsAndWritesParquet() throws IOException {
     String script =
         """
