@@ -9,9 +9,10 @@ import mmap
 import os
 import random
 import subprocess
+import threading
 import time
 import unittest
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -182,6 +183,63 @@ class MountTest(unittest.TestCase):
         os.fsync(descriptor)
         self.assertEqual(os.pread(remote_reader, 100, 0), b"abcde!")
         self.assertEqual(self.remote_file.stat().st_ino, inode_number)
+
+    def test_descriptor_never_reads_content_from_before_a_remote_truncation(self) -> None:
+        self.file.write_bytes(b"00" * 100)
+        reader = self.open_file(self.file, os.O_RDONLY)
+        for index in range(20):
+            self.assertEqual(os.pread(reader, 2, 0), b"%02d" % index)
+            self.remote_file.write_bytes(b"%02d" % (index + 1) * 100)
+        self.assertEqual(os.pread(reader, 2, 0), b"20")
+        os.truncate(self.remote_file, 0)
+        self.assertEqual(os.pread(reader, 2, 0), b"")
+
+    def replace_during_calls(self, name: str, call: Callable[[int], None]) -> None:
+        """Repeats `call` on a descriptor of `name` while the other mount replaces that entry."""
+        descriptor = self.open_file(self.first / name, os.O_RDONLY)
+        started = threading.Event()
+
+        def repeat_call() -> None:
+            with self.expect_errno(errno.ESTALE):
+                while True:
+                    started.set()
+                    call(descriptor)
+
+        with ThreadPoolExecutor(1) as pool:
+            result = pool.submit(repeat_call)
+            started.wait()
+            while True:
+                try:
+                    (self.second / "replacement").rename(self.second / name)
+                    break
+                except OSError as error:
+                    self.assertEqual(error.errno, errno.ENOTEMPTY)
+            result.result()
+
+    def test_attribute_changes_spare_a_concurrent_replacement(self) -> None:
+        calls = (lambda file: os.fchmod(file, 0o600), lambda file: os.utime(file, (1000, 2000)))
+        self.file.touch()
+        for call in calls * 15:
+            (self.second / "replacement").touch(0o640)
+            self.replace_during_calls("file", call)
+            self.assertEqual(self.file.stat().st_mode, 0o100640)
+            self.assertNotEqual(self.file.stat().st_mtime, 2000)
+
+    def test_entry_changes_spare_a_concurrent_replacement(self) -> None:
+        def create_and_delete(directory: int) -> None:
+            os.mkdir("child", dir_fd=directory)
+            os.rmdir("child", dir_fd=directory)
+
+        def move_in_and_out(directory: int) -> None:
+            os.rename(self.file, "child", dst_dir_fd=directory)
+            os.rename("child", self.file, src_dir_fd=directory)
+
+        self.file.touch()
+        (self.first / "directory").mkdir()
+        for call in (create_and_delete, move_in_and_out) * 15:
+            (self.second / "replacement").mkdir()
+            self.replace_during_calls("directory", call)
+            self.assertEqual(os.listdir(self.first / "directory"), [])
 
     def test_end_of_file_after_truncating_open(self) -> None:
         self.file.write_bytes(b"0123456789")

@@ -26,6 +26,7 @@ import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.OpenWriterResponse;
+import io.chainfs.protocol.message.PathCondition;
 import io.chainfs.protocol.message.PublishRequest;
 import io.chainfs.protocol.message.PurgeTrashRequest;
 import io.chainfs.protocol.message.PurgeTrashResponse;
@@ -75,6 +76,7 @@ public final class AsyncClient {
   private final WriteSession writeSession;
   private final ReadSession readSession;
   private final StatusReader statusReader;
+  private final List<PathCondition> preconditions;
   private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
 
   public AsyncClient(
@@ -92,10 +94,12 @@ public final class AsyncClient {
     writeSession = new WriteSession(network, metadata, settings, writeResources, statistics);
     readSession = new ReadSession(network, rpc, metadata, settings, readResources);
     statusReader = new StatusReader(this, readSession);
+    preconditions = List.of();
     loop.execute(metadata::refreshMembers);
   }
 
-  private AsyncClient(AsyncClient parent) {
+  private AsyncClient(AsyncClient parent, List<PathCondition> preconditions) {
+    this.preconditions = preconditions;
     loop = parent.loop;
     network = parent.network;
     rpc = parent.rpc;
@@ -110,7 +114,12 @@ public final class AsyncClient {
 
   /** Returns a view of this client with its own {@link #cancelCalls}. Thread-safe. */
   public AsyncClient createScope() {
-    return new AsyncClient(this);
+    return new AsyncClient(this, preconditions);
+  }
+
+  /** Returns a scope whose mutations have exactly these preconditions. Thread-safe. */
+  public AsyncClient withPreconditions(List<Precondition> conditions) {
+    return new AsyncClient(this, conditions.stream().map(Precondition::createMessage).toList());
   }
 
   /** Sends no further request for this scope's operations. Its streams continue. Thread-safe. */
@@ -193,10 +202,8 @@ public final class AsyncClient {
         .thenCompose(writeSession::openWriter);
   }
 
-  public CompletableFuture<FileWriter> appendStaged(String path, AppendCondition condition) {
+  public CompletableFuture<FileWriter> appendStaged(String path) {
     AppendRequest.Builder request = AppendRequest.newBuilder().setPath(path);
-    Optional.ofNullable(condition.length()).ifPresent(request::setExpectedLength);
-    Optional.ofNullable(condition.fileId()).ifPresent(request::setExpectedFileId);
     return mutate(NamespaceMethods.APPEND_STAGED, call -> request.setCall(call).build())
         .thenCompose(writeSession::openWriter);
   }
@@ -287,10 +294,7 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<Empty> truncate(String path, long length) {
-    return truncate(TruncateRequest.newBuilder().setPath(path).setLength(length));
-  }
-
-  CompletableFuture<Empty> truncate(TruncateRequest.Builder request) {
+    TruncateRequest.Builder request = TruncateRequest.newBuilder().setPath(path).setLength(length);
     return mutate(NamespaceMethods.TRUNCATE, call -> request.setCall(call).build());
   }
 
@@ -372,7 +376,7 @@ public final class AsyncClient {
     return metadata
         .mutate(
             NamespaceMethods.RECOVER_LEASE,
-            call -> request.setCall(call).build(),
+            call -> request.setCall(addPreconditions(call)).build(),
             metadataTimeout.plusMillis(waitMillis),
             cancellation::isDone)
         .thenCompose(response -> awaitRecovery(response, deadlineNanos));
@@ -400,7 +404,15 @@ public final class AsyncClient {
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> mutate(
       RpcMethod<Q, R> method, Function<CallId, Q> requestFactory) {
     callTimeout.extendTo(metadataTimeout);
-    return metadata.mutate(method, requestFactory, metadataTimeout, cancellation::isDone);
+    return metadata.mutate(
+        method,
+        requestFactory.compose(this::addPreconditions),
+        metadataTimeout,
+        cancellation::isDone);
+  }
+
+  private CallId addPreconditions(CallId call) {
+    return call.toBuilder().addAllPreconditions(preconditions).build();
   }
 
   /** Confines {@code otherNetwork} to this client's cluster and the members that it knows. */

@@ -12,7 +12,6 @@ import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.SetAttributesRequest;
-import io.chainfs.protocol.message.TruncateRequest;
 import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
@@ -30,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +48,26 @@ public final class ChainFsClient implements Closeable {
 
   private final AsyncClient client;
   private final Duration metadataTimeout;
+  private final AtomicInteger knownFeatureLevel;
+  private final List<Precondition> preconditions;
+  private final boolean view;
 
   private ChainFsClient(PinnedNetwork network, Settings settings) {
     loop = network.getEventLoop();
     client = ClientRuntime.getInstance().createClient(network, settings);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
+    knownFeatureLevel = new AtomicInteger();
+    preconditions = List.of();
+    view = false;
+  }
+
+  private ChainFsClient(ChainFsClient parent, List<Precondition> preconditions) {
+    this.preconditions = preconditions;
+    loop = parent.loop;
+    client = parent.client.withPreconditions(preconditions);
+    metadataTimeout = parent.metadataTimeout;
+    knownFeatureLevel = parent.knownFeatureLevel;
+    view = true;
   }
 
   public static ChainFsClient connect(String uri) throws IOException {
@@ -118,6 +133,24 @@ public final class ChainFsClient implements Closeable {
     }
   }
 
+  /**
+   * Returns a view of this client whose mutations fail with {@code PRECONDITION_FAILED}, and change
+   * nothing, unless up to eight conditions hold at their commit. {@link #createStaged} checks them
+   * at its start and again at its publication. Reads, and the writes of an opened stream, ignore
+   * them. The view ends with this client, and its own {@link #close} does nothing. Needs feature
+   * level 5.
+   */
+  public ChainFsClient withPreconditions(Precondition... conditions) throws IOException {
+    List<Precondition> combined = new ArrayList<>(preconditions);
+    for (Precondition condition : conditions) {
+      PathArguments.checkEncoding(condition.path());
+      combined.add(condition);
+    }
+    // A lower level would ignore the conditions.
+    checkFeatureLevel(5);
+    return new ChainFsClient(this, combined);
+  }
+
   /** Creates a file and its missing ancestors. Refuses an existing path. */
   public ChainFsOutputStream create(String path) throws IOException {
     return create(path, CreateOptions.DEFAULT);
@@ -143,13 +176,12 @@ public final class ChainFsClient implements Closeable {
    * Starts an atomic append to a closed file, which gains all bytes when they are published, or
    * none. Meanwhile the file refuses other writers and edits with {@code LEASE_HELD}, and {@link
    * #recoverLease} discards the append. The stream's lengths start at 0. Needs feature level 5.
-   *
-   * @throws ChainFsException with {@code PRECONDITION_FAILED} if {@code condition} is false
    */
-  public StagedFile appendStaged(String path, AppendCondition condition) throws IOException {
+  public StagedFile appendStaged(String path) throws IOException {
     PathArguments.checkEncoding(path);
+    // The lease excludes other changes until the publication, which follows a rename.
     return LeasedStagedFile.create(
-        loop, client, path, scope -> scope.appendStaged(path, condition));
+        loop, client, client.withPreconditions(List.of()), path, scope -> scope.appendStaged(path));
   }
 
   /** Takes the lease of a closed file and continues it in a new block. */
@@ -442,28 +474,16 @@ public final class ChainFsClient implements Closeable {
     LoopCalls.callCancelable(client, scope -> scope.truncate(path, length));
   }
 
-  /**
-   * Like {@link #truncate(String, long)}, but fails with {@code PRECONDITION_FAILED} if another
-   * file is at {@code path}. Needs feature level 5.
-   */
-  public void truncate(String path, long length, long expectedFileId) throws IOException {
-    PathArguments.checkEncoding(path);
-    // A lower level would ignore the condition.
-    checkFeatureLevel(5);
-    TruncateRequest.Builder request =
-        TruncateRequest.newBuilder()
-            .setPath(path)
-            .setLength(length)
-            .setExpectedFileId(expectedFileId);
-    LoopCalls.callCancelable(client, scope -> scope.truncate(request));
-  }
-
   /** Fails with {@code UNSUPPORTED_VERSION} if the cluster has not committed {@code minLevel}. */
   public void checkFeatureLevel(int minLevel) throws IOException {
+    if (knownFeatureLevel.get() >= minLevel) {
+      return;
+    }
     int level =
         getAdmin()
             .callLeader(NamespaceMethods.GET_STATE_VERSION, Empty.getDefaultInstance())
             .getFeatureLevel();
+    knownFeatureLevel.set(level);
     if (level < minLevel) {
       throw new ChainFsException(
           ErrorCode.UNSUPPORTED_VERSION,
@@ -642,7 +662,9 @@ public final class ChainFsClient implements Closeable {
   /** Closes the connections and aborts the output streams that are still open. Never blocks. */
   @Override
   public void close() {
-    loop.execute(client::close);
+    if (!view) {
+      loop.execute(client::close);
+    }
   }
 
   private void setAttributes(SetAttributesRequest.Builder request) throws IOException {

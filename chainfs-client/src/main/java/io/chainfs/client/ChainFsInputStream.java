@@ -265,6 +265,14 @@ public final class ChainFsInputStream extends InputStream {
   }
 
   /**
+   * Fails with {@code FILE_TRUNCATED} if the file was truncated before this call, and also if it
+   * was deleted. Unlike {@link #refreshLength}, it needs no storage node.
+   */
+  public void checkNotTruncated() throws IOException {
+    callReader(FileReader::refreshMetadata);
+  }
+
+  /**
    * Waits for bytes at the position, across blocks, recoveries and appends. From the first call on,
    * the stream delivers only bytes that are on three machines, which no recovery discards. A read
    * of other bytes below {@link #getLength} waits for that.

@@ -5,6 +5,7 @@ import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.transport.EventLoop;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -33,15 +34,26 @@ final class LeasedStagedFile implements StagedFile {
       String path,
       Function<AsyncClient, CompletableFuture<FileWriter>> creation)
       throws IOException {
+    return create(loop, client, client, path, creation);
+  }
+
+  /** {@code publisher} has the preconditions of the publication. */
+  static StagedFile create(
+      EventLoop loop,
+      AsyncClient client,
+      AsyncClient publisher,
+      String path,
+      Function<AsyncClient, CompletableFuture<FileWriter>> creation)
+      throws IOException {
     FileWriter writer =
         LoopCalls.callCancelable(
             client,
             creation,
             unclaimed -> {
               unclaimed.abort();
-              loop.execute(() -> client.discard(unclaimed.getHandle()));
+              loop.execute(() -> discardFile(client, unclaimed.getHandle()));
             });
-    return new LeasedStagedFile(loop, client, path, writer);
+    return new LeasedStagedFile(loop, publisher, path, writer);
   }
 
   @Override
@@ -65,10 +77,14 @@ final class LeasedStagedFile implements StagedFile {
     output.abort();
     leaseRelease.complete(null);
     try {
-      LoopCalls.call(loop, client.getMetadataTimeout(), () -> client.discard(handle));
+      LoopCalls.call(loop, client.getMetadataTimeout(), () -> discardFile(client, handle));
     } catch (LeaseLostException e) {
       // The file was freed with its lease, or published by a call whose response was lost.
     }
     finished = true;
+  }
+
+  private static CompletableFuture<?> discardFile(AsyncClient client, WriterHandle handle) {
+    return client.withPreconditions(List.of()).discard(handle);
   }
 }

@@ -3,10 +3,12 @@ package io.chainfs.mount;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads an open file by its ID, across appends, renames and truncations. Thread-safe. */
 final class ContentReader {
+  private static final long CHECK_INTERVAL_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Limits.TRUNCATION_CHECK_INTERVAL_MILLIS);
+
   private final ChainFsClient client;
   private final Node node;
 
@@ -26,6 +31,9 @@ final class ContentReader {
 
   /** The {@link Node#contentVersion} up to which the stream has checked for truncations. */
   private volatile long checkedVersion;
+
+  /** The start of the last check. The cluster delays truncations until it has expired. */
+  private volatile long checkNanos;
 
   /** A read that continues the previous one uses the stream's position, and so its read-ahead. */
   private volatile long nextOffset;
@@ -81,6 +89,7 @@ final class ContentReader {
       if (Objects.equals(input, previous)) {
         close();
         checkedVersion = node.contentVersion.get();
+        checkNanos = System.nanoTime();
         input = client.open(node.id);
       }
     } finally {
@@ -91,6 +100,7 @@ final class ContentReader {
   private void readFromStream(ChainFsInputStream stream, long offset, ByteBuffer target)
       throws IOException {
     long version = node.contentVersion.get();
+    long startNanos = System.nanoTime();
     if (version != checkedVersion || target.remaining() > stream.getLength() - offset) {
       // A local program expects to read what another has written, even without fsync.
       LeasedWriter writer = node.writer;
@@ -99,6 +109,10 @@ final class ContentReader {
       }
       stream.refreshLength();
       checkedVersion = version;
+      checkNanos = startNanos;
+    } else if (startNanos - checkNanos > CHECK_INTERVAL_NANOS) {
+      stream.checkNotTruncated();
+      checkNanos = startNanos;
     }
     if (offset >= stream.getLength()) {
       return;

@@ -42,21 +42,19 @@ final class Leases {
 
   private static final long REMOTE_POLL_NANOS = MILLISECONDS.toNanos(100);
 
-  private final ChainFsClient client;
   private final NodeTable nodes;
   private final PathResolver resolver;
   private final UUID writerId;
   private final Set<LeasedWriter> writers = ConcurrentHashMap.newKeySet();
   private volatile boolean closing;
 
-  Leases(ChainFsClient client, NodeTable nodes, PathResolver resolver, UUID writerId) {
-    this.client = client;
+  Leases(NodeTable nodes, PathResolver resolver, UUID writerId) {
     this.nodes = nodes;
     this.resolver = resolver;
     this.writerId = writerId;
   }
 
-  ChainFsOutputStream createFile(String path, int mode) throws IOException {
+  ChainFsOutputStream createFile(ChainFsClient client, String path, int mode) throws IOException {
     CreateOptions options = CreateOptions.DEFAULT.withCreateParents(false).withMode(mode);
     return client.createResumable(path, options, writerId);
   }
@@ -93,7 +91,7 @@ final class Leases {
         node,
         status -> {
           checkNotExtended(length, status.length());
-          client.truncate(status.path(), length, node.id);
+          resolver.requireNode(node, status.path()).truncate(status.path(), length);
           return node.contentVersion.incrementAndGet();
         });
   }
@@ -160,7 +158,7 @@ final class Leases {
       Errnos.awaitResult(writer.closeAsync());
       Instant time = writer.finalModificationTime;
       if (time != null) {
-        resolver.mutateAtPath(node, status -> client.setTimes(status.path(), time, null));
+        resolver.mutateAtPath(node, (conditional, path) -> conditional.setTimes(path, time, null));
       }
     } catch (IOException e) {
       LOGGER.warn("Closing fileId={} failed: {}", node.id, e.getMessage());
@@ -203,7 +201,7 @@ final class Leases {
       return status;
     }
     try {
-      client.resume(status.path(), writerId, 0).close();
+      resolver.requireNode(node, status.path()).resume(status.path(), writerId, 0).close();
     } catch (LeaseLostException e) {
       throw new WriterActiveException(status.path() + " has another writer");
     }
@@ -212,7 +210,7 @@ final class Leases {
 
   private ChainFsOutputStream truncateAndAppend(Node node, String path, long length)
       throws IOException {
-    client.truncate(path, length, node.id);
+    resolver.requireNode(node, path).truncate(path, length);
     node.contentVersion.incrementAndGet();
     ChainFsOutputStream output = appendToFile(node, path);
     if (output.getLength() != length) {
@@ -224,12 +222,7 @@ final class Leases {
   }
 
   private ChainFsOutputStream appendToFile(Node node, String path) throws IOException {
-    ChainFsOutputStream output = client.appendResumable(path, writerId);
-    if (output.getFileId() != node.id) {
-      output.close();
-      throw new ErrnoException(Errno.ESTALE, path + " was replaced");
-    }
-    return output;
+    return resolver.requireNode(node, path).appendResumable(path, writerId);
   }
 
   private static boolean awaitRelease(LeasedWriter writer, long timeoutNanos) {

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * must never access its own mount: if it were killed during such a call, it could not exit.
  */
 public final class Mount implements Closeable {
-  /** Truncations by file ID need this level. */
+  /** Preconditions need this level. */
   private static final int MIN_FEATURE_LEVEL = 5;
 
   private static final long WRITE_BACK_INTERVAL_SECONDS = 1;
@@ -43,7 +43,7 @@ public final class Mount implements Closeable {
     MountPoint mountPoint = MountPoint.acquire(localDirectory);
     NodeTable nodes = new NodeTable(root.path(), PathResolver.convertStatus(root));
     PathResolver resolver = new PathResolver(client, nodes);
-    leases = new Leases(client, nodes, resolver, mountPoint.getIdentity());
+    leases = new Leases(nodes, resolver, mountPoint.getIdentity());
     connection = new FuseConnection(mountPoint, readOnly, allowOther);
     connection.startWorkers(new RequestDispatcher(connection, client, nodes, resolver, leases));
     timer.scheduleWithFixedDelay(

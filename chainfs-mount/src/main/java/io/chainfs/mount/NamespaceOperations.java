@@ -3,6 +3,7 @@ package io.chainfs.mount;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.Precondition;
 import io.chainfs.mount.fuse.AttributeChange;
 import io.chainfs.mount.fuse.Attributes;
 import io.chainfs.mount.fuse.Errno;
@@ -16,14 +17,20 @@ record NamespaceOperations(
   Attributes createDirectory(Node parent, String name, int mode) throws IOException {
     resolver.mutateAtPath(
         parent,
-        directory -> client.createDirectory(NodeTable.joinPath(directory.path(), name), mode));
+        (conditional, path) -> conditional.createDirectory(NodeTable.joinPath(path, name), mode));
     return resolver.lookUpEntry(parent, name);
   }
 
-  /** The kernel has checked the type of the entry. Deleting an open file fences its writer. */
-  void deleteEntry(Node parent, String name) throws IOException {
+  /** Deleting an open file fences its writer. */
+  void deleteEntry(Node parent, String name, boolean directory) throws IOException {
     resolver.mutateAtPath(
-        parent, directory -> client.delete(NodeTable.joinPath(directory.path(), name)));
+        parent,
+        (conditional, parentPath) -> {
+          String path = NodeTable.joinPath(parentPath, name);
+          conditional
+              .withPreconditions(new Precondition(path).withDirectory(directory))
+              .delete(path);
+        });
   }
 
   void renameEntry(Node.Location source, Node.Location destination, boolean overwrite)
@@ -32,21 +39,19 @@ record NamespaceOperations(
     // A writer that is ending may be about to use the old path.
     node.lock.lock();
     try {
-      String path =
-          NodeTable.joinPath(
-              resolver.runAtPath(destination.parent(), FileStatus::path), destination.name());
-      PathResolver.PathOperation<FileStatus> rename =
-          status -> {
-            resolver.renameNode(node, status.path(), destination, path, overwrite);
-            return status;
-          };
+      String path = NodeTable.joinPath(nodes.getPath(destination.parent()), destination.name());
       FileStatus replaced = overwrite ? resolver.findStatus(path, LengthMode.SEALED) : null;
       Node replacedNode =
           replaced != null && replaced.open() ? nodes.findNode(replaced.fileId()) : null;
       if (replacedNode == null) {
-        resolver.runAtPath(node, rename);
+        resolver.renameNode(node, source, destination, overwrite);
       } else {
-        leases.runWithoutWriter(replacedNode, closed -> resolver.runAtPath(node, rename));
+        leases.runWithoutWriter(
+            replacedNode,
+            closed -> {
+              resolver.renameNode(node, source, destination, overwrite);
+              return closed;
+            });
       }
     } finally {
       node.lock.unlock();
@@ -74,7 +79,7 @@ record NamespaceOperations(
     try {
       Integer mode = change.mode();
       if (mode != null) {
-        resolver.mutateAtPath(node, status -> client.setMode(status.path(), mode));
+        resolver.mutateAtPath(node, (conditional, path) -> conditional.setMode(path, mode));
       }
       // A truncation has set the time.
       if (length == null && (change.modificationTime() != null || change.accessTime() != null)) {
@@ -89,7 +94,8 @@ record NamespaceOperations(
   private void setTimes(Node node, AttributeChange change) throws IOException {
     resolver.mutateAtPath(
         node,
-        status -> client.setTimes(status.path(), change.modificationTime(), change.accessTime()));
+        (conditional, path) ->
+            conditional.setTimes(path, change.modificationTime(), change.accessTime()));
     LeasedWriter writer = node.writer;
     if (writer != null && change.modificationTime() != null) {
       writer.finalModificationTime = change.modificationTime();

@@ -56,9 +56,10 @@ final class OpenFiles {
     ChainFsOutputStream output;
     try {
       output =
-          resolver.runAtPath(
+          resolver.callAtPath(
               parent,
-              directory -> leases.createFile(NodeTable.joinPath(directory.path(), name), mode));
+              (conditional, path) ->
+                  leases.createFile(conditional, NodeTable.joinPath(path, name), mode));
     } catch (PathExistsException e) {
       // Another machine was faster. After ESTALE, the kernel looks the file up and opens it.
       throw (flags & O_EXCL) != 0

@@ -4,6 +4,7 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.Precondition;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.mount.fuse.Attributes;
 import io.chainfs.mount.fuse.Errno;
@@ -11,6 +12,8 @@ import io.chainfs.mount.fuse.ErrnoException;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Translates between the kernel's nodes and the cluster's paths. Thread-safe.
  *
- * <p>A descriptor or working directory must not come to name another file. So a path is used only
- * after the cluster has confirmed that it has the node's file ID; otherwise the call fails with
- * {@code ESTALE}. If the caller named a path, the kernel then resolves it again.
+ * <p>A descriptor or working directory must not come to name another file. So the cluster confirms
+ * that a path has the node's file ID, for a mutation in the same commit; otherwise the call fails
+ * with {@code ESTALE}. If the caller named a path, the kernel then resolves it again.
  */
 final class PathResolver {
   /** Receives a status whose path is confirmed. */
@@ -29,9 +32,18 @@ final class PathResolver {
     T run(FileStatus status) throws IOException;
   }
 
-  /** A {@link PathOperation} without a result. */
+  /** Receives a client whose mutations require that {@code path} has the node. */
+  interface PathCall<T> {
+    T run(ChainFsClient conditionalClient, String path) throws IOException;
+  }
+
+  /** A {@link PathCall} without a result. */
   interface PathMutation {
-    void run(FileStatus status) throws IOException;
+    void run(ChainFsClient conditionalClient, String path) throws IOException;
+  }
+
+  private interface Attempt<T> {
+    T run(List<String> paths) throws IOException;
   }
 
   private final ChainFsClient client;
@@ -59,13 +71,24 @@ final class PathResolver {
     return runAtPath(node, LengthMode.SEALED, operation);
   }
 
+  /** Like {@link #runAtPath}, for a mutation. */
+  <T> T callAtPath(Node node, PathCall<T> call) throws IOException {
+    return repeatAfterRenames(
+        List.of(node), paths -> call.run(requireNode(node, paths.get(0)), paths.get(0)));
+  }
+
   void mutateAtPath(Node node, PathMutation mutation) throws IOException {
-    runAtPath(
+    callAtPath(
         node,
-        status -> {
-          mutation.run(status);
-          return status;
+        (conditionalClient, path) -> {
+          mutation.run(conditionalClient, path);
+          return path;
         });
+  }
+
+  /** Returns a client whose mutations require that {@code path} has {@code node}. */
+  ChainFsClient requireNode(Node node, String path) throws IOException {
+    return client.withPreconditions(createPrecondition(node, path));
   }
 
   /** Returns the entry's attributes and adds a reference to its node. */
@@ -109,19 +132,28 @@ final class PathResolver {
     return writer == null ? stored : writer.addLocalChanges(stored, leased);
   }
 
-  /** Renames {@code node}. The caller holds its lock, and has confirmed both paths. */
-  void renameNode(
-      Node node, String source, Node.Location location, String destination, boolean overwrite)
+  /** Renames the entry at {@code source}, which was {@code node}. The caller holds its lock. */
+  void renameNode(Node node, Node.Location source, Node.Location destination, boolean overwrite)
       throws IOException {
-    CompletableFuture<Void> completion = new CompletableFuture<>();
-    pendingRenames.put(node, completion);
-    try {
-      client.rename(source, destination, overwrite);
-      node.location = location;
-    } finally {
-      pendingRenames.remove(node);
-      completion.complete(null);
-    }
+    repeatAfterRenames(
+        List.of(source.parent(), destination.parent()),
+        paths -> {
+          CompletableFuture<Void> completion = new CompletableFuture<>();
+          pendingRenames.put(node, completion);
+          try {
+            requireNode(source.parent(), paths.get(0))
+                .withPreconditions(createPrecondition(destination.parent(), paths.get(1)))
+                .rename(
+                    NodeTable.joinPath(paths.get(0), source.name()),
+                    NodeTable.joinPath(paths.get(1), destination.name()),
+                    overwrite);
+            node.location = destination;
+            return destination;
+          } finally {
+            pendingRenames.remove(node);
+            completion.complete(null);
+          }
+        });
   }
 
   @Nullable FileStatus findStatus(String path, LengthMode lengthMode) throws IOException {
@@ -137,26 +169,57 @@ final class PathResolver {
 
   private <T> T runAtPath(Node node, LengthMode lengthMode, PathOperation<T> operation)
       throws IOException {
-    while (true) {
-      String path = nodes.getPath(node);
-      FileStatus status = findStatus(path, lengthMode);
-      IOException error;
-      // The root follows its path, so that a mount survives the replacement of its directory.
-      if (status != null
-          && (node.id == NodeTable.ROOT_ID ? status.directory() : status.fileId() == node.id)) {
-        try {
+    return repeatAfterRenames(
+        List.of(node),
+        paths -> {
+          FileStatus status = findStatus(paths.get(0), lengthMode);
+          if (status == null
+              || (node.id == NodeTable.ROOT_ID
+                  ? !status.directory()
+                  : status.fileId() != node.id)) {
+            throw new ErrnoException(
+                Errno.ESTALE, "fileId=" + node.id + " is no longer at " + paths.get(0));
+          }
           return operation.run(status);
-        } catch (PathNotFoundException e) {
-          error = e;
+        });
+  }
+
+  /** The root follows its path, so that a mount survives the replacement of its directory. */
+  private static Precondition createPrecondition(Node node, String path) {
+    return new Precondition(path).withFileId(node.id == NodeTable.ROOT_ID ? null : node.id);
+  }
+
+  private <T> T repeatAfterRenames(List<Node> targets, Attempt<T> attempt) throws IOException {
+    while (true) {
+      List<String> paths = listPaths(targets);
+      try {
+        return attempt.run(paths);
+      } catch (IOException e) {
+        if (!isStalePath(e)) {
+          throw e;
         }
-      } else {
-        error = new ErrnoException(Errno.ESTALE, "fileId=" + node.id + " is no longer at " + path);
-      }
-      CompletableFuture.allOf(pendingRenames.values().toArray(CompletableFuture<?>[]::new)).join();
-      if (nodes.getPath(node).equals(path)) {
-        throw error;
+        CompletableFuture.allOf(pendingRenames.values().toArray(CompletableFuture<?>[]::new))
+            .join();
+        if (listPaths(targets).equals(paths)) {
+          throw e;
+        }
       }
     }
+  }
+
+  private static boolean isStalePath(IOException error) {
+    return error instanceof PathNotFoundException
+        || (error instanceof ErrnoException local && local.getErrno() == Errno.ESTALE)
+        || (error instanceof ChainFsException remote
+            && remote.getCode() == ErrorCode.PRECONDITION_FAILED);
+  }
+
+  private List<String> listPaths(List<Node> targets) throws ErrnoException {
+    List<String> paths = new ArrayList<>();
+    for (Node node : targets) {
+      paths.add(nodes.getPath(node));
+    }
+    return paths;
   }
 
   /** For a file that was deleted, or renamed by another machine. */

@@ -10,6 +10,7 @@ import io.chainfs.mount.fuse.Errno;
 import io.chainfs.mount.fuse.ErrnoException;
 import io.chainfs.mount.fuse.FuseConnection;
 import io.chainfs.mount.fuse.FuseConnection.Worker;
+import io.chainfs.mount.fuse.Opcode;
 import io.chainfs.mount.fuse.Replies;
 import io.chainfs.mount.fuse.Request;
 import io.chainfs.protocol.message.ClusterSummary;
@@ -147,7 +148,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
           Replies.encodeEntry(
               namespace.createDirectory(node, request.readName(8), body.getInt(0) & MODE_MASK));
       case UNLINK, RMDIR -> {
-        namespace.deleteEntry(node, request.readName(0));
+        namespace.deleteEntry(node, request.readName(0), request.opcode() == Opcode.RMDIR);
         yield Replies.encodeEmpty();
       }
       case RENAME -> renameEntry(request, node, 8, 0);

@@ -24,6 +24,13 @@ public final class Limits {
   public static final int MAX_PATH_DEPTH = 256;
   public static final int MAX_PAGE_ENTRIES = 1000;
   public static final int MAX_WAIT_MILLIS = 10_000;
+  public static final int MAX_PRECONDITIONS = 8;
+
+  /**
+   * A reader that starts to check a file's truncation count at time t sees every truncation that
+   * has returned before t plus this interval, because the leader delays those responses.
+   */
+  public static final int TRUNCATION_CHECK_INTERVAL_MILLIS = 10;
 
   public static final int RENEWALS_PER_LEASE_TIMEOUT = 4;
 

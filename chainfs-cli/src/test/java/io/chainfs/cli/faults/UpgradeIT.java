@@ -14,7 +14,6 @@ import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.MovingTrees;
-import io.chainfs.client.AppendCondition;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
@@ -156,7 +155,7 @@ class UpgradeIT {
     CommandRunner runner = new CommandRunner(Map.of("CHAINFS_URI", cluster.getUri().toString()));
     try (ChainFsClient client = connectClient();
         PortReservations ports = new PortReservations()) {
-      assertThatThrownBy(() -> client.appendStaged("/sealed/small", AppendCondition.NONE))
+      assertThatThrownBy(() -> client.appendStaged("/sealed/small"))
           .hasMessageContaining("featureLevel=5");
       assertThatThrownBy(() -> client.takeOver("/open/small", null, client.getLastStamp()))
           .hasMessageContaining("featureLevel=5");

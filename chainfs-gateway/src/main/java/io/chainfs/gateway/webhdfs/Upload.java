@@ -1,10 +1,10 @@
 package io.chainfs.gateway.webhdfs;
 
-import io.chainfs.client.AppendCondition;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.Precondition;
 import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Exchange;
@@ -49,11 +49,10 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
   }
 
   CompletableFuture<?> appendToFile() throws IOException {
-
-    AppendCondition condition =
-        new AppendCondition(
-            exchange.findCondition("offset").orElse(null),
-            exchange.findCondition("fileid").orElse(null));
+    Precondition condition =
+        new Precondition(path)
+            .withLength(exchange.findCondition("offset").orElse(null))
+            .withFileId(exchange.findCondition("fileid").orElse(null));
     MonitoredEndPoint socket = exchange.getSocket();
     FileStatus target = socket.callWhileConnected(() -> client.getStatus(path, LengthMode.SEALED));
     if (target.directory()) {
@@ -69,7 +68,8 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
     if (Redirects.sendLocation(exchange)) {
       return CompletableFuture.completedFuture(null);
     }
-    StagedFile file = socket.callWhileConnected(() -> client.appendStaged(path, condition));
+    StagedFile file =
+        socket.callWhileConnected(() -> client.withPreconditions(condition).appendStaged(path));
     return publishBody(file, /* keepAttributes= */ true, HttpStatus.OK_200);
   }
 

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
-import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.OpenWriterResponse;
@@ -56,20 +55,6 @@ class ExtentTest {
                 .getBlocksList())
         .map(LocatedBlock::getLength)
         .containsExactly(90_000L);
-  }
-
-  @Test
-  void truncateWithFileIdSparesReplacement() throws ChainFsException {
-    fixture.createClosedFile("/log", 10);
-    long fileId = fixture.locateBlocks("/log").getFile().getFileId();
-    Command.Builder truncate = Commands.truncateFile("/log", 4);
-
-    truncate.getTruncateBuilder().setExpectedFileId(fileId + 1);
-    fixture.assertRefused(truncate.clone(), ErrorCode.PRECONDITION_FAILED);
-    truncate.getTruncateBuilder().setExpectedFileId(fileId);
-    fixture.applyCommand(truncate);
-
-    assertThat(fixture.locateBlocks("/log").getFile().getSealedLength()).isEqualTo(4);
   }
 
   @Test

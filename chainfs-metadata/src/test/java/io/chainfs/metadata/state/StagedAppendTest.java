@@ -4,7 +4,6 @@ import static io.chainfs.protocol.message.ErrorCode.LEASE_HELD;
 import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
 import static io.chainfs.protocol.message.ErrorCode.LIMIT_EXCEEDED;
 import static io.chainfs.protocol.message.ErrorCode.PERMISSION_DENIED;
-import static io.chainfs.protocol.message.ErrorCode.PRECONDITION_FAILED;
 import static io.chainfs.protocol.message.ErrorCode.QUOTA_EXCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -169,23 +168,6 @@ class StagedAppendTest {
     fixture.applyCommand(Commands.setQuota("/directory", 15, 1));
     fixture.applyCommand(publishFile(writer));
     assertThat(fixture.applyCommand(appendStaged()).getWriter().hasPipeline()).isFalse();
-  }
-
-  @Test
-  void falseConditionIsRefused() throws ChainFsException {
-    Command.Builder append = appendStaged();
-    append
-        .getAppendStagedBuilder()
-        .setExpectedLength(5)
-        .setExpectedFileId(fixture.locateBlocks(PATH).getFile().getFileId());
-    OpenWriterResponse writer = fixture.applyCommand(append).getWriter();
-    fixture.applyCommand(Commands.sealAndClose(writer, 1));
-    fixture.applyCommand(publishFile(writer));
-    fixture.assertRefused(append, PRECONDITION_FAILED);
-
-    fixture.applyCommand(Commands.deletePath(PATH, false));
-    fixture.createClosedFile(PATH, 5);
-    fixture.assertRefused(append, PRECONDITION_FAILED);
   }
 
   @Test

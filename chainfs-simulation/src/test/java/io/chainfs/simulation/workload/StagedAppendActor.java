@@ -1,6 +1,6 @@
 package io.chainfs.simulation.workload;
 
-import io.chainfs.client.AppendCondition;
+import io.chainfs.client.Precondition;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
@@ -10,6 +10,7 @@ import io.chainfs.simulation.invariant.AtomicAppends;
 import io.chainfs.simulation.invariant.AtomicAppends.Append;
 import io.chainfs.simulation.invariant.Violation;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -73,7 +74,8 @@ final class StagedAppendActor extends Actor {
             sampler.chooseLogUniform(AtomicAppends.MIN_RECORD_BYTES, 20_000),
             sampler.chooseBoolean(0.3) ? Long.valueOf(invariant.getObservedLength()) : null);
     return host.getClient()
-        .appendStaged(PATH, new AppendCondition(append.expectedOffset(), null))
+        .withPreconditions(List.of(new Precondition(PATH).withLength(append.expectedOffset())))
+        .appendStaged(PATH)
         .thenCompose(
             writer -> {
               CompletableFuture<Void> leaseRelease = new CompletableFuture<>();

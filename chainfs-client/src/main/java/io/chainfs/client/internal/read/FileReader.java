@@ -93,6 +93,11 @@ public final class FileReader {
         .thenApply(resolved -> getLength());
   }
 
+  /** Locates the end of the file again, and completes with the known length. */
+  public CompletableFuture<Long> refreshMetadata() {
+    return blocks.refreshTail().thenApply(refreshed -> getLength());
+  }
+
   /**
    * Completes with the replicated length once it exceeds {@code position}, a writer closes the
    * file, or the timeout elapses. On a closed file it waits for an append. From the first call on,

@@ -64,6 +64,7 @@ public final class NamespaceHandlers {
   private final QueryBatcher queryBatcher;
   private final SubtreeGuard subtreeGuard;
   private final MemberCheck memberCheck;
+  private final TruncationDelay truncationDelay;
   private final long defaultBlockSize;
   private @Nullable BlockTokens tokens;
 
@@ -74,6 +75,7 @@ public final class NamespaceHandlers {
     this.queryBatcher = new QueryBatcher(context, state.getPrefetcher());
     this.subtreeGuard = new SubtreeGuard(context, state.getReader());
     this.memberCheck = new MemberCheck(context, state, leader);
+    this.truncationDelay = new TruncationDelay(context.getEventLoop());
     this.defaultBlockSize = context.getSettings().get(ServiceSettings.BLOCK_SIZE);
   }
 
@@ -157,6 +159,7 @@ public final class NamespaceHandlers {
             proposeBulkCommand(
                     createCommand(peer, request.getCall())
                         .setTruncate(request.toBuilder().clearCall()))
+                .thenCompose(truncationDelay::delayTruncation)
                 .thenApply(result -> Empty.getDefaultInstance()));
     context.register(
         NamespaceMethods.CONCAT,
@@ -164,6 +167,7 @@ public final class NamespaceHandlers {
             proposeBulkCommand(
                     createCommand(peer, request.getCall())
                         .setConcat(request.toBuilder().clearCall()))
+                .thenCompose(truncationDelay::delayExtension)
                 .thenApply(result -> Empty.getDefaultInstance()));
     context.register(
         NamespaceMethods.PURGE_TRASH,
@@ -278,12 +282,6 @@ public final class NamespaceHandlers {
     if (request.hasMaxStamp()) {
       append.setMaxStamp(request.getMaxStamp());
     }
-    if (request.hasExpectedLength()) {
-      append.setExpectedLength(request.getExpectedLength());
-    }
-    if (request.hasExpectedFileId()) {
-      append.setExpectedFileId(request.getExpectedFileId());
-    }
     return append
         .setWriterId(request.getWriterId())
         .setMinLength(request.getMinLength())
@@ -306,6 +304,11 @@ public final class NamespaceHandlers {
   private CompletableFuture<OpenWriterResponse> openWriter(Command.Builder command) {
     return subtreeGuard
         .proposeChange(command.setLeaseTimeoutMillis(leader.getLeaseTimeout().toMillis()).build())
+        .thenCompose(
+            result ->
+                command.hasCreate() || command.hasCreateStaged()
+                    ? CompletableFuture.completedFuture(result)
+                    : truncationDelay.delayExtension(result))
         .thenApply(
             result -> {
               OpenWriterResponse.Builder response = result.getWriter().toBuilder();

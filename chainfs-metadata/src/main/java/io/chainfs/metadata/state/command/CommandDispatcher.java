@@ -90,6 +90,9 @@ public final class CommandDispatcher {
     }
     Caller caller = command.getCaller();
     Arguments.checkTextLength("user", caller.getUser(), Arguments.MAX_LABEL_BYTES);
+    if (tables.counters.getFeatureLevel().checksPreconditions()) {
+      Preconditions.checkAll(tables, caller, command.getCall().getPreconditionsList());
+    }
     CommandResult.Builder result = CommandResult.newBuilder();
     switch (command.getOperationCase()) {
       case CREATE -> result.setWriter(namespace.createFile(command, timeMillis));

@@ -1,7 +1,6 @@
 package io.chainfs.metadata.state.command;
 
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
-import static io.chainfs.protocol.message.ErrorCode.PRECONDITION_FAILED;
 import static io.chainfs.protocol.message.EventType.EVENT_CLOSE;
 import static io.chainfs.protocol.message.EventType.EVENT_TRUNCATE;
 
@@ -36,13 +35,6 @@ public final class ExtentCommands {
       throws ChainFsException {
     ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
     Inode file = tables.leases.requireClosedFile(caller, resolved, Permissions.WRITE);
-    if (tables.counters.getFeatureLevel().checksTruncatedFileIds()
-        && request.hasExpectedFileId()
-        && request.getExpectedFileId() != file.getFileId()) {
-      throw new ChainFsException(
-          PRECONDITION_FAILED,
-          resolved.path() + " no longer has fileId=" + request.getExpectedFileId());
-    }
     Arguments.checkRange("length", request.getLength(), 0, file.getSealedLength());
     if (request.getLength() < file.getSealedLength()) {
       storeFile(

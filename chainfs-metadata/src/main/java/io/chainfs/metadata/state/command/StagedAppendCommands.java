@@ -1,7 +1,6 @@
 package io.chainfs.metadata.state.command;
 
 import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
-import static io.chainfs.protocol.message.ErrorCode.PRECONDITION_FAILED;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.AppendCommand;
@@ -40,12 +39,6 @@ public final class StagedAppendCommands {
     ResolvedPath resolved = tables.namespace.resolvePath(command.getCaller(), append.getPath());
     Inode target =
         tables.leases.requireClosedFile(command.getCaller(), resolved, Permissions.WRITE);
-    if (append.hasExpectedFileId()) {
-      checkCondition(resolved, "fileId", target.getFileId(), append.getExpectedFileId());
-    }
-    if (append.hasExpectedLength()) {
-      checkCondition(resolved, "length", target.getSealedLength(), append.getExpectedLength());
-    }
     tables.leases.checkCapacity();
 
     Inode staged =
@@ -86,14 +79,5 @@ public final class StagedAppendCommands {
     tables.namespace.removeEntry(staged);
     tables.counters.addInodeCount(staged.inode(), -1);
     extents.appendExtents(staged.inode(), target, timeMillis);
-  }
-
-  private static void checkCondition(ResolvedPath file, String name, long actual, long expected)
-      throws ChainFsException {
-    if (actual != expected) {
-      throw new ChainFsException(
-          PRECONDITION_FAILED,
-          file.path() + " has " + name + "=" + actual + ", but the append expects " + expected);
-    }
   }
 }

@@ -71,6 +71,7 @@ public record EventRecorder(
                 .setFileId(inode.getFileId())
                 .setDirectory(inode.getDirectory())
                 .setLength(inode.getSealedLength())
+                .setTruncationCount(counters.getTruncationCount(inode))
                 .setTimeMillis(timeMillis))
         .setClosed(!inode.getDirectory() && !leases.isOpen(inode.getFileId()))
         .addAllPathRestrictions(listRestrictions(resolved));

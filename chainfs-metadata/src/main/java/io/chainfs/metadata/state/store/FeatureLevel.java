@@ -177,8 +177,8 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_5);
   }
 
-  /** A truncate honors {@code expected_file_id}. */
-  public boolean checksTruncatedFileIds() {
+  /** A command honors {@code CallId.preconditions}. */
+  public boolean checksPreconditions() {
     return isAtLeast(LEVEL_5);
   }
 
