@@ -19,6 +19,7 @@ import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.DirectoryUsage;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.Precondition;
 import io.chainfs.client.Quota;
 import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.LeaseHeldException;
@@ -157,6 +158,8 @@ class UpgradeIT {
         PortReservations ports = new PortReservations()) {
       assertThatThrownBy(() -> client.appendStaged("/sealed/small"))
           .hasMessageContaining("featureLevel=5");
+      assertThatThrownBy(() -> client.withPreconditions(new Precondition("/sealed/small")))
+          .hasMessageContaining("featureLevel=4 is below 5");
       assertThatThrownBy(() -> client.takeOver("/open/small", null, client.getLastStamp()))
           .hasMessageContaining("featureLevel=5");
       assertThat(
