@@ -104,6 +104,11 @@ One greedy client with 64 streams on 12 nodes, one run: the p99 of 60 other logs
 - That a refused admission means overload. A hundred logs that each wrote 20 KB once held their admissions unused, and a frozen
   member was then found after 1 s. Unused admissions may now fill only half of the budget.
 
+## An idle node stayed overloaded
+
+A simulated standby never became ready, because its idle node skipped every round as overloaded. In one interval a stalled stream had held many bytes and few were acked, which gave a delay of four hours.
+The overload signal is retained for that delay, and only an ack corrects it. The retention now ends after 3 s. `CreditBudgetTest.overloadOfAStalledStreamEndsOnAnIdleNode` covers it.
+
 # An overloaded log stays a log
 
 ## Problem

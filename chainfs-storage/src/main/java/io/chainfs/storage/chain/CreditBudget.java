@@ -35,6 +35,9 @@ final class CreditBudget {
   /** Fewer slow intervals may be the start of streams, or one failure. */
   private static final int MIN_SLOW_INTERVAL_COUNT = 5;
 
+  /** The bytes of a stalled stream can yield a delay of hours, which only later acks correct. */
+  private static final long MAX_RETAINED_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final LongSupplier clock;
   private final Policy policy;
   private long totalBytes;
@@ -103,8 +106,8 @@ final class CreditBudget {
     if (unackedBytes > totalBytes) {
       recordOverload();
     }
-    overloaded =
-        overloaded && clock.getAsLong() - lastOverloadNanos < 2 * INTERVAL_NANOS + getDelayNanos();
+    long retentionNanos = 2 * INTERVAL_NANOS + Math.min(getDelayNanos(), MAX_RETAINED_DELAY_NANOS);
+    overloaded = overloaded && clock.getAsLong() - lastOverloadNanos < retentionNanos;
     return overloaded ? getDelayNanos() : 0;
   }
 

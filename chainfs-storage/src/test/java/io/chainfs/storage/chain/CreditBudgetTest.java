@@ -44,6 +44,19 @@ class CreditBudgetTest {
     assertThat(budget.getOverloadNanos()).isZero();
   }
 
+  @Test
+  void overloadOfAStalledStreamEndsOnAnIdleNode() {
+    budget.addUnackedBytes(200_001);
+    nowNanos += Duration.ofSeconds(2).toNanos();
+    assertThat(budget.getOverloadNanos()).isPositive();
+    budget.recordAck(1);
+    budget.addUnackedBytes(-200_000);
+
+    nowNanos += Duration.ofSeconds(4).toNanos();
+
+    assertThat(budget.getOverloadNanos()).isZero();
+  }
+
   /** Sends the whole budget, and acks it after the longer of the latency and its service time. */
   private void serveBacklog(long bytesPerSecond, long latencyMillis) {
     budget.setBackloggedClientCount(1);
