@@ -91,6 +91,13 @@ public final class SimulatedLogGroup {
     }
   }
 
+  /** A crash may leave every store behind the entries that clients have seen applied. */
+  public boolean hasCurrentStore() {
+    long appliedIndex =
+        disks.values().stream().mapToLong(disk -> disk.store.getAppliedIndex()).max().orElseThrow();
+    return digestsByIndex.keySet().stream().allMatch(index -> index <= appliedIndex);
+  }
+
   public List<String> getAddresses() {
     return List.copyOf(disks.keySet());
   }

@@ -157,6 +157,11 @@ public final class SimulatedCluster {
     return metadataHosts.get(logGroup.getAddresses().indexOf(logGroup.getLeaderAddress()));
   }
 
+  /** Returns whether some member's store has every entry that any member has applied. */
+  public boolean hasCurrentMetadataStore() {
+    return logGroup.hasCurrentStore();
+  }
+
   /** Returns a copy of the leader's applied state. */
   public InMemoryKeyValueStore backUpMetadata() {
     InMemoryKeyValueStore backup = new InMemoryKeyValueStore();

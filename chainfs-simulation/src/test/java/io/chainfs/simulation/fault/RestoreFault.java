@@ -13,7 +13,6 @@ import io.chainfs.simulation.cluster.MetadataHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.History;
-import io.chainfs.simulation.history.HistoryListener;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -56,7 +55,8 @@ final class RestoreFault {
         .tryRunUntil(
             () ->
                 cluster.getStorageHosts().stream()
-                    .allMatch(host -> host.isReady() || budget.isDestroyed(host)),
+                        .allMatch(host -> host.isReady() || budget.isDestroyed(host))
+                    && cluster.hasCurrentMetadataStore(),
             Duration.ofSeconds(10))) {
       return;
     }
@@ -68,7 +68,7 @@ final class RestoreFault {
             .max(Comparator.comparingLong(InMemoryKeyValueStore::getAppliedIndex))
             .orElseThrow());
     cluster.restoreMetadata(source, listDestroyedHosts());
-    history.publish(HistoryListener::onMetadataRestored);
+    history.recordRestore();
     if (!operatorStarted) {
       operatorStarted = true;
       runOperator();

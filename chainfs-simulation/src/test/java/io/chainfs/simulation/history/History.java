@@ -1,9 +1,12 @@
 package io.chainfs.simulation.history;
 
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The files of one run, and the listeners that check what happens to them. */
@@ -11,6 +14,7 @@ public final class History {
   private final Simulation simulation;
   private final List<HistoryListener> listeners;
   private final List<FileRecord> files = new ArrayList<>();
+  private int restoreCount;
 
   public History(Simulation simulation, List<HistoryListener> listeners) {
     this.simulation = simulation;
@@ -41,6 +45,23 @@ public final class History {
     }
     publish(listener -> listener.onWriterOpened(writer));
     file.getWriters().put(writer.getEpoch(), writer);
+  }
+
+  public void recordRestore() {
+    restoreCount++;
+    publish(HistoryListener::onMetadataRestored);
+  }
+
+  /** A restore may have shortened any file, so it fails the readers that have it open. */
+  public <T> CompletableFuture<T> excuseRestoreDuring(CompletableFuture<T> call) {
+    int previousCount = restoreCount;
+    return call.exceptionallyCompose(
+        error ->
+            CompletableFuture.failedFuture(
+                restoreCount > previousCount
+                        && ChainFsException.from(error).getCode() == ErrorCode.FILE_TRUNCATED
+                    ? new ChainFsException(ErrorCode.UNAVAILABLE, "the metadata was restored")
+                    : error));
   }
 
   /** A listener's exception ends the run, even if the caller is the callback of a future. */

@@ -67,7 +67,7 @@ final class ContentActor extends Actor {
 
   private CompletableFuture<Void> checkCall(NamespaceCall call) {
     return invariant
-        .checkCall(call, () -> calls.sendCall(call))
+        .checkCall(call, () -> history.excuseRestoreDuring(calls.sendCall(call)))
         .thenAccept(
             error -> {
               outcomeUnknown = error.filter(LinearizableContent::isOutcomeUnknown).isPresent();
