@@ -6,6 +6,9 @@ import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.TaskQueue;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -38,9 +41,17 @@ abstract class AttributeCommand extends ClientCommand {
   }
 
   private void changeTree(RemotePath root, IoConsumer<RemotePath> change) throws IOException {
-    try (TaskQueue tasks = new TaskQueue(CONCURRENT_FILE_COUNT, this::reportError)) {
+    // A task and a repeated listing can find the same replaced file.
+    Set<String> messages = ConcurrentHashMap.newKeySet();
+    Consumer<IOException> errorReporter =
+        error -> {
+          if (messages.add(String.valueOf(error.getMessage()))) {
+            reportError(error);
+          }
+        };
+    try (TaskQueue tasks = new TaskQueue(CONCURRENT_FILE_COUNT, errorReporter)) {
       root.visitWholeTree(
-          this::reportError,
+          errorReporter,
           status -> {
             RemotePath entry = new RemotePath(root.client(), status.path());
             if (status.directory()) {

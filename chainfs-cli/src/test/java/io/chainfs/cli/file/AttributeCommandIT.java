@@ -29,7 +29,7 @@ class AttributeCommandIT {
     protected void runCommand() throws IOException {
       applyChange(
           entry -> {
-            if (entry.path().equals("/logs/a")) {
+            if (entry.path().equals("/logs/b")) {
               entry.client().rename("/logs/b", "/logs/b.1");
               entry.client().create("/logs/b").close();
             }
