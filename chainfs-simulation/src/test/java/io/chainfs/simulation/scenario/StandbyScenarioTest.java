@@ -13,6 +13,7 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.FollowReplicaResponse;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.LocatedBlock;
@@ -320,6 +321,22 @@ class StandbyScenarioTest extends Scenario {
     chain.forEach(member -> network.partition(member.getName(), standby.getName()));
 
     simulation.runUntil(() -> standby.listReplicas().isEmpty(), Duration.ofSeconds(30));
+    assertThat(awaitReadyStandby()).isNotEqualTo(standby);
+  }
+
+  @Test
+  void standbyThatCopiesNothingIsReplaced() {
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(StorageMethods.FOLLOW_REPLICA)
+              && frame.getDestination().equals(standby.getName())) {
+            frame.forgeResponse(FollowReplicaResponse.getDefaultInstance());
+            frame.drop();
+          }
+        });
+    cluster.changeLeader();
+    simulation.runFor(Duration.ofSeconds(45));
+
     assertThat(awaitReadyStandby()).isNotEqualTo(standby);
   }
 

@@ -106,12 +106,7 @@ public final class ChainPlanner {
       List<Node> chain =
           chains.chooseChain(
               constraints,
-              new Preference(
-                  listSpares(block, request, constraints),
-                  request.getBulk(),
-                  standby == null || (request.getPlanned() && !addsSpread(constraints, standby))
-                      ? null
-                      : standby));
+              new Preference(listSpares(block, request, constraints), request.getBulk(), standby));
       List<Long> silentIds = request.getEarly().getStorageIdsList();
       if (chain.stream().anyMatch(node -> silentIds.contains(node.getStorageId()))) {
         runtime.countEvent(LeaderEvent.SUSPICION_DECLINED);
@@ -133,14 +128,6 @@ public final class ChainPlanner {
     }
   }
 
-  /** A planned move may exist to leave a single rack, so it must not end in one. */
-  private boolean addsSpread(Constraints constraints, Node standby) {
-    return !registry.hasSeveralRacks()
-        || standby.getRack().isEmpty()
-        || constraints.listSurvivors().stream()
-            .anyMatch(survivor -> !survivor.getRack().equals(standby.getRack()));
-  }
-
   /** Returns whether {@code node} may keep the standby of a block with these members. */
   public boolean allowsStandby(List<Node> members, Node node) {
     return !node.isDead()
@@ -148,6 +135,11 @@ public final class ChainPlanner {
         && !node.getLoad().getOpenReplicaLimitReached()
         && node.hasSpace(Math.max(1, node.getReserveBytes(reservePercent)))
         && !NodeSelector.sharesHost(members, node);
+  }
+
+  /** Returns whether the promotion of a standby on {@code node} could leave a chain in one rack. */
+  public boolean crowdsRack(List<Node> members, Node node) {
+    return registry.hasSeveralRacks() && ReplacementSelector.countRackPeers(members, node) > 1;
   }
 
   /** Returns null if no node that matches {@code filter} is suitable, or none of those is idle. */

@@ -126,15 +126,12 @@ final class ChainSelector {
       Constraints constraints,
       Predicate<Node> linkFilter,
       Preference preference) {
+    Predicate<Node> eligible = node -> constraints.isPreferred(node) && linkFilter.test(node);
     Node standby = preference.standby();
     if (standby != null && constraints.isUnsuspected(standby) && linkFilter.test(standby)) {
-      NodeSelector.addMember(chain, standby);
+      replacements.addStandby(chain, standby, eligible);
     }
-    replacements.extendChain(
-        chain,
-        node -> constraints.isPreferred(node) && linkFilter.test(node),
-        constraints.suspects(),
-        preference);
+    replacements.extendChain(chain, eligible, constraints.suspects(), preference);
     return chain.size() == Limits.REPLICA_COUNT;
   }
 

@@ -99,15 +99,30 @@ final class ReplacementSelector {
     for (int sharedCount = 0; sharedCount < 2 && registry.hasSeveralRacks(); sharedCount++) {
       int maxSharedCount = sharedCount;
       Predicate<Node> spread =
-          node ->
-              chain.stream().filter(member -> member.getRack().equals(node.getRack())).count()
-                      <= maxSharedCount
-                  && eligible.test(node);
+          node -> countRackPeers(chain, node) <= maxSharedCount && eligible.test(node);
       if (rings.findSuccessor(ringIndex, tail, spread, MAX_RACK_SEARCH_LENGTH) != null) {
         return rings.findSuccessor(ringIndex, tail, idle.and(spread), MAX_RACK_SEARCH_LENGTH);
       }
     }
     return rings.findSuccessor(ringIndex, tail, idle.and(eligible), MAX_STANDBY_SEARCH_LENGTH);
+  }
+
+  static long countRackPeers(List<Node> chain, Node node) {
+    return chain.stream().filter(member -> member.getRack().equals(node.getRack())).count();
+  }
+
+  /** A second rack outranks the copy that the standby saves, but a third one does not. */
+  void addStandby(List<Node> chain, Node standby, Predicate<Node> eligible) {
+    if (!registry.hasSeveralRacks()
+        || !fillsOneRack(chain, standby)
+        || selector.findRandomNode(
+                node ->
+                    !fillsOneRack(chain, node)
+                        && !NodeSelector.sharesHost(chain, node)
+                        && eligible.test(node))
+            == null) {
+      NodeSelector.addMember(chain, standby);
+    }
   }
 
   /** Appends eligible nodes to {@code chain} until it is complete or none is left. */

@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +47,11 @@ public final class StandbyManager implements NodeRegistry.Listener {
   /** A node with this many unready standbys gets no further one. */
   private static final int MAX_COPIES_PER_NODE = 2;
 
-  /** Shared by a node's copies. Each of two fills a block of 128 MiB in 11 s. */
-  private static final long NODE_COPY_BYTES_PER_SECOND = 24 << 20;
+  /** Fills a block of 128 MiB in 11 s. */
+  private static final long COPY_BYTES_PER_SECOND = 12 << 20;
+
+  /** Shared by a node's copies, of which there are many after bulk streams have become logs. */
+  private static final long NODE_COPY_BYTES_PER_SECOND = 64 << 20;
 
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
@@ -116,7 +120,7 @@ public final class StandbyManager implements NodeRegistry.Listener {
         : StandbyState.STANDBY_NOT_READY;
   }
 
-  /** Returns whether the standby's node has recently confirmed that it is catching up. */
+  /** Returns whether the standby's node is catching up. */
   public boolean isCopying(BlockRecord block) {
     TrackedBlock tracked = blocksById.get(block.getBlockId());
     return getState(block) == StandbyState.STANDBY_NOT_READY && requireNonNull(tracked).isCopying();
@@ -179,7 +183,7 @@ public final class StandbyManager implements NodeRegistry.Listener {
     if (standby == null) {
       tracked.setStandby(0, null);
       if (allowsStandbys() && nowMillis >= tracked.startMillis + MIN_BLOCK_AGE_MILLIS) {
-        replaceStandby(tracked, block, /* mustLeave= */ false);
+        replaceStandby(tracked, block, node -> true, /* mustLeave= */ false);
       } else if (allowsStandbys()) {
         tracked.dueMillis = tracked.startMillis + MIN_BLOCK_AGE_MILLIS;
       }
@@ -191,9 +195,12 @@ public final class StandbyManager implements NodeRegistry.Listener {
     List<Node> members = listMembers(block);
     boolean mustLeave = block.hasStandby() && !planner.allowsStandby(members, node);
     if (mustLeave || tracked.isOverdue(members, !block.hasStandby(), nowMillis)) {
-      replaceStandby(tracked, block, mustLeave);
+      replaceStandby(tracked, block, other -> !other.equals(node), mustLeave);
     } else if (block.hasDemoted() && tracked.answered) {
       proposeChange(tracked, createCommand(block).setKeepStandby(true));
+    } else if (block.hasStandby() && planner.crowdsRack(members, node)) {
+      replaceStandby(
+          tracked, block, other -> !planner.crowdsRack(members, other), /* mustLeave= */ false);
     }
     if (!tracked.proposing && tracked.needsCall() && node.isServing()) {
       sendFollowCall(tracked, block, standby);
@@ -219,9 +226,10 @@ public final class StandbyManager implements NodeRegistry.Listener {
   }
 
   /** A standby that may still recover is better than none, so it stays until it has a successor. */
-  private void replaceStandby(TrackedBlock tracked, BlockRecord block, boolean mustLeave) {
+  private void replaceStandby(
+      TrackedBlock tracked, BlockRecord block, Predicate<Node> filter, boolean mustLeave) {
     long nowMillis = runtime.getTimeMillis();
-    Node previous = tracked.node;
+
     Node successor = null;
     if (nowMillis >= tracked.retryMillis
         && Blocks.getValidReplicas(block).stream()
@@ -230,7 +238,7 @@ public final class StandbyManager implements NodeRegistry.Listener {
           planner.chooseStandby(
               listMembers(block),
               block.getCapacity(),
-              node -> !Objects.equals(node, previous),
+              filter,
               node -> copyCounts.getOrDefault(node, 0) < MAX_COPIES_PER_NODE);
     }
     if (successor != null) {
@@ -290,12 +298,13 @@ public final class StandbyManager implements NodeRegistry.Listener {
             .setDemotedReplicaId(block.getDemoted().getReplicaId())
             .setWaitMillis((int) FOLLOW_WAIT.toMillis())
             .setCopyBytesPerSecond(
-                NODE_COPY_BYTES_PER_SECOND
-                    / Math.max(MAX_COPIES_PER_NODE, copyCounts.getOrDefault(node, 0)));
+                Math.min(
+                    COPY_BYTES_PER_SECOND,
+                    NODE_COPY_BYTES_PER_SECOND / copyCounts.getOrDefault(node, 1)));
     long callId = tracked.startCall();
     runtime.handleResult(
         nodeClient.followReplica(node, request),
-        response -> tracked.finishCall(callId, response.getState()),
+        response -> tracked.finishCall(callId, response, runtime.getTimeMillis()),
         error -> tracked.failCall(callId, error));
   }
 

@@ -15,6 +15,8 @@ final class TrackedBlock {
     /** The node has not answered under the current stamp, or has since reported a lag. */
     UNKNOWN,
     COPYING,
+    /** The copy has not grown for a while. */
+    STALLED,
     READY,
     BULK,
     /** The node has answered with an error. */
@@ -25,6 +27,8 @@ final class TrackedBlock {
 
   /** A node that returns from a restart or an exclusion within this time needs no copy. */
   private static final long RETURN_TIMEOUT_MILLIS = 30_000;
+
+  private static final long STALL_TIMEOUT_MILLIS = 10_000;
 
   private static final long USABLE = Long.MAX_VALUE;
 
@@ -50,6 +54,8 @@ final class TrackedBlock {
   private Progress progress = Progress.UNKNOWN;
   private boolean calling;
   private long callId;
+  private long durableLength;
+  private long growthMillis;
   private long unusableSinceMillis = USABLE;
 
   /** Grows with each standby in a row that is replaced before it was ready. */
@@ -91,7 +97,9 @@ final class TrackedBlock {
   }
 
   boolean isCatchingUp() {
-    return progress == Progress.COPYING || (progress == Progress.UNKNOWN && isNodeUsable());
+    return progress == Progress.COPYING
+        || progress == Progress.STALLED
+        || (progress == Progress.UNKNOWN && isNodeUsable());
   }
 
   boolean isBulk() {
@@ -113,7 +121,10 @@ final class TrackedBlock {
    */
   boolean isOverdue(List<Node> members, boolean promoted, long nowMillis) {
     Node holder = Objects.requireNonNull(node);
-    if (isNodeUsable() && !isRefused() && LinkGraph.reachesHealthyNodes(holder, members)) {
+    if (isNodeUsable()
+        && !isRefused()
+        && progress != Progress.STALLED
+        && LinkGraph.reachesHealthyNodes(holder, members)) {
       unusableSinceMillis = USABLE;
       return false;
     }
@@ -132,21 +143,27 @@ final class TrackedBlock {
     return callId;
   }
 
-  void finishCall(long finishedCallId, FollowReplicaResponse.State state) {
+  void finishCall(long finishedCallId, FollowReplicaResponse response, long nowMillis) {
     if (finishedCallId != callId) {
       return;
     }
     calling = false;
     answered = true;
+    if (response.getDurableLength() != durableLength
+        || (progress != Progress.COPYING && progress != Progress.STALLED)) {
+      durableLength = response.getDurableLength();
+      growthMillis = nowMillis;
+    }
     progress =
-        switch (state) {
+        switch (response.getState()) {
           case READY -> Progress.READY;
           case BULK -> Progress.BULK;
-          case COPYING, UNRECOGNIZED -> Progress.COPYING;
+          case COPYING, UNRECOGNIZED ->
+              nowMillis - growthMillis < STALL_TIMEOUT_MILLIS ? Progress.COPYING : Progress.STALLED;
         };
     if (progress == Progress.COPYING) {
       dueMillis = 0;
-    } else {
+    } else if (progress != Progress.STALLED) {
       backoffMillis = 0;
     }
   }
