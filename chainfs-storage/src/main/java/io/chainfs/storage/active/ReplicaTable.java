@@ -181,6 +181,19 @@ public final class ReplicaTable {
     }
   }
 
+  /**
+   * Like {@link #getOrCreate} for a new member. A promoted standby's ID can be too old in every
+   * pipeline, so that refusal blames this node, and the leader then issues another ID.
+   */
+  public Replica getOrCreateMember(long replicaId, long blockId, long stamp)
+      throws ChainFsException {
+    if (store.getReplica(replicaId) == null && replicaId <= maxEvictedTombstoneId) {
+      throw new ChainFsException(
+          ErrorCode.REPLICA_UNKNOWN, "replicaId=" + replicaId + " is too old to be created");
+    }
+    return getOrCreate(replicaId, blockId, stamp);
+  }
+
   public Replica getOrCreate(long replicaId, long blockId, long stamp) throws ChainFsException {
     if (store.getReplica(replicaId) != null) {
       return getTrusted(replicaId, 0);

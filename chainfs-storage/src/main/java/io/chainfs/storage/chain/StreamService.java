@@ -233,7 +233,8 @@ public final class StreamService {
     Replica replica =
         survivor
             ? replicas.getCommitted(replicaId, pipeline.getCommittedStamp())
-            : replicas.getOrCreate(replicaId, pipeline.getBlockId(), pipeline.getCommittedStamp());
+            : replicas.getOrCreateMember(
+                replicaId, pipeline.getBlockId(), pipeline.getCommittedStamp());
     // The stream would skip these bytes. They exist only if the metadata has issued an ID twice.
     if (pipeline.getCommittedStamp() == 0 && replica.getLength() > 0) {
       throw new ChainFsException(

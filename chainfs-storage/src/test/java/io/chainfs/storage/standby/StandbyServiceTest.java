@@ -21,6 +21,7 @@ import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReadReplicaRequest;
+import io.chainfs.protocol.message.RegisterNodeResponse;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
 import io.chainfs.storage.access.AccessControl;
@@ -251,6 +252,20 @@ class StandbyServiceTest {
         .containsExactly(BLOCK_ID);
   }
 
+  /** Without the blame, the leader would promote the same ID in every later pipeline. */
+  @Test
+  void restartedNodeTakesTheBlameForAStandbyThatItCannotCreate() {
+    standby
+        .shard
+        .getCommands()
+        .excludeReplicas(RegisterNodeResponse.newBuilder().setLastReplicaId(4).build());
+
+    startPromotion();
+    simulation.runUntil(() -> writer.error != null);
+
+    assertThat(writer.blamedMemberIndex).isEqualTo(2);
+  }
+
   @Test
   void bulkStreamGetsNoStandby() {
     pipeline = pipeline.toBuilder().setStamp(STAMP + 1).setCommittedStamp(STAMP).build();
@@ -311,8 +326,13 @@ class StandbyServiceTest {
         meters);
   }
 
-  /** Replaces the head. */
   private void promoteStandby() {
+    startPromotion();
+    simulation.runUntil(() -> writer.ackedLength == writer.sentLength);
+  }
+
+  /** Replaces the head. */
+  private void startPromotion() {
     pipeline =
         pipeline.toBuilder()
             .setStamp(STAMP + 1)
@@ -322,7 +342,6 @@ class StandbyServiceTest {
             .addMembers(standby.location)
             .build();
     writer = new Writer(writer.sentLength, /* bulk= */ false);
-    simulation.runUntil(() -> writer.ackedLength == writer.sentLength);
   }
 
   private FollowReplicaRequest.Builder createRequest() {
@@ -392,6 +411,7 @@ class StandbyServiceTest {
     private long ackedLength = -1;
     private long sendLimit;
     private ChainFsException error;
+    private int blamedMemberIndex;
 
     Writer(long startLength, boolean bulk) {
       sentLength = startLength;
@@ -433,6 +453,7 @@ class StandbyServiceTest {
 
     @Override
     public void onStreamError(int memberIndex, ChainFsException cause) {
+      blamedMemberIndex = memberIndex;
       error = cause;
     }
 
