@@ -10,6 +10,7 @@ import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.block.Standbys;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.Empty;
@@ -273,13 +274,7 @@ class StandbyScenarioTest extends Scenario {
 
   @Test
   void decommissionMovesTheStandby() {
-    simulation.await(
-        cluster
-            .getDefaultClient()
-            .getClient()
-            .call(
-                AdminMethods.DECOMMISSION_NODE,
-                DecommissionNodeRequest.newBuilder().setNode(standby.getAddress()).build()));
+    startDecommission(standby);
 
     simulation.runUntil(() -> standby.listReplicas().isEmpty(), READINESS_TIMEOUT);
     assertThat(awaitReadyStandby()).isNotEqualTo(standby);
@@ -341,6 +336,56 @@ class StandbyScenarioTest extends Scenario {
   }
 
   @Test
+  void standbyOfADiscardedPipelineKeepsFollowingAndIsPromotedLater() {
+    chain.get(2).pause();
+    CompletableFuture<Long> flush = log.startFlush(100);
+    SimulatedFrame response =
+        holdNextFrame(frame -> frame.isSuccessfulResponse(NamespaceMethods.ALLOCATE_PIPELINE));
+    chain.get(2).resume();
+    simulation.await(flush);
+    response.release();
+    cluster.changeLeader();
+    flushRepeatedly(logs, Duration.ofSeconds(5));
+    assertThat(log.locateChain()).isEqualTo(chain);
+    assertThat(getBlock().hasStandby()).isFalse();
+    assertThat(awaitReadyStandby()).isEqualTo(standby);
+
+    chain.get(0).pause();
+    assertThat(flushRepeatedly(logs, Duration.ofMillis(200))).isLessThan(MAX_STALL);
+    assertThat(log.locateChain()).contains(standby);
+    assertNoBlockWasCopied();
+  }
+
+  @Test
+  void slowMemberIsLeftWithoutACopy() {
+    StorageHost slow = chain.get(1);
+    slow.getJournalDisk().setAddedLatency(Duration.ofMillis(200));
+    flushRepeatedly(logs, Duration.ofMillis(300));
+
+    assertThat(flushRepeatedly(logs, Duration.ofSeconds(1))).isLessThan(MAX_STALL);
+    assertThat(log.locateChain()).contains(standby).doesNotContain(slow);
+    assertNoBlockWasCopied();
+  }
+
+  @Test
+  void plannedMoveWaitsForAStandbyThatIsCopying() {
+    network.addInterceptor(
+        frame -> {
+          if (frame.isSuccessfulResponse(StorageMethods.READ_REPLICA)
+              && frame.getBytes().length > PREFIX_BYTES / 4) {
+            frame.delay(Duration.ofSeconds(2));
+          }
+        });
+    startDecommission(standby);
+    simulation.runUntil(() -> standby.listReplicas().isEmpty(), READINESS_TIMEOUT);
+
+    startDecommission(chain.get(0));
+
+    assertThat(flushRepeatedly(logs, Duration.ofSeconds(8))).isLessThan(MAX_STALL);
+    assertThat(log.locateChain()).doesNotContain(standby, chain.get(0));
+  }
+
+  @Test
   void leaseRecoveryLeavesNoStandby() {
     log.getClient().crash();
     simulation.await(log.startLeaseRecovery());
@@ -348,6 +393,16 @@ class StandbyScenarioTest extends Scenario {
     assertThat(log.verifyReplicas()).isEqualTo(PREFIX_BYTES);
     simulation.runUntil(() -> standby.listReplicas().isEmpty(), READINESS_TIMEOUT);
     assertThat(getUnreadyCount()).isZero();
+  }
+
+  private void startDecommission(StorageHost host) {
+    simulation.await(
+        cluster
+            .getDefaultClient()
+            .getClient()
+            .call(
+                AdminMethods.DECOMMISSION_NODE,
+                DecommissionNodeRequest.newBuilder().setNode(host.getAddress()).build()));
   }
 
   private StorageHost demoteTail() {

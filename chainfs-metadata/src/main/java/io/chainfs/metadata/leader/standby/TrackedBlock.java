@@ -15,7 +15,7 @@ final class TrackedBlock {
     /** The node has not answered under the current stamp, or has since reported a lag. */
     UNKNOWN,
     COPYING,
-    /** The copy has not grown for a while. */
+    /** The copy has not grown for a while, or the latest call had no response. */
     STALLED,
     READY,
     BULK,
@@ -93,13 +93,11 @@ final class TrackedBlock {
   }
 
   boolean isCopying() {
-    return progress == Progress.COPYING && isNodeUsable();
+    return (progress == Progress.UNKNOWN || progress == Progress.COPYING) && isNodeUsable();
   }
 
   boolean isCatchingUp() {
-    return progress == Progress.COPYING
-        || progress == Progress.STALLED
-        || (progress == Progress.UNKNOWN && isNodeUsable());
+    return isCopying() || progress == Progress.STALLED;
   }
 
   boolean isBulk() {
@@ -168,14 +166,14 @@ final class TrackedBlock {
     }
   }
 
-  /** A call without a response says nothing about the replica: the node's liveness decides. */
+  /** A call without a response is no refusal, so the node gets time to return. */
   void failCall(long failedCallId, ChainFsException error) {
     if (failedCallId == callId) {
       calling = false;
       progress =
           error.isFromResponse() && error.getCode() != ErrorCode.STALE_HISTORY
               ? Progress.REFUSED
-              : Progress.UNKNOWN;
+              : Progress.STALLED;
     }
   }
 
