@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * A reason to leave a chain.
  *
  * @param memberMask bit {@code i} is set if member {@code i} should be replaced; may be 0
- * @param earlyWaitNanos the wait for an ack, if it is below the final timeout; otherwise 0
+ * @param waitNanos the wait for an ack that caused a suspicion; otherwise 0
+ * @param isEarly whether that wait is below the final timeout
  * @param fanOut whether the writer sends to each member itself
  */
 record ChainFault(
@@ -23,7 +24,8 @@ record ChainFault(
     int memberMask,
     ErrorCode code,
     String reason,
-    long earlyWaitNanos,
+    long waitNanos,
+    boolean isEarly,
     boolean fanOut) {
   enum Kind {
     /** The stream has ended. With every other kind, the chain may still answer. */
@@ -39,7 +41,7 @@ record ChainFault(
   }
 
   ChainFault(Kind kind, Pipeline pipeline, int memberMask, ErrorCode code, String reason) {
-    this(kind, pipeline, memberMask, code, reason, 0, false);
+    this(kind, pipeline, memberMask, code, reason, 0, false, false);
   }
 
   /** {@code memberIndex} is the member at fault, or -1. */
@@ -58,20 +60,20 @@ record ChainFault(
         error.toResponse().getMessage());
   }
 
-  ChainFault toEarly(long waitNanos) {
-    return new ChainFault(kind, pipeline, memberMask, code, reason, waitNanos, fanOut);
+  ChainFault withWait(long newWaitNanos, boolean early) {
+    return new ChainFault(kind, pipeline, memberMask, code, reason, newWaitNanos, early, fanOut);
   }
 
   ChainFault toFanOut() {
-    return new ChainFault(kind, pipeline, memberMask, code, reason, earlyWaitNanos, true);
+    return new ChainFault(kind, pipeline, memberMask, code, reason, waitNanos, isEarly, true);
   }
 
-  boolean isEarly() {
-    return earlyWaitNanos > 0;
+  long getEarlyWaitNanos() {
+    return isEarly ? waitNanos : 0;
   }
 
-  EarlySuspicion describeEarly() {
-    EarlySuspicion.Builder early = EarlySuspicion.newBuilder().setWaitMicros(earlyWaitNanos / 1000);
+  EarlySuspicion describeSuspicion() {
+    EarlySuspicion.Builder early = EarlySuspicion.newBuilder().setWaitMicros(waitNanos / 1000);
     for (int index = Integer.numberOfTrailingZeros(memberMask);
         kind == Kind.SILENT && index < pipeline.getMembersCount();
         index++) {
@@ -121,7 +123,7 @@ record ChainFault(
     }
     return replacedMask == 0 || (replacedMask & memberMask) != 0
         ? this
-        : new ChainFault(kind, pipeline, replacedMask, code, reason, earlyWaitNanos, fanOut);
+        : new ChainFault(kind, pipeline, replacedMask, code, reason, waitNanos, isEarly, fanOut);
   }
 
   String describeCause() {

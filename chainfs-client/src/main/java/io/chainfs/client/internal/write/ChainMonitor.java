@@ -110,13 +110,15 @@ final class ChainMonitor {
             copying,
             diskNanos,
             queueNanos);
-    if (fault != null || earlyNanos >= finalNanos) {
-      return fault;
+    if (fault != null) {
+      return fault.withWait(getWaitNanos(), /* early= */ false);
+    } else if (earlyNanos >= finalNanos) {
+      return null;
     }
     // The leader's probe tells silence from overload, so only a wait for a disk is extended.
     long timeoutNanos = earlyNanos + (silentMemberIndex >= 0 ? 0 : overloadNanos);
     fault = findCause(timeoutNanos, stallNanos, silentMemberIndex, copying, diskNanos, queueNanos);
-    return fault == null ? null : fault.toEarly(getWaitNanos());
+    return fault == null ? null : fault.withWait(getWaitNanos(), /* early= */ true);
   }
 
   /**

@@ -47,7 +47,7 @@ final class NextPipeline {
   /** Those of the last pipeline that was taken, whose members are connected to them. */
   private List<Long> spareStorageIds = List.of();
 
-  /** Before this time, a replacement that the leader cannot decline is not repeated. */
+  /** Before this time, a replacement that is not early is not repeated. */
   private long retryNanos;
 
   /** Counts the changes of state, so that the results of abandoned steps are ignored. */
@@ -168,7 +168,9 @@ final class NextPipeline {
             .setPlanned(suspicion != null && suspicion.isPlanned())
             .setChainEnded(suspicion == null);
     if (suspicion != null && suspicion.isEarly()) {
-      request.setEarly(suspicion.describeEarly());
+      request.setEarly(suspicion.describeSuspicion());
+    } else if (suspicion != null && suspicion.kind() == ChainFault.Kind.SILENT) {
+      request.setFinalSilence(suspicion.describeSuspicion());
     }
     blockDescriber.accept(request, suspicion);
     context.suspects().fillRequest(request, suspicion);

@@ -38,7 +38,7 @@ public final class RecoveryWarmUp {
     monitor.findSlowCopy(0, 0);
     ChainFault silence =
         requireNonNull(monitor.findSuspicion(0, 0, 1, /* copying= */ false, index -> 0, index -> 0))
-            .toEarly(1)
+            .withWait(1, /* early= */ true)
             .blameReplacedMembers(replacement);
     StreamError error =
         StreamError.newBuilder()
@@ -51,7 +51,7 @@ public final class RecoveryWarmUp {
     }
     AllocatePipelineRequest.Builder request =
         AllocatePipelineRequest.newBuilder()
-            .setEarly(silence.describeEarly())
+            .setEarly(silence.describeSuspicion())
             .setCause(failure.describeCause())
             .addAllSpareStorageIds(Spares.listStorageIds(pipeline));
     suspects.fillRequest(request, silence);

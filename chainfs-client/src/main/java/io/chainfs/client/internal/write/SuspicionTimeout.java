@@ -56,7 +56,7 @@ final class SuspicionTimeout {
   }
 
   void recordDeclined(ChainFault fault) {
-    declinedWaitNanos = fault.earlyWaitNanos();
+    declinedWaitNanos = fault.getEarlyWaitNanos();
   }
 
   void recordProgress() {
@@ -74,7 +74,7 @@ final class SuspicionTimeout {
    * A pipeline that was left before its commit may only have been slow, as its successor may be.
    */
   void recordChange(ChainFault fault, boolean committed) {
-    declinedWaitNanos = committed ? 0 : fault.earlyWaitNanos();
+    declinedWaitNanos = committed ? 0 : fault.getEarlyWaitNanos();
     if (fault.kind() == ChainFault.Kind.STALLED && failures.hasMaxBackoff()) {
       extensionNanos =
           Math.min(MAX_EXTENSION_NANOS, Math.max(MIN_EXTENSION_NANOS, 2 * extensionNanos));

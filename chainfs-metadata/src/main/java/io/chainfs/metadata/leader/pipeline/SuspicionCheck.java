@@ -32,6 +32,15 @@ public final class SuspicionCheck {
   /** Justifies a copy. It is above the pauses of a healthy node, and below the final timeout. */
   private static final long LONG_SILENCE_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** Cold nodes on saturated cores were silent for up to this many mean waits for their loops. */
+  private static final int LOOP_DELAY_FACTOR = 100;
+
+  /** No flush waits for a bulk stream, and its change copies much. */
+  private static final long BULK_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Below the time after which a writer closes a silent link. */
+  private static final long MAX_SILENCE_NANOS = Duration.ofSeconds(8).toNanos();
+
   /** The probes of one request. */
   private final class Check {
     final CompletableFuture<Optional<AllocatePipelineRequest>> result = new CompletableFuture<>();
@@ -39,7 +48,16 @@ public final class SuspicionCheck {
     final AllocatePipelineRequest request;
     final boolean cheap;
 
-    Check(AllocatePipelineRequest request, boolean cheap) {
+    /** A change takes several syncs, so it cannot shorten a pause below the peers' fastest one. */
+    final long syncNanos;
+
+    Check(AllocatePipelineRequest request, List<Node> peers, boolean cheap) {
+      syncNanos =
+          1000
+              * peers.stream()
+                  .mapToLong(node -> node.getLoad().getSyncLatencyMicros())
+                  .min()
+                  .orElse(0);
       this.request = request;
       this.cheap = cheap;
     }
@@ -56,10 +74,11 @@ public final class SuspicionCheck {
       }
       long silenceNanos =
           silentIds.stream().mapToLong(id -> getProbe(id).getSilenceNanos()).min().orElseThrow();
-      long timeoutNanos = computeTimeoutNanos(silentIds.size());
+      long requiredNanos = computeTimeoutNanos(silentIds.size());
+      long timeoutNanos = Math.min(Probe.TIMEOUT_NANOS, requiredNanos);
       if (silenceNanos < timeoutNanos) {
         runtime.schedule(Duration.ofNanos(timeoutNanos - silenceNanos), this::evaluateProbes);
-      } else if (silentIds.size() >= Limits.REPLICA_COUNT || timeoutNanos >= Probe.TIMEOUT_NANOS) {
+      } else if (silentIds.size() >= Limits.REPLICA_COUNT || requiredNanos > timeoutNanos) {
         // The leader itself may be cut off, or the peers are too slow for a comparison.
         result.complete(declineRequest());
       } else {
@@ -79,11 +98,10 @@ public final class SuspicionCheck {
               ? Math.min(
                   LONG_SILENCE_NANOS,
                   Math.max(
-                      getWaitNanos(request) / WAIT_PER_PROBE_TIMEOUT,
+                      Math.max(syncNanos, getWaitNanos(request) / WAIT_PER_PROBE_TIMEOUT),
                       PEER_FACTOR * probes.getTypicalPeakNanos()))
               : LONG_SILENCE_NANOS;
-      return Math.min(
-          Probe.TIMEOUT_NANOS, Math.max(Math.max(floorNanos, minNanos), PEER_FACTOR * peerNanos));
+      return Math.max(Math.max(floorNanos, minNanos), PEER_FACTOR * peerNanos);
     }
 
     private Probe getProbe(long storageId) {
@@ -119,11 +137,20 @@ public final class SuspicionCheck {
    */
   CompletableFuture<Optional<AllocatePipelineRequest>> checkRequest(
       AllocatePipelineRequest request, List<Node> peers, boolean cheap) {
+    if (request.hasFinalSilence()) {
+      EarlySuspicion silence = request.getFinalSilence();
+      return silence.getWaitMicros() >= computeOverloadSilenceNanos(request.getBulk()) / 1000
+          ? CompletableFuture.completedFuture(Optional.of(request))
+          : checkRequest(
+              request.toBuilder().clearFinalSilence().setEarly(silence).build(),
+              peers,
+              /* cheap= */ false);
+    }
     if (request.getEarly().getStorageIdsCount() == 0) {
       return CompletableFuture.completedFuture(
           getWaitNanos(request) < floorNanos ? declineRequest() : Optional.of(request));
     }
-    Check check = new Check(request, cheap);
+    Check check = new Check(request, peers, cheap);
     Stream.concat(
             request.getEarly().getStorageIdsList().stream()
                 .limit(Limits.REPLICA_COUNT)
@@ -138,6 +165,25 @@ public final class SuspicionCheck {
     check.probesByStorageId.values().forEach(probe -> probe.addEndListener(check::evaluateProbes));
     check.evaluateProbes();
     return check.result;
+  }
+
+  /**
+   * Returns how long overload may silence a node that answers probes. Only a longer silence shows a
+   * failed link.
+   */
+  private long computeOverloadSilenceNanos(boolean bulk) {
+    long[] delayMicros =
+        registry.getNodes().stream()
+            .filter(Node::isServing)
+            .mapToLong(node -> node.getLoad().getQueueMicros())
+            .filter(micros -> micros > 0)
+            .sorted()
+            .toArray();
+    long medianNanos =
+        delayMicros.length == 0 ? 0 : 1000 * delayMicros[(delayMicros.length - 1) / 2];
+    return Math.min(
+        MAX_SILENCE_NANOS,
+        Math.max(floorNanos, (bulk ? BULK_SILENCE_NANOS : 0) + LOOP_DELAY_FACTOR * medianNanos));
   }
 
   private static long getWaitNanos(AllocatePipelineRequest request) {

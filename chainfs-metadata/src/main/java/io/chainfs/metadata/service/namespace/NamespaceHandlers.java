@@ -326,7 +326,7 @@ public final class NamespaceHandlers {
       PeerIdentity peer, AllocatePipelineRequest request) {
     Caller caller = Permissions.createCaller(peer);
     BlockRecord block =
-        request.hasEarly()
+        request.hasEarly() || request.hasFinalSilence()
             ? memberCheck.findBlock(caller, request.getHandle(), request.getBlockIndex())
             : null;
     return (block == null
@@ -354,6 +354,7 @@ public final class NamespaceHandlers {
                 request.toBuilder()
                     .clearCall()
                     .clearCause()
+                    .clearFinalSilence()
                     .clearSpareStorageIds()
                     .clearEarly()
                     .clearPlanned()
