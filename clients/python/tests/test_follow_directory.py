@@ -4,11 +4,13 @@ import random
 import threading
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 
 import pytest
-from conftest import TIMEOUT
+from conftest import TIMEOUT, wait_until
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import connect
 
 import chainfs
@@ -111,6 +113,84 @@ def test_reports_missing_bytes(cluster, path, command):
     assert (gap.file_id, gap.offset) == (file_id, 4)
 
 
+def test_delivers_a_file_that_passed_through_the_tree_during_a_disconnection(cluster, path):
+    cluster.run("mkdir", path)
+    with chainfs.follow_directory(cluster.urls, path) as stream:
+        cluster.kill_gateways()
+        cluster.run("put", "-", f"{path}/log", input_bytes=b"rotated")
+        cluster.run("mv", f"{path}/log", f"{path}-archive")
+        cluster.start_gateways()
+        assert stream.poll(TIMEOUT).data == b"rotated"
+
+
+@pytest.mark.parametrize("deleted", ["directory/log", "directory"])
+def test_deletion_of_a_delivered_file_is_no_gap(cluster, path, deleted):
+    cluster.run("put", "-", f"{path}/directory/log", input_bytes=b"seen")
+    with chainfs.follow_directory(cluster.urls, path) as stream:
+        assert stream.poll(TIMEOUT).data == b"seen"
+        wait_until(lambda: stream.poll(0) is None and stream.position.files[0].closed)
+        position = stream.position
+    cluster.run("rm", "-r", "--skip-trash", f"{path}/{deleted}")
+    with chainfs.follow_directory(cluster.urls, path, position=position) as stream:
+        wait_until(lambda: stream.poll(0) is None and not stream.position.files)
+
+
+def test_continues_while_the_directory_is_absent(cluster, path):
+    cluster.run("put", "-", f"{path}/log", input_bytes=b"old")
+    with chainfs.follow_directory(cluster.urls, path) as stream:
+        assert stream.poll(TIMEOUT).data == b"old"
+        wait_until(lambda: stream.poll(0) is None and "new" not in stream.position.cursor)
+        position = stream.position
+    cluster.run("mv", path, f"{path}-old")
+    with chainfs.follow_directory(cluster.urls, path, position=position) as stream:
+        cluster.run("put", "-", f"{path}/log", input_bytes=b"new")
+        assert stream.poll(TIMEOUT).data == b"new"
+
+
+def test_reports_an_expired_cursor_and_continues(cluster, path):
+    cluster.run("put", "-", f"{path}/log", input_bytes=b"data")
+    with chainfs.follow_directory(cluster.urls, path, position=("0" * 32, [])) as stream:
+        with pytest.raises(chainfs.FileTruncatedError, match="whole files"):
+            stream.poll(TIMEOUT)
+        assert stream.poll(TIMEOUT).data == b"data"
+
+
+def connect_directory(cluster, path):
+    return connect(f"ws://127.0.0.1:{cluster.gateways[0].port}/stream/v1{path}?op=FOLLOWDIRECTORY")
+
+
+def test_gateway_limits_the_followers(cluster, path):
+    cluster.run("mkdir", path)
+    cluster.kill_gateways()
+    cluster.start_gateways()
+    with ExitStack() as stack:
+        followers = []
+        for _ in range(5):
+            socket = stack.enter_context(connect_directory(cluster, path))
+            with suppress(ConnectionClosed):
+                socket.send("start")
+            if "OVERLOADED" in socket.recv(TIMEOUT):
+                break
+            followers.append(socket)
+        # One for each 64 MiB of the heap, of which some collectors report a little less.
+        assert len(followers) in (3, 4)
+        followers[0].close()
+        with chainfs.follow_directory(cluster.urls[0], path) as stream:
+            cluster.run("put", "-", f"{path}/log", input_bytes=b"data")
+            assert stream.poll(TIMEOUT).data == b"data"
+
+
+@pytest.mark.parametrize(("count", "expected"), [(100_000, '"start"'), (100_001, "LIMIT_EXCEEDED")])
+def test_gateway_limits_the_positions(cluster, path, count, expected):
+    cluster.run("mkdir", path)
+    with connect_directory(cluster, path) as socket:
+        for index in range(count):
+            socket.send(f"{(1 << 40) + index} 0 0")
+        if count == 100_000:
+            socket.send("start")
+        assert expected in socket.recv(TIMEOUT)
+
+
 def test_refuses_an_absent_directory(cluster, path):
     with pytest.raises(FileNotFoundError):
         chainfs.follow_directory(cluster.urls, path)
@@ -118,7 +198,6 @@ def test_refuses_an_absent_directory(cluster, path):
 
 def test_gateway_accepts_exactly_the_valid_positions(cluster, path):
     cluster.run("mkdir", path)
-    url = f"ws://127.0.0.1:{cluster.gateways[0].port}/stream/v1{path}?op=FOLLOWDIRECTORY"
     numbers = st.sampled_from([-2, -1, 0, 1 << 40, (1 << 63) - 1, 1 << 63])
 
     @settings(derandomize=True, database=None, deadline=None, max_examples=60)
@@ -128,7 +207,7 @@ def test_gateway_accepts_exactly_the_valid_positions(cluster, path):
             field != "x" and minimum <= field < 1 << 63
             for field, minimum in zip(fields, (1, 0, -1), strict=True)
         )
-        with connect(url) as socket:
+        with connect_directory(cluster, path) as socket:
             socket.send(" ".join(map(str, fields)))
             if valid:
                 socket.send("start")

@@ -2,7 +2,7 @@
 
 from . import aio
 from ._blocking import LogWriter, Stream, follow, follow_directory, watch
-from ._followers import Chunk, DirectoryPosition, Event, FilePosition, Gap
+from ._followers import Chunk, DirectoryPosition, Event, FilePosition, Gap, LogPosition
 from ._gateways import ConnectionOptions
 from .errors import (
     ChainFsError,
@@ -27,6 +27,7 @@ __all__ = [
     "Gap",
     "LeaseHeldError",
     "LeaseLostError",
+    "LogPosition",
     "LogWriter",
     "PathNotFoundError",
     "PermissionDeniedError",

@@ -21,7 +21,20 @@ class FilePosition(NamedTuple):
     truncation_count: int | None = None
 
 
-DirectoryPosition = list[FilePosition]
+class LogPosition(NamedTuple):
+    """`closed` tells that the file ended at `offset`, and had no writer."""
+
+    file_id: int
+    offset: int
+    truncation_count: int
+    closed: bool
+
+
+class DirectoryPosition(NamedTuple):
+    """The changes of a tree up to `cursor` are reflected in `files`."""
+
+    cursor: str
+    files: list[LogPosition]
 
 
 class Event(NamedTuple):
@@ -49,7 +62,10 @@ class Chunk(NamedTuple):
 
 
 class Gap(NamedTuple):
-    """Any bytes that a log had from `offset` on cannot be delivered."""
+    """Any bytes that a log had from `offset` on cannot be delivered.
+
+    With `file_id` 0, whole files may have entered and left `path` unseen.
+    """
 
     file_id: int
     path: str
@@ -114,24 +130,20 @@ class DirectoryFollower(Subscription[Chunk, DirectoryPosition]):
         on_gap: Callable[[Gap], None] | None,
     ) -> None:
         super().__init__(gateways)
-        self._positions_by_file_id = {
-            file_id: (offset, truncation_count)
-            for offset, file_id, truncation_count in position or ()
-        }
+        self._cursor, files = position or ("", ())
+        self._positions_by_file_id = {file[0]: LogPosition(*file) for file in files}
         self._on_gap = on_gap
 
     def get_position(self) -> DirectoryPosition:
-        return [
-            FilePosition(offset, file_id, truncation_count)
-            for file_id, (offset, truncation_count) in self._positions_by_file_id.items()
-        ]
+        return DirectoryPosition(self._cursor, list(self._positions_by_file_id.values()))
 
     def _create_query(self) -> Query:
-        return {"op": "FOLLOWDIRECTORY"}
+        return {"op": "FOLLOWDIRECTORY", **({"cursor": self._cursor} if self._cursor else {})}
 
     async def _send_position(self, connection: Connection) -> None:
-        for offset, file_id, truncation_count in self.get_position():
-            await connection.send(f"{file_id} {offset} {truncation_count}")
+        for file_id, offset, truncation_count, closed in self.get_position().files:
+            suffix = " closed" if closed else ""
+            await connection.send(f"{file_id} {offset} {truncation_count}{suffix}")
         await connection.send("start")
 
     def _split_message(self, message: bytes) -> Iterator[bytes]:
@@ -148,26 +160,36 @@ class DirectoryFollower(Subscription[Chunk, DirectoryPosition]):
             return None
         file_id, offset, truncation_count, path_size, data_size = _CHUNK_HEADER.unpack_from(message)
         data_index = _CHUNK_HEADER.size + path_size
-        self._positions_by_file_id[file_id] = (offset + data_size, truncation_count)
+        self._positions_by_file_id[file_id] = LogPosition(
+            file_id, offset + data_size, truncation_count, closed=False
+        )
         path = message[_CHUNK_HEADER.size : data_index].decode()
         return Chunk(file_id, path, offset, message[data_index:])
 
     def _apply_update(self, update: dict[str, Any]) -> None:
-        if update["type"] == "error":
-            _logger.warning("Cannot read %s for now: %s", update["path"], update["error"])
-        if update["type"] not in ("remove", "truncate"):
+        kind = update["type"]
+        if kind in ("start", "cursor"):
+            self._cursor = update["cursor"]
             return
-        file_id = update["file_id"]
-        offset, _ = self._positions_by_file_id.pop(file_id, (0, None))
-        reason = update["error"]
-        if update["type"] == "truncate":
-            self._positions_by_file_id[file_id] = (0, update["truncation_count"])
-            reason = "the file was truncated"
-        if not reason:
+        file_id, path, reason = update["file_id"], update["path"], update["error"]
+        if kind == "error":
+            _logger.warning("Cannot read %s for now: %s", path, reason)
             return
-        if self._on_gap is None:
-            raise FileTruncatedError(
-                f"any bytes of {update['path']} from offset={offset} on are missing: {reason}; "
-                "pass on_gap to continue after a gap"
+        previous = self._positions_by_file_id.pop(file_id, None)
+        if kind in ("open", "close", "truncate"):
+            self._positions_by_file_id[file_id] = LogPosition(
+                file_id, update["offset"], update["truncation_count"], closed=kind == "close"
             )
-        self._on_gap(Gap(file_id, update["path"], offset, reason))
+        if kind == "truncate":
+            reason = "the file was truncated"
+        if reason:
+            self._report_gap(Gap(file_id, path, previous.offset if previous else 0, reason))
+
+    def _report_gap(self, gap: Gap) -> None:
+        if self._on_gap is not None:
+            self._on_gap(gap)
+            return
+        missing = f"any bytes of {gap.path} from offset={gap.offset} on are missing"
+        if gap.file_id == 0:
+            missing = f"whole files of {gap.path} may be missing"
+        raise FileTruncatedError(f"{missing}: {gap.reason}; pass on_gap to continue after a gap")

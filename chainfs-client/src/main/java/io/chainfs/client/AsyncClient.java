@@ -382,6 +382,11 @@ public final class AsyncClient {
         .thenCompose(response -> awaitRecovery(response, deadlineNanos));
   }
 
+  /** {@code path} is normalized. Thread-safe. */
+  public DirectoryFollower followDirectory(String path, DirectoryPosition position) {
+    return new DirectoryFollower(this, path, position);
+  }
+
   public CompletableFuture<WatchResponse> pollEvents(WatchRequest request) {
     return call(
         NamespaceMethods.WATCH, request, metadataTimeout.plusMillis(request.getWaitMillis()));

@@ -2,6 +2,7 @@ package io.chainfs.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainfs.client.error.CursorExpiredException;
 import io.chainfs.client.error.Errors;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.client.internal.write.FileWriter;
@@ -406,16 +407,26 @@ public final class ChainFsClient implements Closeable {
   }
 
   /**
-   * Follows every file below a directory. Needs feature level 5.
-   *
-   * @param positions by file ID; any other file starts at offset 0
+   * Follows every file below a directory, which may be absent if {@code position} has a cursor.
+   * Needs feature level 5.
    */
-  public DirectoryFollower followDirectory(String path, Map<Long, LogPosition> positions)
+  public DirectoryFollower followDirectory(String path, DirectoryPosition position)
       throws IOException {
+    String cursor = position.getWatchCursor();
+    DirectoryPosition start = position;
     // These calls report what would otherwise look like an empty directory.
-    listDirectory(path, "", 1, LengthMode.SEALED);
-    watch(path).close();
-    return new DirectoryFollower(client, getStatus(path, LengthMode.SEALED).path(), positions);
+    try (ChainFsWatch watch = cursor.isEmpty() ? watch(path) : watch(path, cursor)) {
+      if (cursor.isEmpty() && position.getFiles().isEmpty()) {
+        start = DirectoryPosition.startAtCursor(watch.getCursor());
+      }
+      listDirectory(path, "", 1, LengthMode.SEALED);
+    } catch (PathNotFoundException | CursorExpiredException e) {
+      if (cursor.isEmpty()) {
+        throw e;
+      }
+    }
+    return client.followDirectory(
+        path.replaceAll("/+", "/").replaceFirst("(?s)(.)/\\z", "$1"), start);
   }
 
   /** Returns a cursor that selects all changes after this call, for a watch of any path. */

@@ -6,7 +6,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 
@@ -22,11 +21,11 @@ public final class DirectoryFollower implements Closeable {
   private final LogTreeTracker tracker;
   private final PollGate gate = new PollGate("follower");
 
-  DirectoryFollower(AsyncClient client, String path, Map<Long, LogPosition> positions) {
+  DirectoryFollower(AsyncClient client, String path, DirectoryPosition position) {
     loop = client.getEventLoop();
     queue = new UpdateQueue(loop);
-    tracker = new LogTreeTracker(client.createScope(), queue, path, positions);
-    loop.execute(tracker::runStep);
+    tracker = new LogTreeTracker(client.createScope(), queue, path, position);
+    loop.execute(tracker::startTracking);
   }
 
   /**

@@ -36,6 +36,13 @@ final class FollowedLog {
   record Context(
       AsyncClient client, UpdateQueue queue, LoopSemaphore backlog, LongConsumer removalListener) {}
 
+  /** The consumer's position of the file. */
+  private enum Report {
+    NONE,
+    OPEN,
+    CLOSED
+  }
+
   private final Context context;
   private final long fileId;
   private String path = "";
@@ -45,29 +52,38 @@ final class FollowedLog {
 
   private long offset;
   private long truncationCount;
-  private long reportedCloseOffset = -1;
+  private Report report = Report.NONE;
 
-  /** The length at which the latest event or listing showed the file closed, or -1. */
-  private long closedLength = -1;
-
-  /** The last pass has reached the end of a closed file. */
-  private boolean readToEnd;
+  /** Where the latest event or listing showed the file closed. */
+  private @Nullable LogPosition closedEnd;
 
   private @Nullable FileReader reader;
 
-  private boolean changed;
+  /** The file may have bytes that no started pass sees. */
+  private boolean changed = true;
+
   private boolean running;
   private boolean waiting;
   private boolean holdsBacklogPermit;
   private boolean errorReported;
   private boolean removed;
+
+  /** The consumer's cursor has passed the removal, so no event adds the file again. */
+  private boolean removalConfirmed;
+
   private boolean stopped;
 
-  FollowedLog(Context context, long fileId, LogPosition position) {
+  FollowedLog(Context context, long fileId) {
     this.context = context;
     this.fileId = fileId;
+  }
+
+  FollowedLog(Context context, long fileId, LogPosition position) {
+    this(context, fileId);
     offset = position.offset();
     truncationCount = position.truncationCount();
+    report = position.closed() ? Report.CLOSED : Report.OPEN;
+    changed = !position.closed();
   }
 
   String getPath() {
@@ -82,8 +98,11 @@ final class FollowedLog {
     return !pathCursor.isEmpty();
   }
 
-  void forgetPathCursor() {
+  /** Events are missing, so nothing is known about the present file. */
+  void forgetEvents() {
     pathCursor = "";
+    closedEnd = null;
+    changed = true;
   }
 
   /** Records that the file is in the tree. */
@@ -91,46 +110,72 @@ final class FollowedLog {
     path = newPath;
     pathCursor = cursor;
     removed = false;
+    removalConfirmed = false;
   }
 
   boolean isRemoved() {
     return removed;
   }
 
-  /** Starts a pass, unless the listing shows that the position is the end of a closed file. */
-  void handleListing(FileInfo file) {
-    boolean complete =
-        !file.getOpen()
-            && offset == file.getSealedLength()
-            && (offset > 0 || reportedCloseOffset == 0)
-            && !isTruncated(file);
-    if (complete && !running) {
-      truncationCount = file.getTruncationCount();
-      reportedCloseOffset = offset;
-      closedLength = offset;
+  /** Starts a pass, unless the position is the end of the closed file. */
+  void handleChange(long sealedLength, long newTruncationCount, boolean closed) {
+    boolean outdated =
+        report == Report.CLOSED
+            && !changed
+            && newTruncationCount == truncationCount
+            && sealedLength < offset;
+    if (outdated) {
+      return;
+    }
+    closedEnd = closed ? new LogPosition(sealedLength, newTruncationCount, true) : null;
+    if (!running && isAtClosedEnd()) {
+      changed = false;
+      truncationCount = newTruncationCount;
+      reportState(Report.CLOSED);
     } else {
-      handleChange(file.getOpen() ? -1 : file.getSealedLength());
+      changed = true;
+      continueReading();
     }
   }
 
-  /** {@code newClosedLength} is -1 unless the file is known to be closed. */
-  void handleChange(long newClosedLength) {
-    closedLength = newClosedLength;
-    changed = true;
-    if (!running) {
-      startPass();
-    } else if (waiting) {
-      closeReader();
+  /** Starts a pass that is due. */
+  void continueReading() {
+    if (changed) {
+      reportState(Report.OPEN);
+      if (!running) {
+        startPass();
+      } else if (waiting) {
+        closeReader();
+      }
     }
   }
 
-  /** The writer of a rotated file may still flush, so a running pass continues to its end. */
+  /** The writer of a rotated file may still flush, so reading continues to the file's close. */
   void handleRemoval() {
     removed = true;
-    if (running) {
-      handleChange(closedLength);
-    } else {
-      finishPass();
+    changed |= running;
+    continueReading();
+  }
+
+  void confirmRemoval() {
+    if (removed && !removalConfirmed) {
+      removalConfirmed = true;
+      if (!running) {
+        finishPass();
+      }
+    }
+  }
+
+  private boolean isAtClosedEnd() {
+    return closedEnd != null
+        && offset == closedEnd.offset()
+        && !isTruncated(closedEnd.truncationCount());
+  }
+
+  private void reportState(Report state) {
+    if (report != state) {
+      report = state;
+      addUpdate(state == Report.OPEN ? LogUpdate.Type.OPEN : LogUpdate.Type.CLOSE);
     }
   }
 
@@ -141,8 +186,8 @@ final class FollowedLog {
 
   private void startPass() {
     running = true;
-    readToEnd = false;
-    holdsBacklogPermit = closedLength >= 0 || !hasPathCursor();
+    reportState(Report.OPEN);
+    holdsBacklogPermit = closedEnd != null || !hasPathCursor();
     LoopSemaphore memory = context.queue().memory;
     (holdsBacklogPermit ? context.backlog().acquirePermits(1) : completedFuture(null))
         .thenCompose(admitted -> memory.acquirePermits(OPEN_PERMIT_COUNT))
@@ -182,11 +227,12 @@ final class FollowedLog {
     if (path.isEmpty()) {
       path = file.getPath();
     }
-    boolean truncated = isTruncated(file);
+    boolean truncated =
+        isTruncated(file.getTruncationCount())
+            || (!file.getOpen() && offset > file.getSealedLength());
     truncationCount = file.getTruncationCount();
     if (truncated) {
       offset = 0;
-      reportedCloseOffset = -1;
       addUpdate(LogUpdate.Type.TRUNCATE);
     }
     if (offset < current.getReplicatedLength()) {
@@ -194,10 +240,10 @@ final class FollowedLog {
       return;
     }
     errorReported = false;
-    readToEnd = !file.getOpen();
-    if (readToEnd && reportedCloseOffset != offset) {
-      reportedCloseOffset = offset;
-      addUpdate(LogUpdate.Type.CLOSE);
+    // After a newer event, this reader's view of a closed file may be outdated.
+    if (!file.getOpen() && (!changed || isAtClosedEnd())) {
+      changed = false;
+      reportState(Report.CLOSED);
     }
     if (changed || !file.getOpen()) {
       finishPass();
@@ -217,11 +263,10 @@ final class FollowedLog {
             context.client().getEventLoop());
   }
 
-  private boolean isTruncated(FileInfo file) {
+  private boolean isTruncated(long currentCount) {
     return offset > 0
-        && ((truncationCount != UNKNOWN_TRUNCATION_COUNT
-                && truncationCount != file.getTruncationCount())
-            || (!file.getOpen() && offset > file.getSealedLength()));
+        && truncationCount != UNKNOWN_TRUNCATION_COUNT
+        && truncationCount != currentCount;
   }
 
   private void readData(FileReader current) {
@@ -273,8 +318,8 @@ final class FollowedLog {
     running = false;
     if (changed) {
       startPass();
-    } else if (removed) {
-      boolean complete = readToEnd || offset == closedLength;
+    } else if (removalConfirmed) {
+      boolean complete = report == Report.CLOSED || isAtClosedEnd();
       addUpdate(
           LogUpdate.Type.REMOVE,
           ByteBuffer.allocate(0),
@@ -307,6 +352,6 @@ final class FollowedLog {
   private void addUpdate(LogUpdate.Type type, ByteBuffer data, String error) {
     context
         .queue()
-        .addUpdate(new LogUpdate(type, path, fileId, offset, truncationCount, data, error));
+        .addUpdate(new LogUpdate(type, path, fileId, offset, truncationCount, data, error, ""));
   }
 }

@@ -5,8 +5,9 @@ package io.chainfs.client;
  *
  * @param truncationCount that of the delivered bytes; without it, a truncate goes unnoticed if the
  *     file has since grown to {@code offset} again
+ * @param closed the file ended at {@code offset}, and was closed, at the follower's cursor
  */
-public record LogPosition(long offset, long truncationCount) {
+public record LogPosition(long offset, long truncationCount, boolean closed) {
   public static final long UNKNOWN_TRUNCATION_COUNT = -1;
 
   public LogPosition {
@@ -16,6 +17,6 @@ public record LogPosition(long offset, long truncationCount) {
   }
 
   public LogPosition(long offset) {
-    this(offset, UNKNOWN_TRUNCATION_COUNT);
+    this(offset, UNKNOWN_TRUNCATION_COUNT, false);
   }
 }

@@ -18,9 +18,10 @@ import io.chainfs.protocol.message.NamespaceEvent;
 import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.protocol.message.WatchResponse;
 import io.chainfs.transport.EventLoop;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -30,6 +31,10 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Finds the files of a tree from listings and a watch, one call at a time. A listing is newer than
  * the events that follow it, so each file records the cursor of its path. Confined to the loop.
+ *
+ * <p>A consumer may stop after any update and replay the events from its cursor. So a reported
+ * cursor follows the {@code OPEN} of each file that its events add, or that file could be missed,
+ * and precedes the {@code REMOVE} of each file that they remove, or it would be delivered twice.
  */
 final class LogTreeTracker {
   private static final int MAX_BACKLOG_FILE_COUNT = 64;
@@ -52,8 +57,19 @@ final class LogTreeTracker {
   private final Map<Long, FollowedLog> logs = new HashMap<>();
   private final Queue<ListDirectoryRequest> listings = new ArrayDeque<>();
 
-  /** Empty while the whole tree needs a listing. */
-  private String cursor = "";
+  private final List<FollowedLog> unconfirmedRemovals = new ArrayList<>();
+
+  /** Directories with files that no event names, which may leave before their listing. */
+  private final Set<String> unlistedDirectories = new HashSet<>();
+
+  /** Empty if events are missing. */
+  private String cursor;
+
+  private String reportedCursor;
+  private boolean needsListing = true;
+
+  /** The consumer's positions do not match {@link #cursor} before the sweep. */
+  private boolean eventsMissing;
 
   /** If not empty: a file that no listing or event shows from this cursor on has left the tree. */
   private String sweepCursor = "";
@@ -63,7 +79,7 @@ final class LogTreeTracker {
 
   /** {@code client} is a scope of its own, and {@code rootPath} is normalized. */
   LogTreeTracker(
-      AsyncClient client, UpdateQueue queue, String rootPath, Map<Long, LogPosition> positions) {
+      AsyncClient client, UpdateQueue queue, String rootPath, DirectoryPosition position) {
     this.client = client;
     this.queue = queue;
     this.rootPath = rootPath;
@@ -71,12 +87,23 @@ final class LogTreeTracker {
     context =
         new FollowedLog.Context(
             client, queue, new LoopSemaphore(loop, MAX_BACKLOG_FILE_COUNT), logs::remove);
-    positions.forEach(
-        (fileId, position) -> logs.put(fileId, new FollowedLog(context, fileId, position)));
+    cursor = position.getWatchCursor();
+    reportedCursor = position.getCursor();
+    if (position.isUnlisted()) {
+      unlistedDirectories.add(rootPath);
+    }
+    position
+        .getFiles()
+        .forEach((fileId, file) -> logs.put(fileId, new FollowedLog(context, fileId, file)));
+  }
+
+  void startTracking() {
+    queue.addUpdate(LogUpdate.createForTree(LogUpdate.Type.CURSOR, rootPath, "", reportedCursor));
+    runStep();
   }
 
   /** Pauses while the queue is full. */
-  void runStep() {
+  private void runStep() {
     queue
         .memory
         .acquirePermits(0)
@@ -103,17 +130,12 @@ final class LogTreeTracker {
   }
 
   private CompletableFuture<Void> startCall() {
-    if (cursor.isEmpty()) {
-      return client
-          .pollEvents(WatchRequest.getDefaultInstance())
-          .thenAccept(
-              response -> {
-                cursor = response.getCursor();
-                sweepCursor = cursor;
-                // Cursors from before a restore do not compare with the new ones.
-                logs.values().forEach(FollowedLog::forgetPathCursor);
-                addListing(rootPath);
-              });
+    reportCursor();
+    if (needsListing) {
+      // An expired cursor fails first, so that its gap precedes the data.
+      return (cursor.isEmpty() ? completedFuture(null) : pollEvents(0))
+          .thenCompose(checked -> client.pollEvents(WatchRequest.getDefaultInstance()))
+          .thenAccept(response -> startListing(response.getCursor()));
     }
     ListDirectoryRequest listing = listings.peek();
     if (listing != null) {
@@ -126,20 +148,59 @@ final class LogTreeTracker {
                       : CompletableFuture.failedFuture(error))
           .thenAccept(page -> applyListing(listings.remove(), page));
     }
-    return client
-        .pollEvents(
-            WatchRequest.newBuilder()
-                .setPath(rootPath)
-                .setCursor(cursor)
-                .setReportAppends(true)
-                .setWaitMillis(sweepCursor.isEmpty() ? Limits.MAX_WAIT_MILLIS : 0)
-                .build())
-        .thenAccept(this::applyEvents);
+    boolean idle = sweepCursor.isEmpty() && unlistedDirectories.isEmpty();
+    return pollEvents(idle ? Limits.MAX_WAIT_MILLIS : 0).thenAccept(this::applyEvents);
+  }
+
+  private CompletableFuture<WatchResponse> pollEvents(int waitMillis) {
+    return client.pollEvents(
+        WatchRequest.newBuilder()
+            .setPath(rootPath)
+            .setCursor(cursor)
+            .setReportAppends(true)
+            .setWaitMillis(waitMillis)
+            .build());
+  }
+
+  private void startListing(String currentCursor) {
+    needsListing = false;
+    sweepCursor = currentCursor;
+    if (cursor.isEmpty()) {
+      cursor = currentCursor;
+      eventsMissing = true;
+      unlistedDirectories.clear();
+      // Cursors from before a restore do not compare with the new ones.
+      logs.values().forEach(FollowedLog::forgetEvents);
+    }
+    addListing(rootPath);
+  }
+
+  private void reportCursor() {
+    if (cursor.isEmpty() || eventsMissing || !unlistedDirectories.isEmpty()) {
+      return;
+    }
+    if (!cursor.equals(reportedCursor)) {
+      reportedCursor = cursor;
+      queue.addUpdate(LogUpdate.createForTree(LogUpdate.Type.CURSOR, rootPath, "", cursor));
+    }
+    unconfirmedRemovals.forEach(FollowedLog::confirmRemoval);
+    unconfirmedRemovals.clear();
+  }
+
+  private void reportGap(String path, String reason) {
+    queue.addUpdate(LogUpdate.createForTree(LogUpdate.Type.GAP, path, reason, ""));
+  }
+
+  private void removeLog(FollowedLog log) {
+    log.handleRemoval();
+    unconfirmedRemovals.add(log);
   }
 
   private void handleError(ChainFsException error) {
     if (error.getCode() == ErrorCode.CURSOR_EXPIRED) {
+      reportGap(rootPath, "events are missing: " + error.toResponse().getMessage());
       cursor = "";
+      needsListing = true;
       runStep();
     } else if (FATAL_CODES.contains(error.getCode())) {
       stopTracking();
@@ -148,9 +209,7 @@ final class LogTreeTracker {
       if (!errorReported) {
         errorReported = true;
         String message = error.toResponse().getMessage();
-        queue.addUpdate(
-            new LogUpdate(
-                LogUpdate.Type.ERROR, rootPath, 0, 0, 0, ByteBuffer.allocate(0), message));
+        queue.addUpdate(LogUpdate.createForTree(LogUpdate.Type.ERROR, rootPath, message, ""));
       }
       loop.schedule(FollowedLog.RETRY_DELAY, this::runStep);
     }
@@ -171,7 +230,7 @@ final class LogTreeTracker {
       } else {
         FollowedLog log = getOrAddLog(entry.getFileId());
         log.setPath(path, page.getWatchCursor());
-        log.handleListing(entry);
+        log.handleChange(entry.getSealedLength(), entry.getTruncationCount(), !entry.getOpen());
       }
     }
     if (page.getHasMore()) {
@@ -193,14 +252,18 @@ final class LogTreeTracker {
     }
     cursor = response.getCursor();
     // A rename can hide a file from a listing, so the sweep waits for the events of that time.
-    if (!sweepCursor.isEmpty() && listings.isEmpty() && !response.getHasMore()) {
+    if (!listings.isEmpty() || response.getHasMore()) {
+      return;
+    }
+    unlistedDirectories.clear();
+    if (!sweepCursor.isEmpty()) {
       for (FollowedLog log : List.copyOf(logs.values())) {
         if (log.isOlderThan(sweepCursor) && !log.isRemoved()) {
-          log.handleChange(-1);
-          log.handleRemoval();
+          removeLog(log);
         }
       }
       sweepCursor = "";
+      eventsMissing = false;
     }
   }
 
@@ -210,34 +273,43 @@ final class LogTreeTracker {
       return;
     }
     boolean renamed = event.getType() == EVENT_RENAME;
-    boolean tracked = log.hasPathCursor();
     log.setPath(renamed ? event.getDestination() : event.getPath(), event.getCursor());
     if (event.getType() == EVENT_DELETE) {
-      if (!tracked) {
-        log.handleChange(-1);
-      }
-      log.handleRemoval();
-    } else if (!renamed || !tracked) {
+      removeLog(log);
+    } else if (renamed) {
+      log.continueReading();
+    } else {
       boolean closed = event.getType() == EVENT_CLOSE || event.getType() == EVENT_TRUNCATE;
-      log.handleChange(closed ? event.getLength() : -1);
+      log.handleChange(event.getLength(), event.getTruncationCount(), closed);
     }
   }
 
   private void applyDirectoryEvent(NamespaceEvent event) {
     if (event.getType() == EVENT_CREATE) {
       if (event.getMoved()) {
-        addListing(rootPath.startsWith(addSeparator(event.getPath())) ? rootPath : event.getPath());
+        String path = restrictToTree(event.getPath());
+        addListing(path);
+        unlistedDirectories.add(path);
       }
       return;
     }
     String prefix = addSeparator(event.getPath());
+    boolean unlisted =
+        unlistedDirectories.stream()
+            .map(LogTreeTracker::addSeparator)
+            .anyMatch(moved -> moved.startsWith(prefix) || prefix.startsWith(moved));
+    if (unlisted && event.getType() == EVENT_DELETE) {
+      reportGap(event.getPath(), "a directory has left the tree before its listing");
+    } else if (unlisted) {
+      unlistedDirectories.add(restrictToTree(event.getDestination()));
+    }
     for (FollowedLog log : List.copyOf(logs.values())) {
       if (!log.isRemoved()
           && log.hasPathCursor()
           && log.isOlderThan(event.getCursor())
           && log.getPath().startsWith(prefix)) {
         if (event.getType() == EVENT_DELETE) {
-          log.handleRemoval();
+          removeLog(log);
         } else {
           log.setPath(
               addSeparator(event.getDestination()) + log.getPath().substring(prefix.length()),
@@ -247,13 +319,17 @@ final class LogTreeTracker {
     }
     // The rename may have hidden the directory from a listing.
     if (event.getType() == EVENT_RENAME) {
-      addListing(event.getDestination());
+      addListing(restrictToTree(event.getDestination()));
     }
   }
 
+  /** An ancestor stands for the whole tree. */
+  private String restrictToTree(String path) {
+    return rootPath.startsWith(addSeparator(path)) ? rootPath : path;
+  }
+
   private FollowedLog getOrAddLog(long fileId) {
-    return logs.computeIfAbsent(
-        fileId, unused -> new FollowedLog(context, fileId, new LogPosition(0)));
+    return logs.computeIfAbsent(fileId, unused -> new FollowedLog(context, fileId));
   }
 
   private static String addSeparator(String path) {

@@ -25,6 +25,8 @@ final class ParameterNames {
           List.of("writer", "offset"),
           "FOLLOW",
           List.of("offset", "fileid", "truncationcount"),
+          "FOLLOWDIRECTORY",
+          List.of("cursor"),
           "WATCH",
           List.of("cursor"));
 

@@ -4,8 +4,10 @@ import io.chainfs.cli.support.ErrorReporter;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.client.ChainFsWatch;
+import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.WatchEvent;
+import io.chainfs.client.error.CursorExpiredException;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.client.error.UnavailableException;
 import io.chainfs.protocol.ChainFsException;
@@ -34,8 +36,8 @@ final class RotatingFileFollower implements Closeable {
   private final String path;
   private final OutputStream output;
   private final Consumer<String> noticePrinter;
-  private final ChainFsWatch watch;
   private final Deque<Long> nextFileIds = new ArrayDeque<>();
+  private ChainFsWatch watch;
   private CompletableFuture<List<WatchEvent>> events;
   private @Nullable ChainFsInputStream input;
 
@@ -81,6 +83,10 @@ final class RotatingFileFollower implements Closeable {
     try {
       received = events.join();
     } catch (CompletionException e) {
+      if (e.getCause() instanceof CursorExpiredException) {
+        restartWatch();
+        return;
+      }
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
     } finally {
       events = watch.pollAsync(EVENT_TIMEOUT);
@@ -89,12 +95,29 @@ final class RotatingFileFollower implements Closeable {
       if (event.type() == WatchEvent.Type.CREATE && !event.directory()) {
         nextFileIds.add(event.fileId());
       } else if (event.type() == WatchEvent.Type.CREATE && event.moved()) {
-        try {
-          nextFileIds.add(client.getStatus(path, LengthMode.SEALED).fileId());
-        } catch (PathNotFoundException e) {
-          // The directory that has moved here lacks the file.
-        }
+        addCurrentFile();
       }
+    }
+  }
+
+  /** After a failure, the expired watch remains, and its next poll repeats this. */
+  private void restartWatch() throws IOException {
+    String cursor = client.getWatchCursor();
+    addCurrentFile();
+    ChainFsWatch expired = watch;
+    watch = client.watch(path, cursor);
+    expired.close();
+    noticePrinter.accept("the watch has expired, so files at " + path + " may have been skipped");
+  }
+
+  private void addCurrentFile() throws IOException {
+    try {
+      FileStatus status = client.getStatus(path, LengthMode.SEALED);
+      if (!status.directory()) {
+        nextFileIds.add(status.fileId());
+      }
+    } catch (PathNotFoundException e) {
+      // An event will name the next file.
     }
   }
 

@@ -14,7 +14,7 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.ChainFsWatch;
 import io.chainfs.client.DirectoryFollower;
-import io.chainfs.client.LogPosition;
+import io.chainfs.client.DirectoryPosition;
 import io.chainfs.client.LogUpdate;
 import io.chainfs.client.WatchEvent;
 import io.chainfs.client.error.PathNotFoundException;
@@ -38,7 +38,7 @@ class WatchIT {
 
   private final CommandRunner commands =
       new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()));
-  private final Map<Long, LogPosition> positions = new HashMap<>();
+  private final DirectoryPosition position = new DirectoryPosition();
   private final Map<Long, String> contents = new HashMap<>();
   private final Map<Long, LogUpdate> lastUpdates = new HashMap<>();
   private ChainFsClient client;
@@ -131,7 +131,7 @@ class WatchIT {
   @Test
   void followerDeliversNewRotatedReopenedAndTruncatedLogs() throws IOException {
     long closedId = writeFile("/tree/old/closed", "a");
-    try (DirectoryFollower follower = client.followDirectory("/tree/", Map.of());
+    try (DirectoryFollower follower = client.followDirectory("//tree/", position);
         ChainFsOutputStream log = client.create("/tree/log")) {
       long logId = client.getStatus("/tree/log").fileId();
       flushText(log, "1");
@@ -140,7 +140,7 @@ class WatchIT {
       client.rename("/tree/log", "/rotated");
       flushText(log, "2");
       log.close();
-      pollUntil(follower, () -> !positions.containsKey(logId));
+      pollUntil(follower, () -> !position.getFiles().containsKey(logId));
       assertThat(contents.get(logId)).isEqualTo("12");
       assertThat(lastUpdates.get(logId).error()).isEmpty();
 
@@ -159,7 +159,7 @@ class WatchIT {
           follower,
           () -> contents.get(closedId).equals("a") && largeText.equals(contents.get(movedId)));
       client.delete("/tree", /* recursive= */ true);
-      pollUntil(follower, positions::isEmpty);
+      pollUntil(follower, () -> position.getFiles().isEmpty());
     }
   }
 
@@ -167,7 +167,7 @@ class WatchIT {
   void followerResumesFromItsPositions() throws IOException {
     long rotatedId = writeFile("/resumed/rotated", "1");
     long truncatedId = writeFile("/resumed/truncated", "a");
-    try (DirectoryFollower follower = client.followDirectory("/resumed", positions)) {
+    try (DirectoryFollower follower = client.followDirectory("/resumed", position)) {
       pollUntil(follower, () -> contents.size() == 2);
     }
     client.truncate("/resumed/truncated", 0);
@@ -177,9 +177,9 @@ class WatchIT {
       }
     }
     client.rename("/resumed/rotated", "/archived");
-    try (DirectoryFollower follower = client.followDirectory("/resumed", positions)) {
+    try (DirectoryFollower follower = client.followDirectory("/resumed", position)) {
       Map<Long, String> expected = Map.of(rotatedId, "123", truncatedId, "23");
-      pollUntil(follower, () -> contents.equals(expected) && positions.size() == 1);
+      pollUntil(follower, () -> contents.equals(expected) && position.getFiles().size() == 1);
       client.close();
       assertThatThrownBy(() -> pollUntil(follower, () -> false))
           .hasMessageContaining("the client is closed");
@@ -197,15 +197,14 @@ class WatchIT {
   private void applyUpdate(LogUpdate update) {
     long fileId = update.fileId();
     lastUpdates.put(fileId, update);
-    positions.put(fileId, update.getNextPosition());
+    position.applyUpdate(update);
     switch (update.type()) {
       case DATA -> {
         assertThat(update.offset()).isEqualTo(contents.getOrDefault(fileId, "").length());
         contents.merge(fileId, UTF_8.decode(update.data()).toString(), String::concat);
       }
       case TRUNCATE -> contents.put(fileId, "");
-      case REMOVE -> positions.remove(fileId);
-      case CLOSE, ERROR -> {}
+      case OPEN, CLOSE, REMOVE, ERROR, GAP, CURSOR -> {}
     }
   }
 

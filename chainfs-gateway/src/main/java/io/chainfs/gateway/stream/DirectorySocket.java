@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsWatch;
 import io.chainfs.client.DirectoryFollower;
+import io.chainfs.client.DirectoryPosition;
 import io.chainfs.client.LogPosition;
 import io.chainfs.client.LogUpdate;
 import io.chainfs.gateway.support.Admission;
@@ -31,7 +33,7 @@ public final class DirectorySocket extends StreamSocket {
   private static final int MAX_POSITION_COUNT = 100_000;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration POLL_TIMEOUT = Duration.ofMinutes(1);
-  private static final Pattern POSITION = Pattern.compile("([1-9]\\d*) (\\d+) (-1|\\d+)");
+  private static final Pattern POSITION = Pattern.compile("([1-9]\\d*) (\\d+) (-1|\\d+)( closed)?");
   private static final int CHUNK_HEADER_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES;
 
   /** Chunks share a message up to this size, which saves both sides a system call for each. */
@@ -39,6 +41,7 @@ public final class DirectorySocket extends StreamSocket {
 
   private final MonitoredEndPoint socket;
   private final String path;
+  private final String cursor;
   private final Map<Long, LogPosition> positionsByFileId = new HashMap<>();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
 
@@ -46,6 +49,8 @@ public final class DirectorySocket extends StreamSocket {
     super(request, Admission.Kind.DIRECTORY_FOLLOWER);
     socket = exchange.getSocket();
     path = exchange.getPath();
+    exchange.checkNotEmpty("cursor");
+    cursor = exchange.findParameter("cursor").orElse("");
   }
 
   @Override
@@ -78,7 +83,8 @@ public final class DirectorySocket extends StreamSocket {
     Matcher fields = POSITION.matcher(message);
     if (!fields.matches()) {
       throw new IllegalArgumentException(
-          "expected 'FILE_ID OFFSET TRUNCATION_COUNT' or 'start', but got '%s'".formatted(message));
+          "expected 'FILE_ID OFFSET TRUNCATION_COUNT [closed]' or 'start', but got '%s'"
+              .formatted(message));
     }
     if (positionsByFileId.size() == MAX_POSITION_COUNT) {
       throw new ChainFsException(
@@ -88,21 +94,37 @@ public final class DirectorySocket extends StreamSocket {
     }
     positionsByFileId.put(
         Long.valueOf(fields.group(1)),
-        new LogPosition(Long.parseLong(fields.group(2)), Long.parseLong(fields.group(3))));
+        new LogPosition(
+            Long.parseLong(fields.group(2)),
+            Long.parseLong(fields.group(3)),
+            fields.group(4) != null));
     getSession().demand();
   }
 
   private CompletableFuture<?> followTree(ChainFsClient client) throws IOException {
+    DirectoryPosition position =
+        new DirectoryPosition(socket.callReadOnly(() -> getStartCursor(client)), positionsByFileId);
+    positionsByFileId.clear();
     try (DirectoryFollower follower =
-        socket.callReadOnly(() -> client.followDirectory(path, positionsByFileId))) {
+        socket.callReadOnly(() -> client.followDirectory(path, position))) {
       disconnection.thenRun(follower::close);
       getSession().demand();
-      sendText("{\"type\":\"start\"}");
+      sendText(formatCursor("start", position.getCursor()));
       ByteBuffer message = ByteBuffer.allocate(MESSAGE_BYTES);
       while (!disconnection.isDone()) {
         sendUpdates(follower.poll(POLL_TIMEOUT), message);
       }
       return disconnection;
+    }
+  }
+
+  /** A new peer gets a cursor in the first message, because it may lose every later one. */
+  private String getStartCursor(ChainFsClient client) throws IOException {
+    if (!cursor.isEmpty() || !positionsByFileId.isEmpty()) {
+      return cursor;
+    }
+    try (ChainFsWatch watch = client.watch(path)) {
+      return DirectoryPosition.startAtCursor(watch.getCursor()).getCursor();
     }
   }
 
@@ -113,11 +135,14 @@ public final class DirectorySocket extends StreamSocket {
         continue;
       }
       flushMessage(message);
-      if (update.fileId() == 0) {
+      if (update.type() == LogUpdate.Type.ERROR && update.fileId() == 0) {
         // Another gateway may still reach the metadata service.
         throw new ChainFsException(ErrorCode.UNAVAILABLE, update.error());
       }
-      sendText(formatUpdate(update));
+      sendText(
+          update.type() == LogUpdate.Type.CURSOR
+              ? formatCursor("cursor", update.cursor())
+              : formatUpdate(update));
     }
     flushMessage(message);
   }
@@ -148,6 +173,10 @@ public final class DirectorySocket extends StreamSocket {
       sendBinary(message.flip());
       message.clear();
     }
+  }
+
+  private static String formatCursor(String type, String cursor) {
+    return JsonNodeFactory.instance.objectNode().put("type", type).put("cursor", cursor).toString();
   }
 
   private static String formatUpdate(LogUpdate update) {
