@@ -6,6 +6,7 @@ import io.chainfs.bench.metadata.MetadataCommand;
 import io.chainfs.bench.stream.StreamCommand;
 import io.chainfs.bench.support.ClusterLauncher;
 import io.chainfs.bench.wal.WalCommand;
+import io.chainfs.bench.watch.WatchCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the load generator commands. */
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
       WalCommand.class,
       StreamCommand.class,
       MetadataCommand.class,
+      WatchCommand.class,
       CompareCommand.class,
       PeerCommand.class
     })

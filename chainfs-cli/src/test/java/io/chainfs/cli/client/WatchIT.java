@@ -105,6 +105,22 @@ class WatchIT {
   }
 
   @Test
+  void benchmarkVerifiesEventsAndRecords() throws IOException {
+    JsonNode report =
+        commands.expectJson(
+            "bench",
+            "watch",
+            "--watchers=3",
+            "--logs=5",
+            "--mutation-rate=150",
+            "--flush-rate=100",
+            "--warmup=0s",
+            "--duration=1s");
+    assertThat(report.at("/events/0/delivery_latency_ms/max").asDouble()).isPositive();
+    assertThat(report.at("/follower/delivery_lag_ms/max").isNumber()).isTrue();
+  }
+
+  @Test
   void tailFollowsRotationsInOrder() throws IOException {
     try (CommandRunner.Execution tail = commands.startCommand("tail", "-F", "/tail/log")) {
       await().atMost(TIMEOUT).until(() -> Files.readString(tail.errorFile()).contains("waiting"));
