@@ -179,7 +179,9 @@ public final class FairQueue {
       return null;
     }
     virtualNanos = Math.max(virtualNanos, next.virtualNanos);
-    next.virtualNanos = Math.max(next.virtualNanos, virtualNanos - MAX_CREDIT_NANOS);
+    // The wait for a slot counts toward the class's own delay, instead of adding to it.
+    long creditNanos = MAX_CREDIT_NANOS + (next.hasSlot ? next.slotWaitNanos : 0);
+    next.virtualNanos = Math.max(next.virtualNanos, virtualNanos - creditNanos);
     next.hasSlot = false;
     Request request = next.requests.remove();
     // The estimate keeps a class from starting several tasks before the first is charged.
@@ -244,6 +246,7 @@ public final class FairQueue {
     private long meanDurationNanos;
     private boolean hasSlot;
     private long slotStartNanos;
+    private long slotWaitNanos;
 
     Flow(WorkClass workClass) {
       this.workClass = workClass;
@@ -274,6 +277,7 @@ public final class FairQueue {
         hasSlot = true;
         slotStartNanos =
             schedule.reserveSlot(nowNanos, (long) (meanDurationNanos / throttle.getShare()));
+        slotWaitNanos = slotStartNanos - nowNanos;
       }
       return slotStartNanos - nowNanos;
     }

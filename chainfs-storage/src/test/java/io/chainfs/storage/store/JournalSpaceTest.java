@@ -81,7 +81,7 @@ class JournalSpaceTest {
     }
 
     fixture.restartAfterPowerLoss();
-    fixture.assertIntact(7, roundCount * RECORD_BYTES);
+    fixture.assertIntact(7, (long) roundCount * RECORD_BYTES);
   }
 
   @Test

@@ -86,6 +86,18 @@ class FairQueueTest {
   }
 
   @Test
+  void eachProcessOnACrowdedSlowDeviceKeepsItsMinimum() {
+    for (int index = 1; index < 4; index++) {
+      volumes.add(createVolume());
+    }
+    keepBacklogged(WorkClass.BULK);
+    runLog(Duration.ofSeconds(5), () -> 500);
+    runLog(Duration.ofSeconds(1), () -> 5000);
+
+    assertThat(measureBusyFraction(WorkClass.BULK, () -> 5000)).isBetween(4 * 0.025, 4 * 0.05);
+  }
+
+  @Test
   void slowPhaseOfTheDeviceLeavesBackgroundWorkItsMinimumUntilItEnds() {
     keepBacklogged(WorkClass.BULK);
     runLog(Duration.ofSeconds(5), () -> 500);
