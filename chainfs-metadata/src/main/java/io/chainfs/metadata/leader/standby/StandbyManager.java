@@ -220,7 +220,7 @@ public final class StandbyManager implements NodeRegistry.Listener {
   private List<Node> listMembers(BlockRecord block) {
     ReplicaRecord standby = Standbys.findStandby(block);
     return block.getReplicasList().stream()
-        .filter(replica -> !replica.equals(standby))
+        .filter(replica -> !Objects.equals(replica, standby))
         .map(registry::getNode)
         .toList();
   }
