@@ -67,3 +67,23 @@ with 32 cores. Device bytes stayed at 1.22 to 1.23 per byte; 14 s is too short t
 
 The rewrite exposed a bug of a00744f: after a partial eviction, bytes that were loaded for a relocation could overlap the first page, and
 appeared twice in the relocated record. `ReplicaBufferTest` fails on the old class. No run of a whole store has shown it.
+
+## Zeroing for larger batches, and larger segments
+
+The limit of one page per batch was a guess. [segment-growth.c](programs/segment-growth.c) fills new segments with synced batches, and counts the zeros against the device's time.
+Two alternating runs each, on a virtual disk that other programs also used, in MB/s of batches:
+
+| Batch, KiB | 12 logs, sparse | Zeroed | 200 logs, sparse | Zeroed |
+|---|---|---|---|---|
+| 4 | 78, 76 | 178, 172 | 215, 180 | 202, 274 |
+| 16 | 275, 295 | 448, 461 | 549, 511 | 503, 514 |
+| 32 | 510, 600 | 555, 493 | 802, 792 | 613, 598 |
+| 64 | 753, 746 | 642, 596 | 1,021, 1,018 | 719, 767 |
+
+**Zeroing every segment would lose a quarter of a saturated disk**, so the limit is now 16 KiB. A saturated device makes larger batches, which turns the zeros off.
+Recycled segments need neither. Preallocating the whole log was rejected by calculation: 400 nodes would write 38 GB before they are ready.
+
+A segment's zeros used to be written at once, at half of the device's time and on all nodes together. They now follow the log at twice its rate. The gain of that alone was not resolved.
+
+A segment was a sixteenth of `storage.journal.size`, which is 512 KiB on 400 local nodes, with a checkpoint for every 2 MiB. In a prototype, 4 MiB reduced the file threads that waited for the disk from 370 to at most 60.
+The launcher now sets `storage.journal.min.segment.size`. Deriving it inside the node was rejected: the log needs 16 segments, and a node would exceed the space that its operator has allotted.

@@ -41,3 +41,36 @@ A quarter of the kept bytes were still in open logs at the end, so that column's
 
 The price of the cache is memory, about 1.1 GB per node for the main job. When it is nearly full, the store rewrites
 from memory instead of evicting, because the first row shows that eviction costs a read of the log in addition.
+
+## Evicting under overload
+
+Rewriting from memory is right until the rewrite takes the core or disk for which flushes wait. A shard whose credit reports overload, and for 5 s afterward, now only evicts.
+The journal's limit still forces rewrites, so an overload that never ends defers them and does not avoid them.
+
+Four nodes on one core of a busy machine, with caches of 128 MiB and 160 MB/s offered by 400 writers. Each cell has three phases of 6 s of one run, and runs alternated.
+
+```sh
+run-flow-control . DIRECTORY 4 400 blocking 0 '20:20:0:taskset -acp 0-2 $PPID' '3:2000:0:$PIN 3' 6:2000:0 6:2000:0 6:2000:0
+```
+
+| | MB/s | Least share of a writer |
+|---|---|---|
+| Rewriting | 33, 44, 51; 34, 45, 55; 35, 46, 54 | 0.60 to 0.87 |
+| Evicting | 48, 52, 58; 65, 64, 65; 47, 50, 61 | **0.20 to 0.43** |
+
+No chain changed. Goodput rose by 28%, but **the least share fell below one half, and the cause is not known.** The guess that heads differ in their base latency was wrong: without that term in `CreditBudget`
+it was 0.31 to 0.46. With 60 writers of 2.4 MB/s each, two runs that evicted stored 41 MB/s and one that rewrote 29. In the last phase one writer then had no share, against 0.32.
+Those streams are fast enough to count as bulk, and probably waited for a background share at its minimum. That minimum has since been raised to its old value, without a new run.
+
+## What an evicted log costs to read
+
+`benchmark-store REPLAYED 1 LOGS SECONDS 60`, on a disk that answers a random read in about 60 µs. Each record costs one read call, where the cache needs none.
+
+| Rule | 500 logs: the first log; a third of all, s | 150 logs | 60 logs |
+|---|---|---|---|
+| Load a segment after eight extents | 0.25, 0.12; 0.7, 0.6 (10 s of records). 0.08, 0.07, 0.11; 0.4 (7 s) | 0.13, 0.14; 0.3, 0.2 | 0.03, 0.04, 0.04; 0.1 |
+| Also load the span of records that are at most 256 KiB apart | 0.49, 0.36; 1.2, 0.9 (10 s) | 0.19, 0.21; 0.3, 0.3 | |
+| **At most 32 KiB apart, or what 250 MB/s transfers during the last record's read** | 0.08, 0.08, 0.08; 0.4 (7 s) | | 0.04, 0.06, 0.05; 0.1 |
+
+**That sequential is always faster was a wrong guess.** One log among 500 is 0.2% of the bytes that its span has, and this disk seeks quickly. The chosen rule gains nothing here either.
+It is for a hard disk or a saturated one, where a read takes milliseconds. I had none to time; in `JournalSpaceTest`, it reduces 640 device reads to at most 80.
