@@ -16,6 +16,9 @@ public final class SeedRunner {
   /** Every build runs the seeds from 1 to this value. */
   public static final int CI_SEED_COUNT = 2000;
 
+  /** One seed of this many has watchers. */
+  private static final int WATCH_SEED_INTERVAL = 20;
+
   private static final int MAX_FAILURE_COUNT = 100;
   private static final int MAX_DEFAULT_THREAD_COUNT = 12;
 
@@ -84,6 +87,9 @@ public final class SeedRunner {
   private void runRemainingSeeds() {
     for (long seed = claimSeed(); seed < endSeed; seed = claimSeed()) {
       SeededRun run = new SeededRun(seed, PlantedBug.NONE);
+      if (seed % WATCH_SEED_INTERVAL == 0) {
+        run.enableWatches();
+      }
       try {
         run.run();
       } catch (RuntimeException | AssertionError | StackOverflowError e) {
