@@ -46,12 +46,34 @@ The kernel's behavior is from `fs/fuse/file.c` and `linux/fuse.h`, and `check_mo
 
 - A reader opened the file again whenever its modification time changed. It could then have continued bytes that a recovery had discarded with those of the next writer. It now does so only after a truncation.
 - `lseek` to the end returned the length from before an `O_TRUNC`. `test_end_of_file_after_truncating_open` failed with that.
-- `ftruncate` confirmed the file ID, closed the file and truncated its path. A rotation in between would have destroyed the new file, so `TruncateRequest` has an expected file ID.
+- `ftruncate` confirmed the file ID, closed the file and truncated its path. A rotation in between would have destroyed the new file, so the truncation has a precondition.
 - The guess that direct I/O bypasses the page cache everywhere. `sendfile` on an old descriptor returned 0 after a remote flush: the kernel splices up to its last known length and asks nobody.
-  An invalidation by the mount would come after the flush has returned, so this is a limit. A new descriptor or an `fstat` sees the flush.
+  This is a limit. The mount gets no request, so only a notification before the remote flush returns could close it, and then each flush would wait for every reader's machine.
+  Refusing reads for the page cache would break private mappings, and would still not reach a descriptor at the known end. A new descriptor or an `fstat` sees the flush.
 
-Other changes through a descriptor (`fchmod`, `futimens`, `unlinkat`, `renameat`) still confirm the ID and then use the path. If another machine replaces that file or directory between the two calls,
-the change applies to the replacement, as it would if the program had named the path. Closing that gap needs an expected ID in each request.
+## Changes through a descriptor
+
+`fchmod`, `futimens`, `mkdirat`, `unlinkat` and `renameat` confirmed the ID and then used the path, so a replacement by another machine between the two calls was changed instead.
+The two `spare_a_concurrent_replacement` tests showed it within 30 rounds.
+
+| Option | Result |
+|---|---|
+| An expected ID in each request, as truncate and the staged append had | Rejected: a field, a check and an overload for each command, and a directory operation needs its parents' IDs |
+| Commands that name their target by ID | Rejected: it would also work after a remote rename, but needs a second form of each command, and gives no compare-and-swap |
+| Conditions on any paths in the `CallId`, checked once before the command | Chosen. It replaced both older forms, and a change of attributes or an unlink is now one call instead of two. |
+
+## Reads after a remote truncation
+
+A stream reads the blocks that it has located, so `pread` on an old descriptor returned the earlier content after another machine had truncated, rewritten and closed the file.
+
+| Option | Result |
+|---|---|
+| A metadata call for each read | Rejected: a round trip with a read barrier for each 4 or 128 KiB |
+| Invalidation by a watch | Rejected: the event can arrive after the flush has returned |
+| Leases that a truncation revokes | Rejected: state on the leader, and a dead reader would block truncations |
+| A check is valid for 10 ms from its start, and the leader delays a truncation's response by 11 ms | Chosen. Appends and concats within that time wait too, because a third client could flush before the truncation returns. It assumes only that clock rates differ by under 10%. |
+
+The price is 11 ms for each truncation, and that reads now need the metadata leader.
 
 ## Against the Java client
 

@@ -26,11 +26,6 @@ Only the chosen options were built.
 - A first draft had `follow(until_closed=True)`. A lost connection closes a writer's file, so that would have been an early EOF in every failover. It was removed.
 - An unanswered first attempt may hold the lease. The writer closes such attempts only when it meets `LEASE_HELD`, which also covers one that a gateway runs late.
 
-## Limit
-
-A consumer's positions name only files of which it has bytes. Another file that leaves the tree between two connections is in neither them nor the next listing.
-A watch cursor in the position would close this gap for moved files, and is not built.
-
 ## Measurements
 
 `clients/python/benchmarks/measure_logs.py` on four cores of a busy host, which also ran the gateway and three storage nodes. Latencies count from the due time, so they include the overshoot of `time.sleep`.

@@ -21,6 +21,22 @@ Only the chosen ones were built, except for the wake-up below.
 A follower's listing is newer than the events that it processes next. A stale `delete` of a directory would remove the files of its successor, and they would
 be delivered twice. Each page therefore has a cursor, and each file ignores events up to the cursor of its path.
 
+## Resuming a follower
+
+At first, a position had only the offsets of files with delivered bytes. A file that entered and left the tree between two connections was silently missed,
+and every deletion in that time was a possible gap. Now the position has a cursor, whose events the next follower replays behind its listing.
+
+| Hazard | Rule |
+|---|---|
+| The cursor passes a file's creation before any of its bytes are delivered | An `OPEN` update gives the file a position before that cursor |
+| A file is delivered and dropped, and then its creation is replayed | `REMOVE` follows a cursor beyond the removal |
+| The deletion of a directory has no lengths | A position records that the file was closed at its offset, and any later change reports `OPEN` first |
+| A file is truncated, rewritten to the same length and deleted | Events have the truncation count |
+| A directory is moved in and out again, and no event names its files | A `GAP`. The cursor waits for the listing, so a restart cannot hide it. A new follower's root counts as such a directory. |
+
+`DirectoryFollowerScenarioTest` stops the follower after random updates, among renames, truncations, deletions, storage crashes and elections. It also covers an expiry and a restore.
+A file that is deleted while it is open remains a possible gap, because nobody knows its flushed length.
+
 ## Measurements
 
 One busy host with a load average of 45 to 65 on 32 cores; six servers and the driver shared four of those cores. The figures are hints.
