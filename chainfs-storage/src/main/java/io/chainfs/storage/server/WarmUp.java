@@ -62,6 +62,12 @@ final class WarmUp implements Shard.Listener {
   private static final int BLOCK_COUNT = 16;
   private static final long BUFFER_BYTES = 4 << 20;
 
+  /** One round stays below the optimizing compiler's thresholds. See journal/cold-start.md. */
+  private static final int MAX_ROUND_COUNT = 10;
+
+  /** No round starts later, so that a busy machine runs only the first. */
+  private static final Duration MAX_REPETITION_TIME = Duration.ofSeconds(3);
+
   private final Network network;
   private final Duration stepTimeout;
   private final List<ReplicaLocation> nodes = new ArrayList<>();
@@ -91,8 +97,9 @@ final class WarmUp implements Shard.Listener {
         task -> new Thread(task, "warm-up").start());
   }
 
-  /** Returns the number of bytes that all three shards have acked, and that were read back. */
+  /** Returns the bytes of one round that all three shards have acked, and that were read back. */
   static long runWorkload(Settings settings, Duration stepTimeout) throws IOException {
+    long deadlineNanos = System.nanoTime() + MAX_REPETITION_TIME.toNanos();
     Path directory = Files.createTempDirectory(DIRECTORY_PREFIX);
     try (PortReservations ports = new PortReservations();
         NettyTransport transport =
@@ -108,7 +115,7 @@ final class WarmUp implements Shard.Listener {
               Files.createDirectory(directory.resolve("shard-" + index)),
               PortReservations.HOST + ":" + ports.reservePorts(1));
         }
-        return warmUp.callOnLoop(warmUp::writeBlocks);
+        return warmUp.runRounds(deadlineNanos);
       } finally {
         warmUp.shards.forEach(warmUp::closeShard);
       }
@@ -205,10 +212,21 @@ final class WarmUp implements Shard.Listener {
             .build());
   }
 
-  private CompletableFuture<Long> writeBlocks() {
+  /** Returns the bytes of the first round. With one core, no optimizing compiler runs beside it. */
+  private long runRounds(long deadlineNanos) {
+    long byteCount = callOnLoop(() -> writeBlocks(1));
+    int roundCount = Runtime.getRuntime().availableProcessors() > 1 ? MAX_ROUND_COUNT : 1;
+    for (int round = 1; round < roundCount && System.nanoTime() - deadlineNanos < 0; round++) {
+      int firstBlockId = 1 + round * BLOCK_COUNT;
+      callOnLoop(() -> writeBlocks(firstBlockId));
+    }
+    return byteCount;
+  }
+
+  private CompletableFuture<Long> writeBlocks(int firstBlockId) {
     ChainLinkPool links = new ChainLinkPool(network);
     RpcClient rpc = new RpcClient(network);
-    return IntStream.rangeClosed(1, BLOCK_COUNT)
+    return IntStream.range(firstBlockId, firstBlockId + BLOCK_COUNT)
         .mapToObj(
             blockId ->
                 new WarmUpBlock(links, rpc, stepTimeout, nodes, blockId)
