@@ -161,3 +161,34 @@ Next to try: a preallocated `storage.journal.size` of 96 MiB. Still not run: 1,0
 
 One start of 1,000 idle nodes (`chainfs cluster start --storage-nodes 1000`) took 66 s, against a target of 60 and an earlier 57 on a00744f.
 They had at most 45.8 MiB PSS and 18 threads each.
+
+## Warm nodes, huge pages and paced polls
+
+`journal/programs/run-load-case` made these single runs, with 2,000 writers from a cold start, for 25 s without rolls, on tmpfs and before standbys existed.
+
+| 400 nodes on 32 cores | Ready after, s | 1,000 flushes/s | p50 / p99, ms | Chain changes |
+|---|---|---|---|---|
+| Before; 1.8 cores of steal time | 39 | 0.6 | 6,128 / 16,056 | 25 |
+| [Paced polls](poll-pacing.md) with a factor of 8, and the warm-up; 1.1 cores of steal time | 70 | 12.1 | 256 / 2,056 | 0 |
+| Also huge pages | 62 | 25.1 | 122 / 897 | 0 |
+
+| Each change alone: 50 nodes and 250 writers on four cores | 1,000 flushes/s | p99, ms |
+|---|---|---|
+| Before | 2.6 | 2,343 |
+| Paced polls | 4.5 | 1,384 |
+| Also the warm-up | 8.8 | 91 |
+| Also huge pages | 12.0 | 76 |
+| Instead of huge pages: the interpreter's CRC32C stub, which C1 lacks on x86 | 8.1 | 109 |
+| Instead of huge pages: no background compilation | 8.0 | 128 |
+| Instead of the warm-up: lower compilation thresholds | 2.8 | 3,441 |
+
+A node's start costs 1.0 s of CPU time, and 2.0 s with the warm-up, of which the compiler takes 0.75. So 1,000 warm nodes cannot be ready within 60 s on 32 cores.
+Higher thresholds, less inlining and no bytecode verification each saved under 10%, and the raised thresholds were removed. 1,000 cold nodes were ready in 57 s, but did not finish the job.
+
+**The launcher lowered the wrong session.** It wrote a node's `autogroup` file before the child had called `setsid`. In one start, 5 of 22 nodes kept 68 times the weight of the others,
+and the user's terminal, with any later load generator, got niceness 19. It showed when six spinning processes stopped a driver completely. All earlier figures on this page may have that fault.
+The launcher now waits for the new session; `LocalNodeTest` covers it.
+
+**The real disk is the limit.** With standbys the job writes 550 MB/s. The device gave 440 to 650 MB/s for 20 s, and then 340 to 370 at 32 to 43 ms per write.
+400 nodes stored 362,000 records/s at a p99 of 17.8 s, with 9 chain changes, 7 of them for a member's disk. That run had rolls and 2.4 cores of steal time. 1,000 nodes gave no report within 240 s.
+The warm-ups then still wrote their journals to that disk, and now use shared memory.

@@ -28,3 +28,20 @@ journal/programs/run-flow-control . D 4 1500 blocking 0 '15:100:0:taskset -acp 0
 ```
 
 **Cost.** A first flush on a frozen node waits for the probe's 500 ms.
+
+## Nobody checked a final silence
+
+128 bulk writers beside 20 logs, on six nodes and four saturated cores, changed 92 and 72 chains without a fault in 25 and 15 s.
+
+**Cause.** Only early suspicions reached the leader's probes, and a bulk stream has none. Acks report overload only for logs, and a new stream has no ack yet.
+So any silence of 600 ms changed a chain, although the nodes reported loop delays of 13 to 31 ms and answered probes in about 9.
+
+**Fix.** The writer also sends a final silence. The leader checks it like an early one while it is below 100 median loop delays, plus 3 s for a bulk stream,
+and at least below `slow.node.floor`. The bound is 8 s. An idle cluster's logs are unaffected. Both constants are estimates from these runs.
+A longer fixed timeout was rejected, because it would delay every frozen node. The probe tells those apart in 500 ms.
+
+**Result.** No chain change in two runs of 25 s on tmpfs. The logs' p99 stayed at 4.5 and 7.0 s, against 4.9 before, because those cores were still saturated and cold.
+
+    journal/programs/run-load-case --nodes 6 "--writers 20 --warmup 0s --duration 25s --roll-interval 0s --stream-writers 128 --stream-size 32MiB"
+
+**Cost.** A bulk stream leaves a cut link after 3 to 4 s, and a frozen node after about 1.1 s, instead of 0.6. **Test.** `OverloadSilenceScenarioTest`.
