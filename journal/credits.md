@@ -186,3 +186,25 @@ Goodput no longer collapses, but the target is missed in four ways, whose causes
 - Shares under disk overload are less equal than on a00744f. Four heads share that disk, and their budgets probably converge too slowly.
 - Cold or suddenly starved nodes are still replaced, which a00744f did not do. A probe's timeout can be as short as 4 ms.
 - A greedy client raises the others' p99 by 2.3 to 24 times.
+
+# With paced polls
+
+Single runs on four cores of a busy host, on tmpfs, with standbys, [paced polls](poll-pacing.md) and eviction without rewrites. The first ran those changes only together.
+
+```sh
+run-flow-control . DIRECTORY 4 1500 blocking 0 '20:100:0:taskset -acp 0-2 $PPID' '5:1000:0:$PIN 3' 15:1000:0 15:1000:0 10:100:0 10:100:0
+CHAINFS_METADATA_OPTS=-XX:TieredStopAtLevel=1 CLUSTER_OPTIONS="--metadata-nodes 1" \
+  run-flow-control . DIRECTORY 4 20 blocking 64 25:300:1000 3:300:0 5:300:0 6:300:2000 6:300:20000
+```
+
+Goodput on one core no longer falls: 57, 59, 57 and 55 MB/s in the four long phases, with least shares of 0.83, 0.86, 0.73 and 0.63, and no rebuild. The backlog outlasted the run, so the recovery was not timed.
+
+| p99 of 20 logs, ms | Alone | Beside 26 MB/s | Beside 256 MB/s offered; stored MB/s | Chain changes while cold |
+|---|---|---|---|---|
+| Without pacing | 2.7 | 10 | 108; 46 | 20 |
+| With pacing | 3.0 | 12 | 68; 53 | 0 |
+
+The greedy client still misses the bound of 2. Here it also shares its JVM and the four cores with the other logs, which no node can control.
+With three metadata members and their optimizing compilers on those cores, the row was 31, 113 and 1,434.
+
+A node that was paused for 200 of every 250 ms, beside 300 writers on saturated cores, was excluded after 3.6 s. No other node was blamed. The 20 s of an earlier test were not reproduced, and that rule is unchanged.
