@@ -110,3 +110,72 @@ changed nothing. It is not the loops' work per read (180 µs in a profile withou
 the device: cached reads alone raise the latency. It rises by about 0.8 ms per GB/s that the host copies, and a driver with logs only
 then misses 0.6% of its time. That points to resources below the guest, such as memory bandwidth or shared cores, which I could not measure.
 Weight 25 was chosen because it restores the read rate of a00744f. Steps of 1 MiB gained less in the cluster than on the bare device.
+
+## Third pass: one schedule for the device
+
+### The floor
+
+[chain-floor.c](programs/chain-floor.c) runs 60 open-loop writers on 12 group-committing journals without a network, so its latency is the least that a flush can have.
+One run of 1.2 s per row on each of two virtual machines with 32 cores. Other programs ran on B.
+
+| Beside the logs | A: MB/s; p99, ms | B |
+|---|---|---|
+| Nothing, before and after | 1.5, 1.9 | 0.7, 1.4 |
+| Synced appends of 1 MiB, one at a time | 842; 3.1 | 827; 2.7 |
+| Of 512 KiB | 507; 2.3 | |
+| Of 1 MiB, three (A) or four (B) at a time | 1,911; 3.6 | 1,195; **16** |
+| **The same, evenly spaced** | 500; 1.9 | |
+| Of 1 MiB, never synced | | 1,151; **34** |
+| Direct reads of 1 MiB; evenly spaced | 2,519; 3.1. 501; 1.9 | 1,825; 6.1 |
+| Truncation in steps of 1; 4; 16 MiB | 600; 2.1, 2.0, 3.5 | 500; 2.9, 2.4, 5.4 |
+| Copying memory | 27,000; 2.1 | |
+
+A log write is a write and a cache flush, and each waits for the bulk bytes in the device. The size of each operation was already bounded, but their number was not: each class of each node had
+its own duty cycle, and the three members of a chain write at the same moment. Even the floor misses 1.5 times the p99 at 80% of the bandwidth, on both machines.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| A lock per device | Rejected. A frozen holder would stop the others, and a fast device needs several operations at a time. |
+| Fixed slots from the clock and the node's ID | Rejected. A node does not know how many others share the device, and idle nodes would waste their slots. |
+| **One shared time, from which each task reserves its mean duration divided by the share** | Chosen: `DeviceSchedule`. It also spaces the classes of a node that has its own disk. |
+
+### Trials
+
+60 logs on 12 nodes beside two writers of 512 MiB files, which are deleted. [The patch](programs/device-schedule-switches.patch) has the driver and the switches, which change within one run. Each row has
+two or three phases of 2.2 to 2.5 s, so a burst of deletions moves its rate by up to half. Three further runs had 3 to 16 cores of steal time and are left out.
+
+| Setting | Written, MB/s | p99 of each phase, ms |
+|---|---|---|
+| *Machine C:* logs alone | | 5.2, 3.5 |
+| Separate duty cycles (another run) | 93 | 8.5, 6.7 |
+| A fixed share of 2 for each node | 434 | 45, 39 |
+| Schedule with a fixed share of 2.5; 1.4 | 153; 165 | 12.4, 8.6; 7.5, 6.8 |
+| Of 1; 0.5 | 82; 39 | 6.7, 5.1; 6.1, 4.9 |
+| Of 1.4, with steps of 512 KiB | 114 | 5.6, 5.6 |
+| *Machine D, 0.4 to 1.9 cores of steal time:* logs alone | | 6.2, 4.9, 4.0 |
+| Separate duty cycles | 192 | 9.2, 11.5, 8.6 |
+| **Schedule** | 93 | 7.1, 8.0, 6.8 |
+| With steps of 512 KiB | 61 | 6.2, 14.6, 6.9 |
+| Bulk threads also sleep between their steps; with steps of 2 MiB | 190; 92 | 13.4, 7.1, 6.4; 7.0, 7.4, 6.0 |
+| Two readers too, at 2 GB/s: separate duty cycles | 87 | 16.6, 10.9, 12.9 |
+| **Schedule** | 62 | 12.9, 11.4, 6.9 |
+
+The schedule lowered the tail by a fifth, but also the rate, because one share with the old increment now stood for all nodes. The share therefore also grows by 5% per step. No row above has that change.
+
+### Cached reads delay flushes in the run queue
+
+The second pass blamed resources below the guest. That was wrong: copying 27 GB/s hardly moves the floor, and omitting `mincore` changed nothing (8.6 against 8.3 ms).
+A trace of the scheduler and the block layer shows the cause. Beside 2.3 GB/s of cached reads, the p99 rose from 5.0 to 9.6 ms and the device's write times stayed level.
+But the threads that carry flushes waited for a core for 733 instead of 68 ms per second, counting only the part of each wait above 0.5 ms. They waited behind compilers, bulk loops and read threads, while half of the cores were idle.
+The launcher puts each node into its own autogroup, which probably explains why scheduling policies had no effect.
+
+| On machine D | Read, MB/s | p99, ms |
+|---|---|---|
+| Unchanged | 2,122 | 8.7, 11.0, 6.7 |
+| Bulk threads yield between their steps | 2,088 | 9.3, 6.6, 6.3 |
+| They sleep | 1,738 | 7.2, 6.0, 6.4 |
+| Weight 6 instead of 25, on machine C (unchanged: 7.8, 8.8) | 532 | 5.1, 4.6 |
+
+None was kept. Yielding is within the noise, sleeping slows streams on idle hosts too, and a kernel that wakes a thread on an idle core should not need either. That last claim is untested.
