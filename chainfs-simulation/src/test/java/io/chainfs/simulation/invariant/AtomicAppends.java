@@ -1,5 +1,6 @@
 package io.chainfs.simulation.invariant;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ public final class AtomicAppends {
   public static final int MIN_RECORD_BYTES = Integer.BYTES;
 
   /** One append. {@code expectedOffset} is null without a condition. */
-  public record Append(int index, byte[] content, Long expectedOffset) {}
+  public record Append(int index, ByteString content, Long expectedOffset) {}
 
   private final List<Append> appends = new ArrayList<>();
   private final Set<Integer> requestedIndexes = new HashSet<>();
@@ -30,7 +31,7 @@ public final class AtomicAppends {
     byte[] content = new byte[byteCount];
     new SplittableRandom(appends.size()).nextBytes(content);
     ByteBuffer.wrap(content).putInt(appends.size());
-    Append append = new Append(appends.size(), content, expectedOffset);
+    Append append = new Append(appends.size(), ByteString.copyFrom(content), expectedOffset);
     appends.add(append);
     return append;
   }
@@ -84,8 +85,8 @@ public final class AtomicAppends {
             this, "offset=%d has the unpublished or repeated record %d".formatted(offset, index));
       }
       Append append = appends.get(index);
-      int endOffset = Math.min(content.length, offset + append.content().length);
-      if (!Arrays.equals(Arrays.copyOfRange(content, offset, endOffset), append.content())
+      int endOffset = Math.min(content.length, offset + append.content().size());
+      if (!ByteString.copyFrom(content, offset, endOffset - offset).equals(append.content())
           || (append.expectedOffset() != null && append.expectedOffset() != offset)) {
         throw new Violation(
             this,

@@ -88,7 +88,7 @@ final class StagedAppendActor extends Actor {
 
   /** The delay lets some staged blocks get a standby. */
   private CompletableFuture<Long> writeRecord(FileWriter writer, Append append) {
-    ByteBuffer content = ByteBuffer.wrap(append.content());
+    ByteBuffer content = ByteBuffer.wrap(append.content().toByteArray());
     return ClientHost.writeAll(writer, content.limit(sampler.chooseInt(0, content.capacity())))
         .thenCompose(written -> writer.flush())
         .thenCompose(flushed -> sleepMillis(1, 4000))
