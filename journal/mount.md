@@ -73,7 +73,9 @@ A stream reads the blocks that it has located, so `pread` on an old descriptor r
 | Leases that a truncation revokes | Rejected: state on the leader, and a dead reader would block truncations |
 | A check is valid for 10 ms from its start, and the leader delays a truncation's response by 11 ms | Chosen. Appends and concats within that time wait too, because a third client could flush before the truncation returns. It assumes only that clock rates differ by under 10%. |
 
-The price is 11 ms for each truncation, and that reads now need the metadata leader.
+The price is 11 ms for each truncation, and that reads now need the metadata leader. A blocking check lowered the median of six alternated `dd bs=128k` runs
+from about 1,100 to 930 MB/s, so the next check now starts after 5 ms and runs beside the reads. In the last and warmest of three later series of seven, that gave 935 against 794 MB/s,
+and 821 against 792 with `bs=1M`. The two colder series showed no gain, and the noise exceeds these differences.
 
 ## Against the Java client
 

@@ -35,6 +35,7 @@ and every deletion in that time was a possible gap. Now the position has a curso
 | A directory is moved in and out again, and no event names its files | A `GAP`. The cursor waits for the listing, so a restart cannot hide it. A new follower's root counts as such a directory. |
 
 `DirectoryFollowerScenarioTest` stops the follower after random updates, among renames, truncations, deletions, storage crashes and elections. It also covers an expiry and a restore.
+A follower that ignores its cursor fails 22 of its 34 cases.
 A file that is deleted while it is open remains a possible gap, because nobody knows its flushed length.
 
 ## Measurements
@@ -63,6 +64,9 @@ The wrong guess was that a created log can be polled on its chain. It has no com
 Now that commit is an `APPEND` event, and the polls slow down to one in 3.2 s: 0.29 cores on the leader and 0.15 in the client. First flushes at 40 to 200 per second then
 arrived with a p50 of 2 to 4 ms and a p99 of 10 to 156 ms. The 3,224 ms above probably come from cold code on saturated cores; that was not isolated.
 2,000 idle logs with data cost the leader 0.13 to 0.24 cores, and the client 0.06.
+
+`bench watch` repeats both measurements. With everything on four shared cores, its second run on one cluster had a p99 behind the mutation of 0.6 ms for 100 watchers,
+and behind the flush of 46 ms for 2,000 logs at 4,000 flushes/s. The first run, on cold servers, had 4.7 to 10.6 ms and 680 ms. Warm-up still dominated the servers' CPU time, so the watchers' cost remains unmeasured.
 
 ## Checks
 

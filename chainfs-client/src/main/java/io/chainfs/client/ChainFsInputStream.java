@@ -266,10 +266,13 @@ public final class ChainFsInputStream extends InputStream {
 
   /**
    * Fails with {@code FILE_TRUNCATED} if the file was truncated before this call, and also if it
-   * was deleted. Unlike {@link #refreshLength}, it needs no storage node.
+   * was deleted. Unlike {@link #refreshLength}, it needs no storage node. The future completes on a
+   * shared event loop.
    */
-  public void checkNotTruncated() throws IOException {
-    callReader(FileReader::refreshMetadata);
+  public CompletableFuture<?> checkNotTruncatedAsync() {
+    CallTimeout timeout = new CallTimeout(reader.getReadTimeout());
+    return LoopCalls.translateFailure(
+        LoopCalls.submit(loop, timeout, () -> reader.withCallTimeout(timeout).refreshMetadata()));
   }
 
   /**

@@ -8,6 +8,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class ContentReader {
   private static final long CHECK_INTERVAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Limits.TRUNCATION_CHECK_INTERVAL_MILLIS);
+
+  private record Check(long startNanos, CompletableFuture<?> result) {}
 
   private final ChainFsClient client;
   private final Node node;
@@ -32,8 +35,12 @@ final class ContentReader {
   /** The {@link Node#contentVersion} up to which the stream has checked for truncations. */
   private volatile long checkedVersion;
 
-  /** The start of the last check. The cluster delays truncations until it has expired. */
+  /**
+   * The start of the last successful check. The cluster delays truncations until it has expired.
+   */
   private volatile long checkNanos;
+
+  private volatile Check lastCheck = new Check(0, CompletableFuture.completedFuture(null));
 
   /** A read that continues the previous one uses the stream's position, and so its read-ahead. */
   private volatile long nextOffset;
@@ -97,6 +104,23 @@ final class ContentReader {
     }
   }
 
+  /** Starts the next check early, so that a sequential reader never waits for it. */
+  private void renewCheck(ChainFsInputStream stream, long nowNanos) throws IOException {
+    long ageNanos = nowNanos - checkNanos;
+    if (ageNanos <= CHECK_INTERVAL_NANOS / 2) {
+      return;
+    }
+    Check check = lastCheck;
+    if (check.result().isDone() || nowNanos - check.startNanos() > CHECK_INTERVAL_NANOS) {
+      check =
+          new Check(nowNanos, stream.checkNotTruncatedAsync().thenRun(() -> checkNanos = nowNanos));
+      lastCheck = check;
+    }
+    if (ageNanos > CHECK_INTERVAL_NANOS) {
+      Errnos.awaitResult(check.result());
+    }
+  }
+
   private void readFromStream(ChainFsInputStream stream, long offset, ByteBuffer target)
       throws IOException {
     long version = node.contentVersion.get();
@@ -110,9 +134,8 @@ final class ContentReader {
       stream.refreshLength();
       checkedVersion = version;
       checkNanos = startNanos;
-    } else if (startNanos - checkNanos > CHECK_INTERVAL_NANOS) {
-      stream.checkNotTruncated();
-      checkNanos = startNanos;
+    } else {
+      renewCheck(stream, startNanos);
     }
     if (offset >= stream.getLength()) {
       return;
