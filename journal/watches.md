@@ -38,6 +38,12 @@ and every deletion in that time was a possible gap. Now the position has a curso
 A follower that ignores its cursor fails 22 of its 34 cases.
 A file that is deleted while it is open remains a possible gap, because nobody knows its flushed length.
 
+### Open: a close that a resume follows
+
+A gateway closes a file at a disconnect, and a resume recovers its lease first. Followers leave a rotated file at its close, so they miss what the resumed writer flushes.
+`test_delivers_a_rotated_log_across_its_writers_failover` is an expected failure. A fix needs the metadata to tell those closes from the writer's own, and followers to
+stay until the right to resume ends. That right needs a time limit, which it does not have yet. A mount's `ftruncate` has a similar gap in its lease.
+
 ## Measurements
 
 One busy host with a load average of 45 to 65 on 32 cores; six servers and the driver shared four of those cores. The figures are hints.

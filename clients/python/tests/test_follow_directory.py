@@ -214,3 +214,23 @@ def test_gateway_accepts_exactly_the_valid_positions(cluster, path):
             assert ('"start"' if valid else "INVALID_ARGUMENT") in socket.recv(TIMEOUT)
 
     check_position()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a failover's close looks like the last one"
+)
+def test_delivers_a_rotated_log_across_its_writers_failover(cluster, path):
+    with (
+        LogWriter(cluster.urls[0], f"{path}/log") as writer,
+        chainfs.follow_directory(cluster.urls[1], path) as stream,
+    ):
+        writer.write(b"first")
+        assert stream.poll(TIMEOUT).data == b"first"
+        cluster.run("mv", f"{path}/log", f"{path}-archive")
+        cluster.gateways[0].process.terminate()
+        cluster.gateways[0].process.wait()
+        cluster.gateways[0].kill()
+        cluster.gateways[0].start()
+        writer.write(b"second")
+        writer.flush()
+        assert stream.poll(5) is not None
