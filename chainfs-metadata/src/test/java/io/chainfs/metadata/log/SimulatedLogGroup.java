@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -70,9 +71,14 @@ public final class SimulatedLogGroup {
 
   /** Returns the entries that a member has applied, by ascending index. */
   public Map<Integer, ByteString> listAppliedEntries(String address) {
+    return listEntries(address).headMap(Math.toIntExact(getStore(address).getAppliedIndex()), true);
+  }
+
+  /** Returns the entries of a member's log, committed or not, by ascending index. */
+  public NavigableMap<Integer, ByteString> listEntries(String address) {
     Disk disk = disks.get(address);
-    Map<Integer, ByteString> entries = new TreeMap<>();
-    for (int index = 0; index <= disk.store.getAppliedIndex(); index++) {
+    NavigableMap<Integer, ByteString> entries = new TreeMap<>();
+    for (int index = 0; index < disk.entries.size(); index++) {
       if (disk.entries.get(index).data() != null) {
         entries.put(index, disk.entries.get(index).data());
       }
@@ -91,11 +97,14 @@ public final class SimulatedLogGroup {
     }
   }
 
-  /** A crash may leave every store behind the entries that clients have seen applied. */
-  public boolean hasCurrentStore() {
-    long appliedIndex =
-        disks.values().stream().mapToLong(disk -> disk.store.getAppliedIndex()).max().orElseThrow();
-    return digestsByIndex.keySet().stream().allMatch(index -> index <= appliedIndex);
+  /** Returns the member whose log ends with the highest term, and then the highest index. */
+  public String findMostRecentMember() {
+    return Collections.max(
+        disks.keySet(),
+        Comparator.comparing(
+            address -> disks.get(address).entries,
+            Comparator.<List<Entry>>comparingLong(entries -> entries.get(entries.size() - 1).term())
+                .thenComparingInt(List::size)));
   }
 
   public List<String> getAddresses() {

@@ -9,6 +9,7 @@ import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.simulation.invariant.MonotonicLength;
 import io.chainfs.simulation.invariant.NoDiscardedFollowerBytes;
 import io.chainfs.simulation.invariant.NoStaleReplicas;
+import io.chainfs.simulation.invariant.NoUnexpectedErrors;
 import io.chainfs.simulation.invariant.NoUnexplainedExits;
 import io.chainfs.simulation.invariant.NoUnprovenDamage;
 import io.chainfs.simulation.invariant.SingleWriter;
@@ -85,6 +86,16 @@ class PlantedBugTest {
   @Test
   void rebuildAtTheSurvivorsLengthBreaksThreeCopies() {
     assertDetected(ResumeAtSurvivorsLength::new, ThreeCopies.class);
+  }
+
+  @Test
+  void blockHiddenDuringAChainChangeShortensReads() {
+    assertDetected(ChainChangeBugs.HidesBlock::new, Visibility.class);
+  }
+
+  @Test
+  void chainChangeAtANegativeLengthIsRefused() {
+    assertDetected(ChainChangeBugs.CommitsNegativeLength::new, NoUnexpectedErrors.class);
   }
 
   @Test

@@ -6,7 +6,9 @@ import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.message.StateSummary;
+import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.store.RecordStore;
+import io.chainfs.metadata.state.store.StateListener;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.LocatedBlock;
@@ -157,9 +159,20 @@ public final class SimulatedCluster {
     return metadataHosts.get(logGroup.getAddresses().indexOf(logGroup.getLeaderAddress()));
   }
 
-  /** Returns whether some member's store has every entry that any member has applied. */
-  public boolean hasCurrentMetadataStore() {
-    return logGroup.hasCurrentStore();
+  /** Replays the most recent member's whole log on a copy of its store, as a restore does. */
+  public InMemoryKeyValueStore replayMostRecentMember() {
+    String address = logGroup.findMostRecentMember();
+    InMemoryKeyValueStore store = new InMemoryKeyValueStore();
+    store.installSnapshot(logGroup.getStore(address));
+    MetadataState state = new MetadataState(store, 0);
+    logGroup
+        .listEntries(address)
+        .tailMap(Math.toIntExact(store.getAppliedIndex()), /* inclusive= */ false)
+        .forEach(
+            (index, bytes) ->
+                state.applyEntry(
+                    index, MetadataState.parseEntry(index, bytes), new StateListener() {}));
+    return store;
   }
 
   /** Returns a copy of the leader's applied state. */

@@ -1,6 +1,5 @@
 package io.chainfs.simulation.fault;
 
-import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.AdminMethods;
@@ -9,12 +8,10 @@ import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.PurgeQuarantineRequest;
 import io.chainfs.simulation.Coverage;
 import io.chainfs.simulation.cluster.ClientHost;
-import io.chainfs.simulation.cluster.MetadataHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.simulation.history.History;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,19 +52,12 @@ final class RestoreFault {
         .tryRunUntil(
             () ->
                 cluster.getStorageHosts().stream()
-                        .allMatch(host -> host.isReady() || budget.isDestroyed(host))
-                    && cluster.hasCurrentMetadataStore(),
+                    .allMatch(host -> host.isReady() || budget.isDestroyed(host)),
             Duration.ofSeconds(10))) {
       return;
     }
     coverage.count("fault: " + NAME);
-    InMemoryKeyValueStore source = new InMemoryKeyValueStore();
-    source.installSnapshot(
-        cluster.getMetadataHosts().stream()
-            .map(MetadataHost::getStore)
-            .max(Comparator.comparingLong(InMemoryKeyValueStore::getAppliedIndex))
-            .orElseThrow());
-    cluster.restoreMetadata(source, listDestroyedHosts());
+    cluster.restoreMetadata(cluster.replayMostRecentMember(), listDestroyedHosts());
     history.recordRestore();
     if (!operatorStarted) {
       operatorStarted = true;

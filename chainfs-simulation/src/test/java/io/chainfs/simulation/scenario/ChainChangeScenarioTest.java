@@ -43,6 +43,11 @@ class ChainChangeScenarioTest extends Scenario {
   @ParameterizedTest
   @CsvSource({"0,false", "1,false", "2,false", "0,true", "1,true", "2,true"})
   void flushAfterALostMemberSurvivesTheLossOfBothOthers(int memberIndex, boolean frozen) {
+    verifyFlushAfterLostMember(memberIndex, frozen, /* frozenTimeoutMillis= */ 80);
+  }
+
+  private void verifyFlushAfterLostMember(
+      int memberIndex, boolean frozen, int frozenTimeoutMillis) {
     StorageHost lost = chain.get(memberIndex);
     List<StorageHost> survivors = chain.stream().filter(host -> !host.equals(lost)).toList();
     if (frozen) {
@@ -51,7 +56,8 @@ class ChainChangeScenarioTest extends Scenario {
       lost.crash();
     }
 
-    simulation.runUntil(file.startFlush(50)::isDone, Duration.ofMillis(frozen ? 700 : 40));
+    simulation.runUntil(
+        file.startFlush(50)::isDone, Duration.ofMillis(frozen ? frozenTimeoutMillis : 40));
 
     assertThat(recoveries).hasSize(1);
     chain.forEach(StorageHost::crash);
@@ -74,7 +80,7 @@ class ChainChangeScenarioTest extends Scenario {
                     .build());
           }
         });
-    flushAfterALostMemberSurvivesTheLossOfBothOthers(1, frozen);
+    verifyFlushAfterLostMember(1, frozen, /* frozenTimeoutMillis= */ 700);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.PipelineRecovery;
@@ -67,7 +68,26 @@ class PromotionScenarioTest extends Scenario {
     assertThat(copiedBytes).isZero();
     assertThat(recoveries).hasSize(1);
     chain.forEach(StorageHost::crash);
+    assertThat(log.locateChain())
+        .containsAll(chain.stream().filter(host -> !host.equals(lost)).toList())
+        .doesNotContain(lost);
     assertThat(log.verifyContent()).isEqualTo(SENT_BYTES);
+  }
+
+  @Test
+  void lostMemberIsReplacedAlthoughItsAllocationNamesNoCause() {
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(NamespaceMethods.ALLOCATE_PIPELINE)) {
+            frame.replaceMessage(
+                frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE).toBuilder()
+                    .clearCause()
+                    .clearSuspectLinks()
+                    .build());
+          }
+        });
+
+    lostMemberDelaysNoFlushByACopyAndLeavesThreeCopies(0, /* frozen= */ true);
   }
 
   @Test
@@ -102,7 +122,7 @@ class PromotionScenarioTest extends Scenario {
     }
 
     assertThat(recoveries).hasSize(10);
-    assertThat(copiedBytes).isLessThan(FLUSH_BYTES);
+    assertThat(copiedBytes).isZero();
     log.closeAndVerify();
     assertThat(listLengths()).containsExactly(FLUSHED_BYTES + 500L);
   }
@@ -164,7 +184,7 @@ class PromotionScenarioTest extends Scenario {
 
     assertThat(recoveries).singleElement().matches(PipelineRecovery::planned);
     assertThat(log.locateChain()).doesNotContain(chain.get(memberIndex));
-    assertThat(copiedBytes).isLessThan(FLUSH_BYTES);
+    assertThat(copiedBytes).isZero();
     log.closeAndVerify();
   }
 
@@ -234,6 +254,25 @@ class PromotionScenarioTest extends Scenario {
     log.getClient().crash();
     simulation.await(log.startLeaseRecovery());
     assertThat(log.verifyContent()).isEqualTo(SENT_BYTES);
+  }
+
+  /** Plants a bug: the members answer with the acked length once the writer asks for a change. */
+  @Test
+  void replicasThatAreTruncatedToTheAckedLengthFailReaders() {
+    CompletableFuture<SimulatedFrame> commit =
+        interceptOnce(Frames::isChainChangeCommit, frame -> {});
+    network.addInterceptor(
+        frame -> {
+          if (commit.isDone() && frame.isSuccessfulResponse(StorageMethods.GET_REPLICA_LENGTH)) {
+            frame.replaceMessage(
+                frame.parseResponse(StorageMethods.GET_REPLICA_LENGTH).toBuilder()
+                    .setLength(FLUSHED_BYTES)
+                    .build());
+          }
+        });
+
+    assertThatThrownBy(this::lengthNeverShrinksAtAnyStep)
+        .hasMessageContaining("length=%d is below committedLength=%d", FLUSHED_BYTES, SENT_BYTES);
   }
 
   @Test

@@ -33,7 +33,7 @@ class StaleReplicaScenarioTest extends Scenario {
     stale.start();
     simulation.runUntil(stale::isReady);
 
-    assertNoStaleReplica(stale);
+    assertThat(stale.listReplicas()).isEmpty();
     assertThat(file.locateChain()).isEqualTo(chain).doesNotContain(stale);
     CompletableFuture<?> recovery = file.startLeaseRecovery();
     simulation.awaitFailure(cluster.getDefaultClient().readFile(file.getPath()));
@@ -135,12 +135,5 @@ class StaleReplicaScenarioTest extends Scenario {
     file.verifyContent();
     simulation.await(file.startLeaseRecovery());
     file.verifyReplicas();
-  }
-
-  /** A former member may keep its bytes only as a standby, which no request can name. */
-  private static void assertNoStaleReplica(StorageHost formerMember) {
-    assertThat(formerMember.listReplicas())
-        .hasSizeLessThanOrEqualTo(1)
-        .allMatch(replica -> !replica.isSealed() && replica.getStamp() == 0);
   }
 }

@@ -70,7 +70,7 @@ class SuspicionScenarioTest extends Scenario {
     simulation.runFor(Duration.ofMillis(5));
     assertThat(flush).as("a flush that only the old chain could have acked").isNotDone();
     newAck.release();
-    simulation.runUntil(flush::isDone, Duration.ofMillis(15));
+    simulation.runUntil(flush::isDone, Duration.ofMillis(10));
 
     file.writeAndFlush(300);
     assertThat(file.locateChain()).doesNotContain(chain.get(2));

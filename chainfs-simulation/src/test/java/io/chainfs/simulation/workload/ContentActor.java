@@ -67,7 +67,12 @@ final class ContentActor extends Actor {
 
   private CompletableFuture<Void> checkCall(NamespaceCall call) {
     return invariant
-        .checkCall(call, () -> history.excuseRestoreDuring(calls.sendCall(call)))
+        .checkCall(
+            call,
+            () ->
+                call.operation() == NamespaceOperation.READ_FILE
+                    ? history.excuseRestoreDuring(calls.sendCall(call))
+                    : calls.sendCall(call))
         .thenAccept(
             error -> {
               outcomeUnknown = error.filter(LinearizableContent::isOutcomeUnknown).isPresent();
