@@ -38,11 +38,11 @@ and every deletion in that time was a possible gap. Now the position has a curso
 A follower that ignores its cursor fails 22 of its 34 cases.
 A file that is deleted while it is open remains a possible gap, because nobody knows its flushed length.
 
-### Open: a close that a resume follows
+### A close that a resume follows
 
-A gateway closes a file at a disconnect, and a resume recovers its lease first. Followers leave a rotated file at its close, so they miss what the resumed writer flushes.
-`test_delivers_a_rotated_log_across_its_writers_failover` is an expected failure. A fix needs the metadata to tell those closes from the writer's own, and followers to
-stay until the right to resume ends. That right needs a time limit, which it does not have yet. A mount's `ftruncate` has a similar gap in its lease.
+A gateway closes a file at a disconnect, and a resume recovers its lease first. Followers left a rotated file at its close, so they silently missed what the resumed writer flushed.
+`test_delivers_a_rotated_log_across_its_writers_failover` showed it. Such a close now leaves the file *suspended* for one lease timeout of the state's clock. Followers stay that long, and a later resume is refused.
+A grace period in the follower alone would delay every rotation, and its clock would not agree with the resume's. A mount's `ftruncate` still ends its lease for a moment, so a follower can leave a rotated file there.
 
 ## Measurements
 

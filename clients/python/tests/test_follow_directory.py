@@ -1,6 +1,7 @@
 import asyncio
 import json
 import random
+import signal
 import threading
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -216,21 +217,23 @@ def test_gateway_accepts_exactly_the_valid_positions(cluster, path):
     check_position()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a failover's close looks like the last one"
-)
-def test_delivers_a_rotated_log_across_its_writers_failover(cluster, path):
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_delivers_a_rotated_log_across_its_writers_failover(cluster, path, signal_number):
     with (
         LogWriter(cluster.urls[0], f"{path}/log") as writer,
         chainfs.follow_directory(cluster.urls[1], path) as stream,
+        chainfs.follow(cluster.urls[1], f"{path}/log") as file_stream,
     ):
         writer.write(b"first")
-        assert stream.poll(TIMEOUT).data == b"first"
+        assert stream.poll(TIMEOUT).data == file_stream.poll(TIMEOUT) == b"first"
         cluster.run("mv", f"{path}/log", f"{path}-archive")
-        cluster.gateways[0].process.terminate()
+        cluster.gateways[0].process.send_signal(signal_number)
         cluster.gateways[0].process.wait()
         cluster.gateways[0].kill()
         cluster.gateways[0].start()
         writer.write(b"second")
         writer.flush()
-        assert stream.poll(5) is not None
+        assert stream.poll(TIMEOUT).data == file_stream.poll(TIMEOUT) == b"second"
+        writer.close()
+        assert list(file_stream) == []
+        wait_until(lambda: stream.poll(0) is None and not stream.position.files)

@@ -279,7 +279,10 @@ public final class ChainFsClient implements Closeable {
             scope ->
                 new ResumableWriters(scope, metadataTimeout)
                     .resumeFile(path, writerId.toString(), offset),
-            FileWriter::close));
+            unclaimed -> {
+              unclaimed.markSuspending();
+              unclaimed.close();
+            }));
   }
 
   /** Opens a file with a length that covers every flush that returned before this call. */

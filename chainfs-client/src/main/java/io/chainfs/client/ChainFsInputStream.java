@@ -8,6 +8,7 @@ import io.chainfs.client.internal.read.FileReader;
 import io.chainfs.client.internal.read.ReadCursor;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -257,6 +258,12 @@ public final class ChainFsInputStream extends InputStream {
   /** Returns whether the file had a lease when this stream last read its metadata. */
   public boolean isFileOpen() {
     return reader.getFile().getOpen();
+  }
+
+  /** Like {@link #isFileOpen}, but also true while an interrupted writer may resume the file. */
+  public boolean isWriterUnfinished() {
+    FileInfo file = reader.getFile();
+    return file.getOpen() || file.getSuspended();
   }
 
   /** Extends the length to every flush that returned before this call, and returns it. */

@@ -153,6 +153,17 @@ public final class ChainFsOutputStream extends OutputStream {
     return LoopCalls.translateFailure(writer.whenClosed());
   }
 
+  /**
+   * Like {@link #closeAsync}, for a resumable writer that has not finished. It can resume within
+   * {@code lease.timeout}, and followers wait that long. An earlier close remains final.
+   */
+  public CompletableFuture<Long> suspendAsync() {
+    if (!closeRequested) {
+      writer.markSuspending();
+    }
+    return closeAsync();
+  }
+
   /** Stops as a crashed writer would. The file stays open until its lease is recovered. */
   public void abort() {
     writer.abort();

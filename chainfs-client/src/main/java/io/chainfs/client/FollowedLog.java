@@ -54,7 +54,10 @@ final class FollowedLog {
   private long truncationCount;
   private Report report = Report.NONE;
 
-  /** Where the latest event or listing showed the file closed. */
+  /**
+   * Where the latest event or listing showed the file without a lease; not {@code closed} if its
+   * writer may resume.
+   */
   private @Nullable LogPosition closedEnd;
 
   private @Nullable FileReader reader;
@@ -118,7 +121,7 @@ final class FollowedLog {
   }
 
   /** Starts a pass, unless the position is the end of the closed file. */
-  void handleChange(long sealedLength, long newTruncationCount, boolean closed) {
+  void handleChange(long sealedLength, long newTruncationCount, boolean closed, boolean suspended) {
     boolean outdated =
         report == Report.CLOSED
             && !changed
@@ -127,8 +130,8 @@ final class FollowedLog {
     if (outdated) {
       return;
     }
-    closedEnd = closed ? new LogPosition(sealedLength, newTruncationCount, true) : null;
-    if (!running && isAtClosedEnd()) {
+    closedEnd = closed ? new LogPosition(sealedLength, newTruncationCount, !suspended) : null;
+    if (!running && isAtFinalEnd()) {
       changed = false;
       truncationCount = newTruncationCount;
       reportState(Report.CLOSED);
@@ -170,6 +173,10 @@ final class FollowedLog {
     return closedEnd != null
         && offset == closedEnd.offset()
         && !isTruncated(closedEnd.truncationCount());
+  }
+
+  private boolean isAtFinalEnd() {
+    return closedEnd != null && closedEnd.closed() && isAtClosedEnd();
   }
 
   private void reportState(Report state) {
@@ -240,12 +247,13 @@ final class FollowedLog {
       return;
     }
     errorReported = false;
+    boolean finished = !file.getOpen() && !file.getSuspended();
     // After a newer event, this reader's view of a closed file may be outdated.
-    if (!file.getOpen() && (!changed || isAtClosedEnd())) {
+    if (finished && (!changed || isAtFinalEnd())) {
       changed = false;
       reportState(Report.CLOSED);
     }
-    if (changed || !file.getOpen()) {
+    if (changed || finished) {
       finishPass();
       return;
     }

@@ -230,7 +230,11 @@ final class LogTreeTracker {
       } else {
         FollowedLog log = getOrAddLog(entry.getFileId());
         log.setPath(path, page.getWatchCursor());
-        log.handleChange(entry.getSealedLength(), entry.getTruncationCount(), !entry.getOpen());
+        log.handleChange(
+            entry.getSealedLength(),
+            entry.getTruncationCount(),
+            !entry.getOpen(),
+            entry.getSuspended());
       }
     }
     if (page.getHasMore()) {
@@ -280,7 +284,7 @@ final class LogTreeTracker {
       log.continueReading();
     } else {
       boolean closed = event.getType() == EVENT_CLOSE || event.getType() == EVENT_TRUNCATE;
-      log.handleChange(event.getLength(), event.getTruncationCount(), closed);
+      log.handleChange(event.getLength(), event.getTruncationCount(), closed, event.getSuspended());
     }
   }
 

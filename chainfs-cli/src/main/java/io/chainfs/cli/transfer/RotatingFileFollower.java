@@ -129,7 +129,7 @@ final class RotatingFileFollower implements Closeable {
     try {
       if (current.awaitData(DATA_TIMEOUT)) {
         Streams.copy(current, output);
-      } else if (!nextFileIds.isEmpty() && (!current.isFileOpen() || hasSuccessorData())) {
+      } else if (!nextFileIds.isEmpty() && (!current.isWriterUnfinished() || hasSuccessorData())) {
         current.refreshLength();
         Streams.copy(current, output);
         closeInput();

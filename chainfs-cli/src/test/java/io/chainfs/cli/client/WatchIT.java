@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -141,6 +142,27 @@ class WatchIT {
         flushText(log, "89");
         await().atMost(TIMEOUT).until(() -> tail.readOutput().equals("123456789"));
       }
+    }
+  }
+
+  @Test
+  void tailStaysWithARotatedLogWhoseWriterMayResume() throws IOException {
+    UUID writerId = UUID.randomUUID();
+    ChainFsOutputStream log = client.openResumable("/suspended/log", writerId);
+    flushText(log, "1");
+    log.suspendAsync().join();
+    try (CommandRunner.Execution tail = commands.startCommand("tail", "-F", "/suspended/log")) {
+      await().atMost(TIMEOUT).until(() -> tail.readOutput().equals("1"));
+      client.rename("/suspended/log", "/suspended/log.1");
+      writeFile("/suspended/log", "");
+      await()
+          .during(Duration.ofSeconds(1))
+          .until(() -> !Files.readString(tail.errorFile()).contains("following"));
+      try (ChainFsOutputStream resumed = client.resume("/suspended/log.1", writerId, 1)) {
+        flushText(resumed, "2");
+      }
+      await().atMost(TIMEOUT).until(() -> Files.readString(tail.errorFile()).contains("following"));
+      assertThat(tail.readOutput()).isEqualTo("12");
     }
   }
 

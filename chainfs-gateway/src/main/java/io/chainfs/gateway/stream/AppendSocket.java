@@ -103,6 +103,7 @@ public final class AppendSocket extends StreamSocket {
           new ResentBytes(client, request.context().clients().getOwnClient(), target, output);
     } catch (IOException | RuntimeException e) {
       try (output) {
+        output.suspendAsync();
         throw e;
       }
     }
@@ -117,7 +118,7 @@ public final class AppendSocket extends StreamSocket {
     return disconnection.thenComposeAsync(
         unused -> {
           resentBytes.close();
-          return output.closeAsync();
+          return output.suspendAsync();
         },
         request.executor());
   }

@@ -120,7 +120,7 @@ public final class FollowSocket extends StreamSocket {
     }
     // A writer may have appended just before the rename.
     input.refreshLength();
-    return isComplete(input);
+    return isComplete(input) && !input.isWriterUnfinished();
   }
 
   private boolean hasPath(ChainFsClient client, long fileId) throws IOException {

@@ -1,12 +1,17 @@
 package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.client.AsyncClient;
 import io.chainfs.client.DirectoryFollower;
 import io.chainfs.client.DirectoryPosition;
 import io.chainfs.client.LogUpdate;
+import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.AppendRequest;
+import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.ClusterOptions;
@@ -81,6 +86,41 @@ class DirectoryFollowerScenarioTest {
     tree.followToEnd();
     assertThat(tree.incompleteIds).containsExactly(rewrittenId);
     assertThat(tree.position.getFiles()).isEmpty();
+  }
+
+  @Test
+  void suspendedFileIsFollowedWhileItsWriterMayResume() {
+    Tree tree = new Tree(new ClusterOptions().set("lease.timeout", "120s"), 1);
+    FileWriter writer =
+        tree.simulation.await(
+            tree.client
+                .mutate(
+                    NamespaceMethods.CREATE,
+                    call ->
+                        CreateRequest.newBuilder()
+                            .setCall(call)
+                            .setPath("/tree/log")
+                            .setWriterId("writer")
+                            .build())
+                .thenCompose(tree.client.getWriteSession()::openWriter));
+    writer.markSuspending();
+    tree.simulation.await(writer.close());
+    tree.renamePath("/tree/log", "/rotated");
+    tree.followToEnd();
+    assertThat(tree.position.getFiles()).hasSize(1);
+
+    tree.simulation.runFor(Duration.ofSeconds(200));
+    tree.followToEnd();
+    assertThat(tree.position.getFiles()).isEmpty();
+    assertThat(tree.incompleteIds).isEmpty();
+    AppendRequest.Builder resume =
+        AppendRequest.newBuilder().setPath("/rotated").setWriterId("writer");
+    assertThatThrownBy(
+            () ->
+                tree.simulation.await(
+                    tree.client.mutate(
+                        NamespaceMethods.RESUME, call -> resume.setCall(call).build())))
+        .hasStackTraceContaining("absent for over lease.timeout");
   }
 
   @Test

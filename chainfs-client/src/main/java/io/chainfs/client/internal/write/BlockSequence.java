@@ -56,6 +56,7 @@ final class BlockSequence {
   private long lastCheckedLength = -1;
   private long stallStartNanos;
   private volatile long maxStreamAckOffset;
+  private volatile boolean suspending;
 
   BlockSequence(
       WriteContext context, OpenWriterResponse file, WriteBuffer buffer, Listener listener) {
@@ -70,6 +71,11 @@ final class BlockSequence {
     lastRange = new BlockRange(file.getNextBlockIndex() - 1, durableLength, 0);
     demand.sendLength = durableLength;
     planner = new BlockPlanner(demand);
+  }
+
+  /** Makes the close a suspension. Thread-safe. */
+  void markSuspending() {
+    suspending = true;
   }
 
   /** Completes when the file is closed or the writer has failed. */
@@ -283,6 +289,7 @@ final class BlockSequence {
 
   private CompletableFuture<Empty> sendCommit(CommitRequest.Builder request) {
     pendingCommitCount++;
+    request.setSuspend(request.getCloseFile() && suspending);
     return context
         .metadata()
         .mutate(

@@ -211,6 +211,11 @@ public final class FileWriter {
     return whenClosed();
   }
 
+  /** Tells followers at the close that a resume may follow. Thread-safe. */
+  public void markSuspending() {
+    blocks.markSuspending();
+  }
+
   /** Returns the result of {@link #close} without requesting it. */
   public CompletableFuture<Long> whenClosed() {
     return closeResult.copy();

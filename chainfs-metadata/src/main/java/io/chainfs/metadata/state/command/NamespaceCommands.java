@@ -167,6 +167,9 @@ public final class NamespaceCommands {
       WriterRecords.checkResume(resolved, writerId);
     }
     Inode file = tables.leases.requireClosedFile(command.getCaller(), resolved, Permissions.WRITE);
+    if (command.hasResume()) {
+      tables.writerRecords.checkDeadline(resolved);
+    }
     if (tables.counters.getFeatureLevel().checksMinLength()
         && append.getMinLength() > file.getSealedLength()) {
       throw new ChainFsException(

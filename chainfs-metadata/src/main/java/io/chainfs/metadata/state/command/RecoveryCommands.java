@@ -134,6 +134,7 @@ public final class RecoveryCommands {
     writers.closeFile(
         file,
         file.getBlockIdsList().subList(sealedBlocks.size(), file.getBlockIdsCount()),
+        /* suspend= */ true,
         timeMillis);
   }
 
@@ -272,7 +273,7 @@ public final class RecoveryCommands {
     List<Long> droppedBlockIds =
         file.getBlockIdsList().subList(committedBlocks.size(), file.getBlockIdsCount());
     if (committedBlocks.isEmpty()) {
-      writers.closeFile(file, droppedBlockIds, timeMillis);
+      writers.closeFile(file, droppedBlockIds, /* suspend= */ true, timeMillis);
       return null;
     }
     droppedBlockIds.forEach(tables.blocks::removeBlock);

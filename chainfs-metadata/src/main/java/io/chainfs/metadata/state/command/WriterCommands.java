@@ -222,7 +222,7 @@ public final class WriterCommands {
       tables.notifications.add(listener -> listener.onPipelineCommitted(committed));
     }
     if (request.getCloseFile()) {
-      closeFile(file, remainingBlockIds, timeMillis);
+      closeFile(file, remainingBlockIds, request.getSuspend(), timeMillis);
     } else if (seal) {
       setOpenBlocks(
           file, continuations.dropPending(file, open).getBlockIdsList().stream().skip(1).toList());
@@ -260,11 +260,12 @@ public final class WriterCommands {
     tables.notifications.add(listener -> listener.onBlockSealed(sealed));
   }
 
-  void closeFile(OpenFile file, List<Long> droppedBlockIds, long timeMillis) {
+  void closeFile(OpenFile file, List<Long> droppedBlockIds, boolean suspend, long timeMillis) {
     droppedBlockIds.forEach(blocks::removeBlock);
     DirectoryEntry entry = tables.getEntry(file);
+    Inode.Builder closed = tables.writerRecords.recordClose(entry.inode(), file, suspend);
     tables.namespace.updateInode(
-        entry, tables.counters.recordModification(entry.inode().toBuilder(), timeMillis).build());
+        entry, tables.counters.recordModification(closed, timeMillis).build());
     if (file.hasStaging()) {
       // The lease continues until the file is published.
       Staging.Builder staging =

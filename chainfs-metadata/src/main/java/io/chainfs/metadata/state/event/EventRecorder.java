@@ -63,6 +63,7 @@ public record EventRecorder(
 
   private EventRecord.Builder createRecord(EventType type, ResolvedPath resolved, long timeMillis) {
     Inode inode = resolved.getLastEntry().inode();
+    boolean closed = !inode.getDirectory() && !leases.isOpen(inode.getFileId());
     return EventRecord.newBuilder()
         .setEvent(
             NamespaceEvent.newBuilder()
@@ -72,8 +73,9 @@ public record EventRecorder(
                 .setDirectory(inode.getDirectory())
                 .setLength(inode.getSealedLength())
                 .setTruncationCount(counters.getTruncationCount(inode))
+                .setSuspended(closed && counters.isSuspended(inode))
                 .setTimeMillis(timeMillis))
-        .setClosed(!inode.getDirectory() && !leases.isOpen(inode.getFileId()))
+        .setClosed(closed)
         .addAllPathRestrictions(listRestrictions(resolved));
   }
 

@@ -3,6 +3,7 @@ package io.chainfs.metadata.state.lease;
 import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
 
 import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.WriterOrigin;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Namespace;
@@ -15,7 +16,8 @@ import java.util.Locale;
 
 /**
  * Records in each inode which writer may resume it under a new lease. Any other writer, any
- * recovery other than that of a resume, and any edit of the content end that right.
+ * recovery other than that of a resume, and any edit of the content end that right. So does the
+ * lease timeout after a close that was not the writer's own, because followers wait that long.
  */
 public final class WriterRecords {
 
@@ -38,6 +40,29 @@ public final class WriterRecords {
               resolved.path(),
               FeatureLevel.LEVEL_3.getNumber()));
     }
+  }
+
+  /** Refuses the resume of a closed file whose followers may have left it. */
+  public void checkDeadline(ResolvedPath resolved) throws ChainFsException {
+    Inode file = resolved.getLastEntry().inode();
+    if (file.getWriterOrigin().hasResumeDeadlineMillis() && !counters.isSuspended(file)) {
+      throw new ChainFsException(
+          LEASE_LOST,
+          "cannot resume " + resolved.path() + ": its writer was absent for over lease.timeout");
+    }
+  }
+
+  /** Returns the inode after the end of {@code lease}. */
+  public Inode.Builder recordClose(Inode file, OpenFile lease, boolean suspend) {
+    Inode.Builder closed = file.toBuilder();
+    if (file.hasWriterOrigin() && suspend) {
+      closed
+          .getWriterOriginBuilder()
+          .setResumeDeadlineMillis(counters.getElapsedMillis() + lease.getLeaseTimeoutMillis());
+    } else if (file.hasWriterOrigin()) {
+      closed.getWriterOriginBuilder().clearResumeDeadlineMillis();
+    }
+    return closed;
   }
 
   /** Returns the value for {@code Inode.writer_id}, which format version 2 lacks. */

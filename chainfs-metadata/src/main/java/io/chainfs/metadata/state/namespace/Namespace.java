@@ -57,6 +57,7 @@ public final class Namespace {
         .setDirectory(inode.getDirectory())
         .setSealedLength(inode.getSealedLength())
         .setOpen(open)
+        .setSuspended(!open && counters.isSuspended(inode))
         .setTruncationCount(counters.getTruncationCount(inode))
         .setBlockSize(inode.getBlockSize())
         .setModificationTimeMillis(inode.getModificationTimeMillis())

@@ -61,6 +61,12 @@ public final class Counters {
     return summary.getTruncationCountBase() + file.getTruncationCount();
   }
 
+  /** Returns whether the writer of a closed file has not finished, and may still resume. */
+  public boolean isSuspended(Inode file) {
+    return file.getWriterOrigin().hasResumeDeadlineMillis()
+        && summary.getElapsedMillis() <= file.getWriterOrigin().getResumeDeadlineMillis();
+  }
+
   public void recordRestore(long floor) {
     raiseIdentifiers(floor);
     // The increment orders the source's own quarantine records before the restore.
