@@ -91,7 +91,7 @@ The first count includes the log with which each seed ends; the others come from
 | Failed seed | Cause |
 |---|---|
 | 1162 | [A stale overload signal](credits.md#an-idle-node-stayed-overloaded) kept a standby from following |
-| 906, 3818 | The simulator restored from a store that lacked an acknowledged entry, after the leader's crash. It now waits for a current store. |
+| 906, 3818 | The simulator restored from a store that lacked an acknowledged entry, after the leader's crash. It now replays the most recent member's log, as the command does. |
 | 1515 | The checker did not allow a restore to fail a running read |
 
 Seeds 1 to 6,000 have run, on three commits, and 1 to 2,000 passed again after these fixes. Four busy cores run about six seeds per second, so the goal of 100,000 is still open.

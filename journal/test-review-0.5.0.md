@@ -91,3 +91,55 @@ and seeds 439 to 2,000 pass with the fix for decommissioned nodes. It ran five s
 | `audit-rolling-upgrade` waits for its recorders, and checks each process | Stricter: both loads run before the first fault and after the last. | |
 | The first review's edits | Stricter. The limit of 20 rounds equals the original. | |
 | `HostResolverTest`, `SourceLengthRuleTest`, the other fixtures | As strict: new cases and signatures. | |
+
+## Standbys, and the removal of continuations
+
+A third model review, by no author of the changes, read the differences of existing tests, checkers and faults from e98c2330 to 294bed1d.
+Its own edits (b3c55c3d) are not independently checked. With them, the four edited scenario classes, the two new seeded planted bugs
+and the 286 seeds up to 2,000 that can restore pass. It did not run the whole suite, or all of `PlantedBugTest`. All times below are simulated, from one run each.
+
+### Restores in seeded runs
+
+| Change | Verdict | Action |
+|---|---|---|
+| `RestoreFault` waited for a store with every applied entry (seeds 906 and 3818) | Weaker, but it hid no product bug. The harness copied only the store, while the command also replays the log. The wait skipped the case in which that replay matters. | The wait is gone. The fault replays the whole log of the member with the highest term and index, as the runbook says. On the commits where they failed (3609269e and 9a6c142a), both seeds fail without the replay and pass with it. |
+| `FILE_TRUNCATED` during a restore is no result (seed 1515) | Justified: the runbook already documented this error, and the seed fails with exactly it. It applied to every operation. | It applies to reads only. |
+| `SimulatedRestore` takes the median clock, and `nodeReturnsIfTheClockHasGoneBack` passes | Justified: it calls the command's own method. If all clocks go back, the node is refused until another restore, as a new test shows. | |
+
+### Weaker twins whose strict version passes
+
+| What the twin lacked | Now |
+|---|---|
+| A frozen member of a 20,000-byte block had 700 ms, where its continuation had 80 | 80 ms |
+| A wrong suspicion or a drain could copy up to 19,999 bytes | 0 bytes |
+| The survivors stay in the chain; an allocation without a cause | Both in `PromotionScenarioTest` |
+| A flush had 15 ms after the release of its ack | 10 ms again |
+| A returning stale member could keep a standby | It keeps no replica. |
+| `NoUnexpectedErrors` lost its only seeded planted bug; an invisible block and truncated replicas during a change had no twin | `ChainChangeBugs`, and `replicasThatAreTruncatedToTheAckedLengthFailReaders` |
+
+### Weaker twins whose strict version fails
+
+None of these tests lost a byte. Each is a cost in latency or copying that continuations did not have, and each is open.
+
+| Scenario | The old test required | Measured at 4d8a96e4 |
+|---|---|---|
+| Two members freeze | 80 ms with `next-block` | 523 to 527 ms for up to 1 MB, and 627 to 632 ms for 6 MB. The twin allows 700 ms. |
+| One member freezes before the standby is ready | 80 ms with `next-block`, 100 ms after the last flush | 526 and 527 ms for 300 KB and 1 MB, against 27 ms after 6 s. The twin waits those 6 s. A block of 20,000 bytes takes 30 ms. |
+| Each new member pauses for 400 ms | No change, 1,300 ms | One change, 1,395 ms. The twin allows 1,700 ms. |
+| A member of a small block pauses for 30 to 450 ms | No change and no copy | One change, which copies the 20,000 bytes; the flush takes 30 ms. The twin uses a large block, and checks for a copy only until the flush returns, because the standby then starts its own. |
+| Ten pauses of 200 ms, a second apart | 4 changes | 10 changes; the budget is now 8, and one more for every 2 s. |
+
+Two planted bugs still have no twin, because a rebuild has no offset and no new block: a continuation at its allocated offset, and one of an empty block.
+
+### Other changes
+
+| Tests | Verdict |
+|---|---|
+| `RestoreScenarioTest` (two tests) and one row of `SourceLengthRuleTest` now need `recover-lease --longest` | Less available, and justified: their evidence equals that of a fenced writer's bytes. They require the same final lengths. |
+| `keepStandbysEmpty` in the scenarios of whole copies | As strict: it keeps their trigger. |
+| `memberThatHasLostBytesConfirmsNothing` | As strict for the seal, the only confirmation that is left. |
+| `LeaderFixture` sets `chain_ended` in every allocation | Narrower: its tests skip the check that a member answers. `pauseOfAllMembersChangesNoChain` has that scenario. |
+| The metadata `WarmUpTest` requires a minimum count instead of an exact one, and `WarmUpWriterTest` is deleted | Weaker: a refused change now ends the warm-up with a warning instead of a retry. No data depends on it. |
+| `Liveness.awaitReadyStandby` | A new check. Its wait precedes `verifyFiles`, so repairs get that much more time. New triggers and clients changed every seed's schedule. |
+| `ThreeCopies`, `PromisesIT`, `RestoredWriterIT`, `MountPointScenarioTest`, `verifyReplicas`, the three former expected failures | Stricter |
+| `ContinuedFileScenarioTest`, `UndoneRestoreScenarioTest`, the Python twins, `PreconditionTest`, `AttributeCommandIT`, the classes that lost their parameter, the other fixtures | As strict, by reading |
