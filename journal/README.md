@@ -15,6 +15,8 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Cluster and node identity](cluster-identity.md)
 - [Restarting a whole cluster, and replacing a leader](cluster-restart.md)
 - [Keeping a client in the cluster that its URI names](cluster-selection.md)
+- [The first seconds of a cluster and of a client](cold-start.md)
+- [Abandoning slow copies](copy-progress.md)
 - [What the fixes of 0.4.0 cost together](cost-of-fixes.md)
 - [Credits and liveness on storage nodes](credits.md)
 - [Review against dependencies](dependency-review.md)
@@ -30,6 +32,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Feature levels and old programs](feature-levels.md)
 - [The flush path at 2,000 writers](flush-path.md)
 - [Garbage collection](garbage-collection.md)
+- [The gateway's CPU time per flush](gateway-cpu.md)
 - [The gateway's threads and memory](gateway-limits.md)
 - [Resuming a stream](gateway-resume.md)
 - [The gateway](gateway.md)
@@ -57,6 +60,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [One policy for each method and command](method-policy.md)
 - [Monitoring whose source can be down](monitoring.md)
 - [A live log never reads shorter](monotonic-length.md)
+- [The mount](mount.md)
 - [Name lookups: the last address, and the leader's hint](name-lookups.md)
 - [Continuing a log in its next block](next-block-recovery.md)
 - [Node liveness and repair order](node-liveness-and-repair.md)
@@ -65,6 +69,9 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Lease recovery in a partition](partitioned-lease-recovery.md)
 - [Pipeline setup in one trip through the chain](pipeline-setup.md)
 - [Placement: hash rings as copysets](placement.md)
+- [Polls that follow the wait for a core](poll-pacing.md)
+- [A Promela model of the write protocol](protocol-model.md)
+- [The Python package](python-package.md)
 - [Quarantine, and replicas that return](quarantine.md)
 - [Quota reservations and staged files](quota-reservations.md)
 - [Ratis over our own RPC](raft-transport.md)
@@ -81,16 +88,20 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Deterministic simulator](simulator.md)
 - [Slow-node detection](slow-node-detection.md)
 - [Socket I/O](socket-io.md)
+- [The standby on the node and in the writer](standby-follower.md)
 - [Connecting a chain before it changes](standby-links.md)
+- [Standby replicas](standby-replica.md)
 - [Invariant checks in the storage node](storage-invariants.md)
 - [The restructuring of 0.5.0: what it did and did not achieve](structure-0.5.0.md)
 - [The tail under sustained load](sustained-load.md)
 - [Review of the tests that changed for 0.5.0](test-review-0.5.0.md)
 - [Review of changed tests](test-review.md)
 - [Certificates and the TLS path](tls.md)
+- [Commands on large trees, and their start with TLS](tree-commands.md)
 - [Unavailable replicas](unavailable-replicas.md)
 - [Directories that are unmounted beneath a node](unmounted-directories.md)
 - [Usage, quotas, trash and audit](usage-and-trash.md)
+- [Watches and the directory follower](watches.md)
 - [The writer's failure model](writer-failure-model.md)
 
 ## Bugs

@@ -125,3 +125,13 @@ Not built:
 A node takes two new standbys at a time, each at 12 MiB/s. Those of streams that become logs start together, and share 64 MiB/s.
 That limit was first 24 MiB/s: in one of three runs, a kill 28 s after the prefill met an unready standby and took 233 ms. At 16 MiB/s all three did, with 274, 181 and 190 ms.
 The p99 of the worst 2 s after a kill was 17, 8 and 13 ms at 24 MiB/s and 9, 9 and 13 ms at 16, against 5 to 7 without copies. All nodes shared one disk.
+
+## A regression at saturation
+
+With 2,000 writers and two streams on one disk, 2193d290 made 24,000 to 37,000 flushes/s, and 0.4.0 made 80,000 to 132,000 in alternating runs ([figures](../docs/performance.md#failures)).
+The median was five times as high. With staggered prefill and without rolls, three runs of e175e129 had highest latencies of 10.6, 16.4 and 10.9 s, and their backlog began before the first fault.
+
+The cause is not isolated. That disk sustains 340 to 390 MB/s, and the logs need 410 without standbys and 550 with them. But paced polls, the zeroing of segments and the device schedule landed in the same range of commits.
+One attempt to compare runs with and without standbys exceeded its timeout in both variants.
+
+In the light shape, kills cost 42, 57 and 46 ms on e175e129, and 65, 46 and 96 ms on b3c55c3d. Six runs of d3910096, before the warm-ups, had 61 to 147 ms.
