@@ -51,6 +51,21 @@ The kernel's behavior is from `fs/fuse/file.c` and `linux/fuse.h`, and `check_mo
   This is a limit. The mount gets no request, so only a notification before the remote flush returns could close it, and then each flush would wait for every reader's machine.
   Refusing reads for the page cache would break private mappings, and would still not reach a descriptor at the known end. A new descriptor or an `fstat` sees the flush.
 
+## Replacing a killed mount
+
+The successor unmounted its predecessor and then mounted. In between, a program that retried its `open` created and synced its log on the local disk.
+So did programs after the unit had stopped, and after a mount had exited with an internal error, which also unmounted.
+
+| Option | Result |
+|---|---|
+| Remove the directory's write permission | Rejected: root ignores it, and fusermount3 needs that permission just when the directory is bare |
+| Mount on top, through libfuse | Rejected: libfuse and fusermount3 call `stat` on the mount point |
+| A second process that keeps the connection | Rejected: it can be killed too |
+| `MOVE_MOUNT_BENEATH`, then unmount the predecessor | Chosen for root. A clone of the parent's mount reaches the hidden directory for the lock. The fallback for Linux before 6.5, a mount on top, has no test. |
+| A tmpfs with `nr_inodes=1` beneath the mount | Chosen for the unit. It passes fusermount3's `access(W_OK)`, and refuses every creation. The command does not add it, because it would outlast an unmount. |
+
+An unprivileged successor without a guard has neither, and refuses to start. `MountFaultsIT` reopens a log in a loop during replacements, with and without the unit's guard.
+
 ## Changes through a descriptor
 
 `fchmod`, `futimens`, `mkdirat`, `unlinkat` and `renameat` confirmed the ID and then used the path, so a replacement by another machine between the two calls was changed instead.

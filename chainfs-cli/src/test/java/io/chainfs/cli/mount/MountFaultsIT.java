@@ -1,6 +1,9 @@
 package io.chainfs.cli.mount;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -25,10 +28,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +79,70 @@ class MountFaultsIT {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void replacementNeverExposesTheLocalDirectory() throws Exception {
+    killMount();
+    assertReopenedLogReachesTheCluster();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void guardOfTheUnitRefusesFilesWithoutAMount() throws Exception {
+    String unit = Files.readString(Path.of("src/distribution/systemd/chainfs-mount.service"));
+    String command = unit.split("ExecStartPre=\\+", -1)[1].lines().findFirst().orElseThrow();
+    Map<String, ?> variables = Map.of("MOUNT_POINT", mount.getDirectory(), "USER", "root");
+    String createFile = "! touch \"$MOUNT_POINT/log\"";
+    terminateMount();
+    try {
+      Shell.runScript(variables, command.replace("$$", "$"));
+      assertThat(Shell.runScript(variables, createFile)).contains("No space");
+      mount.restart();
+      startWriter("log", "synced ").flush();
+      killMount();
+      Shell.runScript(variables, command.replace("$$", "$"));
+      assertReopenedLogReachesTheCluster();
+      assertThat(readFile("log")).startsWith("synced ");
+      terminateMount();
+      assertThat(Shell.runScript(variables, createFile)).contains("No space");
+    } finally {
+      Shell.runScript(
+          variables,
+          "while umount -l \"$MOUNT_POINT\"; do :; done; chattr -i \"$MOUNT_POINT\" || :");
+    }
+  }
+
+  /** Restarts the mount while a program retries its log. The first success must be durable. */
+  private void assertReopenedLogReachesTheCluster() throws Exception {
+    Path log = mount.getDirectory().resolve("log");
+    AtomicBoolean stopped = new AtomicBoolean();
+    CompletableFuture<?> program =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!stopped.get()) {
+                try {
+                  Files.writeString(log, "record", CREATE, APPEND, SYNC);
+                  return;
+                } catch (IOException e) {
+                  Thread.onSpinWait();
+                }
+              }
+            });
+    try {
+      mount.restart();
+      program.get(1, TimeUnit.MINUTES);
+    } finally {
+      stopped.set(true);
+    }
+    assertThat(readFile("log")).endsWith("record");
+  }
+
+  private void terminateMount() {
+    mount.getProcess().destroy();
+    mount.getProcess().onExit().join();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
   void successorTakesOnlyTheLeasesOfItsKilledPredecessor() throws IOException {
     for (String name : List.of("appended", "truncated", "taken")) {
       startWriter(name, "synced").flush();

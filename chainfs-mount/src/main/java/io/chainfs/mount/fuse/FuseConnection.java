@@ -70,9 +70,12 @@ public final class FuseConnection {
     return disconnection;
   }
 
-  /** Detaches the mount. Files that are still open fail once this process has exited. */
+  /**
+   * Detaches the mount. Files that are still open fail once this process has exited. After an error
+   * the mount stays, like a killed one, so that programs do not reach the local directory.
+   */
   public void unmount() throws IOException {
-    if (!disconnection.isDone() || disconnection.isCompletedExceptionally()) {
+    if (!disconnection.isDone()) {
       mountPoint.unmount();
     }
   }

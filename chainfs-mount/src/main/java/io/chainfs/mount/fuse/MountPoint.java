@@ -7,6 +7,7 @@ import com.sun.jna.NativeLibrary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * A local directory that this process has locked until it exits.
  *
  * <p>A killed mount stays attached on purpose. Its callers get {@code ENOTCONN} at once, whereas
- * after an automatic unmount they would write their logs to the local disk without an error.
+ * after an automatic unmount they would write their logs to the local disk without an error. For
+ * the same reason, a successor never uncovers a local directory in which files can be created.
  */
 public final class MountPoint {
   private static final Logger LOGGER = LoggerFactory.getLogger(MountPoint.class);
@@ -33,41 +35,52 @@ public final class MountPoint {
   private final Path directory;
   private final UUID identity;
 
-  private MountPoint(Path directory) throws IOException {
+  /** The mount of a killed predecessor still covers the directory. */
+  private final boolean covered;
+
+  private MountPoint(Path directory, Path lockedDirectory, boolean covered) throws IOException {
     this.directory = directory;
+    this.covered = covered;
     List<Object> parts =
         List.of(
             Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")),
             Files.readAllLines(Path.of("/proc/sys/kernel/hostname")),
-            Files.getAttribute(directory, "unix:dev"),
-            Files.getAttribute(directory, "unix:ino"),
+            Files.getAttribute(lockedDirectory, "unix:dev"),
+            Files.getAttribute(lockedDirectory, "unix:ino"),
             directory);
     identity = UUID.nameUUIDFromBytes(parts.toString().getBytes(UTF_8));
   }
 
-  /** Locks {@code path}, after it has detached the mount of a killed predecessor. */
+  /** Locks the local directory at {@code path}, also beneath the mount of a killed predecessor. */
   public static MountPoint acquire(Path path) throws IOException {
-    int descriptor = openDirectory(path);
-    Path directory = path.toRealPath();
-    if (!Files.isDirectory(directory)) {
-      throw new IOException("the mount point " + path + " is not a directory");
+    try {
+      return lockDirectory(resolveLinks(path));
+    } catch (LastErrorException e) {
+      throw new IOException("cannot open the mount point " + path + ": " + e.getMessage(), e);
     }
-    if (Files.getFileStore(directory).type().equals("fuse." + SUBTYPE)) {
-      throw new IOException("ChainFS is already mounted at " + path);
+  }
+
+  private static MountPoint lockDirectory(Path directory) throws IOException {
+    while (isDisconnected(directory) && MountApi.hasGuard(directory)) {
+      detachMount(directory);
     }
+    boolean covered = isDisconnected(directory);
+    int descriptor = covered ? openHiddenDirectory(directory) : openDirectory(directory);
     long deadline = System.nanoTime() + LOCK_TIMEOUT_NANOS;
     while (Libc.flock(descriptor, Libc.LOCK_EX | Libc.LOCK_NB) != 0) {
       if (System.nanoTime() - deadline > 0) {
-        throw new IOException("another process holds the lock of the mount point " + path);
+        throw new IOException("another process holds the lock of the mount point " + directory);
       }
       LockSupport.parkNanos(LOCK_POLL_NANOS);
     }
-    try (Stream<Path> entries = Files.list(directory)) {
+    Path lockedDirectory = Libc.getDescriptorPath(descriptor);
+    try (Stream<Path> entries = Files.list(lockedDirectory)) {
       entries
           .findAny()
+          .map(entry -> directory.resolve(entry.getFileName()))
           .ifPresent(entry -> LOGGER.warn("The mount hides local files, such as {}", entry));
     }
-    return new MountPoint(directory);
+    return new MountPoint(directory, lockedDirectory, covered && isDisconnected(directory));
   }
 
   /**
@@ -78,8 +91,31 @@ public final class MountPoint {
     return identity;
   }
 
-  /** Attaches a new connection, through libfuse 3, and returns its descriptor. */
+  /** Attaches a new connection, and returns its descriptor. */
   int mount(boolean readOnly, boolean allowOther) throws IOException {
+    return covered ? replaceMount(readOnly, allowOther) : mountWithLibfuse(readOnly, allowOther);
+  }
+
+  private int replaceMount(boolean readOnly, boolean allowOther) throws IOException {
+    List<String> options = new ArrayList<>(List.of("source=" + SUBTYPE, "subtype=" + SUBTYPE));
+    if (readOnly) {
+      options.add("ro");
+    }
+    if (allowOther) {
+      options.add("allow_other");
+    }
+    try {
+      int descriptor = Libc.open("/dev/fuse", Libc.O_RDWR | Libc.O_CLOEXEC);
+      if (MountApi.insertMount(directory, descriptor, options)) {
+        detachMount(directory);
+      }
+      return descriptor;
+    } catch (LastErrorException e) {
+      throw new IOException("cannot replace the mount at " + directory + ": " + e.getMessage(), e);
+    }
+  }
+
+  private int mountWithLibfuse(boolean readOnly, boolean allowOther) throws IOException {
     String options =
         "nosuid,nodev,fsname=%s,subtype=%s%s%s"
             .formatted(SUBTYPE, SUBTYPE, readOnly ? ",ro" : "", allowOther ? ",allow_other" : "");
@@ -102,17 +138,47 @@ public final class MountPoint {
     detachMount(directory);
   }
 
-  private static int openDirectory(Path path) throws IOException {
-    while (true) {
-      try {
-        return Libc.open(path.toString(), Libc.O_CLOEXEC);
-      } catch (LastErrorException e) {
-        if (e.getErrorCode() != Errno.ENOTCONN.getNumber()
-            && e.getErrorCode() != Errno.ECONNABORTED.getNumber()) {
-          throw new IOException("cannot open the mount point " + path + ": " + e.getMessage());
-        }
-        detachMount(path);
-      }
+  /** Unlike {@link Path#toRealPath}, this needs no answer from a mount at {@code path}. */
+  private static Path resolveLinks(Path path) throws IOException {
+    int descriptor = Libc.open(path.toString(), Libc.O_PATH | Libc.O_CLOEXEC);
+    try {
+      return Files.readSymbolicLink(Libc.getDescriptorPath(descriptor));
+    } finally {
+      Libc.close(descriptor);
+    }
+  }
+
+  private static boolean isDisconnected(Path directory) {
+    try {
+      Libc.close(Libc.open(directory.toString(), Libc.O_CLOEXEC));
+      return false;
+    } catch (LastErrorException e) {
+      return e.getErrorCode() == Errno.ENOTCONN.getNumber()
+          || e.getErrorCode() == Errno.ECONNABORTED.getNumber();
+    }
+  }
+
+  private static int openDirectory(Path directory) throws IOException {
+    int descriptor = Libc.open(directory.toString(), Libc.O_CLOEXEC);
+    if (!Files.isDirectory(directory)) {
+      throw new IOException("the mount point " + directory + " is not a directory");
+    }
+    if (Files.getFileStore(directory).type().equals("fuse." + SUBTYPE)) {
+      throw new IOException("ChainFS is already mounted at " + directory);
+    }
+    return descriptor;
+  }
+
+  private static int openHiddenDirectory(Path directory) throws IOException {
+    try {
+      return MountApi.openHiddenDirectory(directory);
+    } catch (LastErrorException e) {
+      throw new IOException(
+          ("cannot replace the disconnected mount at %s without root or a guard (%s), because"
+                  + " programs could write to the local directory meanwhile; stop them and run"
+                  + " 'fusermount3 -u %s'")
+              .formatted(directory, e.getMessage(), directory),
+          e);
     }
   }
 
